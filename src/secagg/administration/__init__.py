@@ -1,0 +1,1 @@
+"""Operator tasks: provisioning, enrolment and queries."""

@@ -1,0 +1,1 @@
+"""Process supervision and etcd membership."""

@@ -1,0 +1,1 @@
+"""The coordinator role: replicas and aggregators."""

@@ -1,0 +1,1 @@
+"""The demo's demand forecaster and its synthetic data."""

@@ -1,0 +1,1 @@
+"""Keys, certificates, TLS contexts and the roster file."""

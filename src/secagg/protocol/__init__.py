@@ -1,0 +1,1 @@
+"""The protocol core. No module here uses a socket, a clock or a disk."""

@@ -1,0 +1,1 @@
+"""Scenario runs against a real cluster, and the checker of promises P1 to P6."""

@@ -1,0 +1,1 @@
+"""Durable state: the consensus store and immutable blobs."""
