@@ -1,0 +1,178 @@
+"""The layout and the JSON configuration file of node, site and operator directories."""
+
+import re
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from secagg.errors import ConfigurationError
+from secagg.protocol.messages import Endpoint
+from secagg.protocol.settings import Settings
+from secagg.protocol.wire import FORMAT_VERSION, Document
+
+NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
+"""Site IDs and node names: safe as a file name, a URL segment and a certificate name."""
+
+
+class Config(Document, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    format_version: int = FORMAT_VERSION
+    federation_id: str
+    authority_key: bytes
+    """The Ed25519 public key that signs rosters and policies."""
+
+
+class Ports(Document, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    site: int
+    """Workers, for sites and operators. The only port that must be public."""
+    peer: int
+    """Workers, for other nodes: blobs, mirrored uploads and unmasking."""
+    core: int
+    """The core process: the round driver and the partial sum."""
+    supervisor: int
+    etcd_client: int
+    etcd_peer: int
+
+
+class NodeAddress(Document, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    name: str
+    host: str
+    ports: Ports
+
+    @property
+    def endpoint(self) -> Endpoint:
+        return Endpoint(self.name, self.host, self.ports.site)
+
+
+class NodeConfig(Config, frozen=True, kw_only=True):
+    address: NodeAddress
+    """The address that this node advertises. A node that is not in `replicas` is an aggregator."""
+    replicas: tuple[NodeAddress, ...]
+    listen_host: str
+    listen_ports: Ports
+    """Differs from `address.ports` behind port forwarding."""
+    worker_count: int | None = None
+    """None selects a count from the cores, the sample size and the model size."""
+
+    @property
+    def name(self) -> str:
+        return self.address.name
+
+    @property
+    def is_replica(self) -> bool:
+        return any(replica.name == self.name for replica in self.replicas)
+
+
+class ClientConfig(Config, frozen=True, kw_only=True):
+    """Configuration of a site, or of an operator (`name` is then the operator's name)."""
+
+    name: str
+    endpoints: tuple[Endpoint, ...]
+
+
+class Genesis(Document, frozen=True, kw_only=True):
+    """The state of a new cluster, encoded by `wire.encode`. The model and the roster that it names
+    are blobs in every replica's data directory."""
+
+    manifest: bytes
+    signed_policy: bytes
+    signed_roster: bytes
+    settings: Settings
+
+
+ConfigT = TypeVar("ConfigT", bound=Config)
+
+
+def encode_config(config: Config) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(config)) + b"\n"
+
+
+def read_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
+    try:
+        config = msgspec.json.decode(path.read_bytes(), type=config_type)
+    except OSError as error:
+        raise ConfigurationError(
+            f"cannot read {path}: {error.strerror}; pass a directory that `secagg init` created"
+        ) from None
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ConfigurationError(f"invalid configuration in {path}: {error}") from None
+    if config.format_version != FORMAT_VERSION:
+        raise ConfigurationError(
+            f"{path} has format_version={config.format_version}, expected {FORMAT_VERSION}; "
+            "upgrade secagg"
+        )
+    return config
+
+
+def format_url(host: str, port: int) -> str:
+    return f"https://[{host}]:{port}" if ":" in host else f"https://{host}:{port}"
+
+
+@dataclass(frozen=True)
+class CredentialDirectory:
+    path: Path
+
+    @property
+    def key_path(self) -> Path:
+        return self.path / "key.pem"
+
+    @property
+    def certificate_path(self) -> Path:
+        return self.path / "certificate.pem"
+
+    @property
+    def node_ca_path(self) -> Path:
+        """The CA of node certificates. etcd and the node-to-node ports trust only this one."""
+        return self.path / "node-ca.pem"
+
+    @property
+    def data_directory(self) -> Path:
+        """Everything that changes at run time."""
+        return self.path / "data"
+
+
+@dataclass(frozen=True)
+class NodeDirectory(CredentialDirectory):
+    @property
+    def config_path(self) -> Path:
+        return self.path / "node.json"
+
+    @cached_property
+    def config(self) -> NodeConfig:
+        return read_config(self.config_path, NodeConfig)
+
+    @property
+    def client_ca_path(self) -> Path:
+        """The CA of site and operator certificates."""
+        return self.path / "client-ca.pem"
+
+    @property
+    def genesis_path(self) -> Path:
+        return self.path / "genesis.bin"
+
+    @property
+    def blob_directory(self) -> Path:
+        return self.data_directory / "blobs"
+
+    @property
+    def staging_directory(self) -> Path:
+        return self.data_directory / "staging"
+
+    @property
+    def sqlite_path(self) -> Path:
+        return self.data_directory / "store.sqlite"
+
+
+@dataclass(frozen=True)
+class ClientDirectory(CredentialDirectory):
+    """A site's or an operator's directory. A site's TLS key is its Ed25519 identity key."""
+
+    @property
+    def config_path(self) -> Path:
+        return self.path / "client.json"
+
+    @cached_property
+    def config(self) -> ClientConfig:
+        return read_config(self.config_path, ClientConfig)

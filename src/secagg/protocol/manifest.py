@@ -1,0 +1,57 @@
+"""The version chain: one small manifest for each version, linked by digests."""
+
+from secagg.protocol.wire import BlobRef, Count, Digest, Document, encode
+
+
+class Manifest(Document, frozen=True, kw_only=True):
+    """A manifest's digest is the digest of its encoded bytes, which are stored unchanged."""
+
+    version: Count
+    previous_digest: Digest | None = None
+    model: BlobRef
+    """A safetensors file."""
+    delta: BlobRef | None = None
+    """Rebuilds `model` from the previous version's model."""
+    evidence: BlobRef | None = None
+    survivor_count: Count = 0
+    error_bound: float = 0.0
+    """Worst-case absolute error of any value before it is rounded to its dtype."""
+    metrics: dict[str, float] = {}  # noqa: RUF012 - msgspec copies the default
+    published_at: float = 0.0
+
+    @property
+    def blobs(self) -> list[BlobRef]:
+        return [blob for blob in (self.model, self.delta, self.evidence) if blob is not None]
+
+
+class Statement(Document, frozen=True):
+    """What a committee member confirms. `participants` and `survivors` are position bitmaps."""
+
+    descriptor_digest: Digest
+    participants: bytes
+    encoding_digest: Digest
+    survivors: bytes
+
+    @property
+    def payload(self) -> bytes:
+        return self.descriptor_digest + self.participants + self.encoding_digest + self.survivors
+
+
+class Certificate(Document, frozen=True):
+    """`signers` is a bitmap of member indexes; `signatures` are concatenated in that order."""
+
+    signers: bytes
+    signatures: bytes
+
+
+class Evidence(Document, frozen=True):
+    """Proof that the committee certified the survivor set of a version."""
+
+    descriptor: bytes
+    signed_policy: bytes
+    statement: Statement
+    certificate: Certificate
+
+
+def create_genesis_manifest(model: BlobRef, published_at: float) -> bytes:
+    return encode(Manifest(version=0, model=model, published_at=published_at))

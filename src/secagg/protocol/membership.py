@@ -1,0 +1,76 @@
+"""The roster and the privacy policy. The authority signs both; a coordinator cannot alter them."""
+
+from functools import cached_property
+from typing import Literal
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from secagg.protocol.parameters import Parameters, compute_parameters
+from secagg.protocol.signatures import sign_payload, verify_signature
+from secagg.protocol.wire import Count, Digest, Document, decode, encode
+
+ThreatModel = Literal["malicious", "semi_honest"]
+
+
+class RosterEntry(Document, frozen=True, array_like=True):
+    site_id: str
+    organization: str
+    identity_key: bytes
+    is_revoked: bool = False
+
+
+class Roster(Document, frozen=True):
+    """Append-only: a site keeps its index in `sites` in every later roster."""
+
+    federation_id: str
+    serial: Count
+    sites: tuple[RosterEntry, ...]
+
+    @cached_property
+    def index_by_site_id(self) -> dict[str, int]:
+        return {entry.site_id: index for index, entry in enumerate(self.sites)}
+
+
+class Policy(Document, frozen=True):
+    federation_id: str
+    serial: Count
+    genesis_digest: Digest
+    """Digest of the manifest of version 0."""
+    sample_size: int
+    min_survivors: int
+    max_colluding_sites: int
+    max_sites_per_organization: int
+    """Equals `max_colluding_sites` unless the roster cannot fill a sample under that cap."""
+    min_organizations: int
+    threat_model: ThreatModel
+
+    @property
+    def parameters(self) -> Parameters:
+        return compute_parameters(
+            self.sample_size, self.min_survivors, self.max_colluding_sites, self.threat_model
+        )
+
+
+class _Signed(Document, frozen=True):
+    payload: bytes
+    signature: bytes
+
+
+def sign_document(authority_key: Ed25519PrivateKey, document: Roster | Policy) -> bytes:
+    payload = encode(document)
+    purpose: Literal["roster", "policy"] = "roster" if isinstance(document, Roster) else "policy"
+    return encode(_Signed(payload, sign_payload(authority_key, purpose, payload)))
+
+
+def _verify_document(authority_key: bytes, purpose: Literal["roster", "policy"], data: bytes) -> bytes:
+    signed = decode(data, _Signed)
+    verify_signature(authority_key, purpose, signed.payload, signed.signature, signer="the authority")
+    return signed.payload
+
+
+def verify_roster(authority_key: bytes, signed_roster: bytes) -> Roster:
+    return decode(_verify_document(authority_key, "roster", signed_roster), Roster)
+
+
+def verify_policy(authority_key: bytes, signed_policy: bytes) -> Policy:
+    return decode(_verify_document(authority_key, "policy", signed_policy), Policy)

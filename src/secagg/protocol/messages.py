@@ -1,0 +1,155 @@
+"""Messages of the control connection between a site and a node.
+
+`run` is the digest of the run's descriptor. A node repeats the current phase's request after
+every reconnection or change of leader, and a site repeats its answer.
+"""
+
+from enum import StrEnum
+from typing import Annotated
+
+import msgspec
+
+from secagg.protocol.manifest import Certificate, Statement
+from secagg.protocol.wire import Count, Digest, Document
+
+PublicKey = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+Signature = Annotated[bytes, msgspec.Meta(min_length=64, max_length=64)]
+Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
+
+
+class Message(Document, frozen=True, tag=True):
+    pass
+
+
+class Endpoint(Document, frozen=True):
+    name: str
+    host: str
+    port: int
+
+
+class UploadState(StrEnum):
+    PENDING = "pending"
+    COMMITTED = "committed"
+    CLOSED = "closed"
+
+
+class WithdrawalReason(StrEnum):
+    TRAINING_FAILED = "training_failed"
+    RESTARTED = "restarted"
+    REFUSED_REQUEST = "refused_request"
+
+
+class Status(Message, frozen=True, kw_only=True):
+    """The answer to every `Report`; also sent whenever it changes for this site."""
+
+    head_version: Count
+    head_digest: Digest
+    round_seconds: Seconds
+    heartbeat_seconds: Seconds
+    run: Digest | None = None
+    """The current run, if this site is in its sample."""
+    upload_state: UploadState = UploadState.PENDING
+    is_in_next_sample: bool = False
+    model_bytes: Count = 0
+
+
+class Endpoints(Message, frozen=True):
+    """The nodes that currently follow the leader, aggregators included."""
+
+    endpoints: tuple[Endpoint, ...]
+
+
+class KeysRequest(Message, frozen=True):
+    descriptor: bytes
+    signed_policy: bytes
+    seconds_left: Seconds
+    """Time until the upload deadline."""
+
+
+class SharesRequest(Message, frozen=True):
+    """Signed keys of this site's neighbours and of the committee, in position order."""
+
+    run: Digest
+    positions: bytes
+    signed_keys: bytes
+
+
+class MemberKeys(Message, frozen=True):
+    """For committee members: the share encryption key of every participant."""
+
+    run: Digest
+    participants: bytes
+    share_keys: bytes
+
+
+class UploadRequest(Message, frozen=True):
+    run: Digest
+    participants: bytes
+    encoding: bytes
+
+
+class ConfirmRequest(Message, frozen=True):
+    run: Digest
+    statement: Statement
+
+
+class RevealRequest(Message, frozen=True):
+    """`ciphertexts` holds one encrypted share for each participant, in position order."""
+
+    run: Digest
+    statement: Statement
+    certificate: Certificate
+    ciphertexts: bytes
+
+
+class Report(Message, frozen=True, kw_only=True):
+    """The heartbeat. Rates are in bytes a second; 0 means not measured."""
+
+    run: Digest | None = None
+    target_version: Count = 0
+    download_bytes_left: Count = 0
+    """Bytes still to fetch until the site holds `target_version`."""
+    upload_bytes_left: Count | None = None
+    """None before the upload starts; 0 once a node holds all of it."""
+    download_rate: Count = 0
+    upload_rate: Count = 0
+
+
+class KeysAnswer(Message, frozen=True):
+    run: Digest
+    mask_key: PublicKey
+    share_key: PublicKey
+    signature: Signature
+
+
+class SharesAnswer(Message, frozen=True):
+    run: Digest
+    bundle: bytes
+
+
+class Confirmation(Message, frozen=True):
+    run: Digest
+    signature: Signature
+
+
+class RevealAnswer(Message, frozen=True):
+    """One share for each participant, in position order; zeros where decryption failed."""
+
+    run: Digest
+    shares: bytes
+
+    def __repr__(self) -> str:
+        return f"RevealAnswer(run={self.run.hex()})"
+
+
+class Withdrawal(Message, frozen=True):
+    """The site will not upload in this run. After a training failure it still serves as a member."""
+
+    run: Digest
+    reason: WithdrawalReason
+
+
+Request = KeysRequest | SharesRequest | MemberKeys | UploadRequest | ConfirmRequest | RevealRequest
+Answer = KeysAnswer | SharesAnswer | Confirmation | RevealAnswer | Withdrawal
+NodeMessage = Status | Endpoints | Request
+SiteMessage = Report | Answer

@@ -1,0 +1,136 @@
+"""A model as the bytes of a safetensors file, and its parameters as one flat vector.
+
+Every version has the header of version 0, so a version's bytes follow from its values alone.
+The flat vector lists the tensors in the order of their data offsets, ties broken by name.
+"""
+
+import json
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import ml_dtypes
+import numpy as np
+from numpy.typing import NDArray
+
+from secagg.errors import ProtocolError
+from secagg.protocol.wire import BytesLike
+
+MAX_TENSOR_COUNT = 4096
+MAX_HEADER_BYTES = 16 * 2**20
+DTYPES: dict[str, np.dtype[Any]] = {
+    "F64": np.dtype("<f8"),
+    "F32": np.dtype("<f4"),
+    "F16": np.dtype("<f2"),
+    "BF16": np.dtype(ml_dtypes.bfloat16),
+    "I64": np.dtype("<i8"),
+    "I32": np.dtype("<i4"),
+    "I16": np.dtype("<i2"),
+    "I8": np.dtype("i1"),
+    "U64": np.dtype("<u8"),
+    "U32": np.dtype("<u4"),
+    "U16": np.dtype("<u2"),
+    "U8": np.dtype("u1"),
+    "BOOL": np.dtype(np.bool_),
+}
+
+
+@dataclass(frozen=True)
+class Tensor:
+    name: str
+    dtype: np.dtype[Any]
+    shape: tuple[int, ...]
+    size: int
+    byte_offset: int
+    """Offset of the data in the file."""
+    vector_offset: int
+    """Index of the first value in the flat vector."""
+
+    @property
+    def is_integer(self) -> bool:
+        return self.dtype.kind in "iub"
+
+
+@dataclass(frozen=True)
+class Segment:
+    """The values `start:stop` of one flattened tensor."""
+
+    tensor_index: int
+    start: int
+    stop: int
+    vector_offset: int
+
+
+class Model:
+    """Views into `data`, which are writable if `data` is."""
+
+    def __init__(self, data: BytesLike) -> None:
+        self.data = memoryview(data)
+        self.header_bytes = 8 + int.from_bytes(self.data[:8], "little")
+        self.tensors = _parse_header(self.data, self.header_bytes)
+        self.parameter_count = sum(tensor.size for tensor in self.tensors)
+        self._vector_ends = np.cumsum([tensor.size for tensor in self.tensors])
+
+    def get_values(self, tensor_index: int) -> NDArray[Any]:
+        """Return the flattened tensor."""
+        tensor = self.tensors[tensor_index]
+        return np.frombuffer(self.data, tensor.dtype, tensor.size, tensor.byte_offset)
+
+    def copy_arrays(self) -> dict[str, NDArray[Any]]:
+        return {
+            tensor.name: self.get_values(index).reshape(tensor.shape).copy()
+            for index, tensor in enumerate(self.tensors)
+        }
+
+    def allocate_successor(self) -> "Model":
+        """Return a writable model with the same header and undefined values."""
+        data = np.empty(len(self.data), dtype=np.uint8).data
+        data[: self.header_bytes] = self.data[: self.header_bytes]
+        return Model(data)
+
+    def iterate_segments(self, start: int, stop: int) -> Iterator[Segment]:
+        """Split the range `start:stop` of the flat vector at tensor boundaries."""
+        while start < stop:
+            index = int(np.searchsorted(self._vector_ends, start, side="right"))
+            tensor = self.tensors[index]
+            end = min(stop, tensor.vector_offset + tensor.size)
+            yield Segment(index, start - tensor.vector_offset, end - tensor.vector_offset, start)
+            start = end
+
+
+def split_range(size: int, block_size: int) -> list[tuple[int, int]]:
+    return [(start, min(start + block_size, size)) for start in range(0, size, block_size)]
+
+
+def _parse_header(data: memoryview, header_bytes: int) -> list[Tensor]:
+    if header_bytes > min(len(data), MAX_HEADER_BYTES):
+        raise ProtocolError(f"invalid safetensors file: the header claims {header_bytes} bytes")
+    tensors = []
+    byte_offset, vector_offset = header_bytes, 0
+    try:
+        header = json.loads(bytes(data[8:header_bytes]))
+        header.pop("__metadata__", None)
+        if len(header) > MAX_TENSOR_COUNT:
+            raise ValueError(f"tensor_count={len(header)}, expected at most {MAX_TENSOR_COUNT}")
+        for name in sorted(header, key=lambda name: (header[name]["data_offsets"], name)):
+            entry = header[name]
+            if entry["dtype"] not in DTYPES:
+                raise ValueError(
+                    f"tensor {name!r} has dtype {entry['dtype']}, expected one of {list(DTYPES)}"
+                )
+            dtype, shape = DTYPES[entry["dtype"]], tuple(entry["shape"])
+            if not all(type(length) is int and length >= 0 for length in shape):
+                raise ValueError(f"tensor {name!r} has shape {shape}")
+            size = math.prod(shape)
+            tensors.append(Tensor(name, dtype, shape, size, byte_offset, vector_offset))
+            start = byte_offset - header_bytes
+            if entry["data_offsets"] != [start, start + size * dtype.itemsize]:
+                raise ValueError(f"data_offsets of tensor {name!r} do not match its shape")
+            byte_offset += size * dtype.itemsize
+            vector_offset += size
+    except (ValueError, KeyError, TypeError, AttributeError, RecursionError) as error:
+        raise ProtocolError(f"invalid safetensors file: {error}") from None
+    if byte_offset != len(data):
+        raise ProtocolError(f"invalid safetensors file: {len(data)} bytes, expected {byte_offset}")
+    return tensors

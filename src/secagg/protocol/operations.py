@@ -1,0 +1,112 @@
+"""Documents of the operator interface: commands, the attempt log and the status report."""
+
+from enum import StrEnum
+
+from secagg.protocol.settings import Settings
+from secagg.protocol.wire import Document
+
+
+class AbortReason(StrEnum):
+    TOO_FEW_KEYS = "too_few_keys"
+    TOO_FEW_PARTICIPANTS = "too_few_participants"
+    TOO_FEW_SURVIVORS = "too_few_survivors"
+    TOO_FEW_MEMBERS = "too_few_members"
+    RETRY_RULE = "retry_rule"
+    DEADLINE_PASSED = "deadline_passed"
+    UPDATE_SCALE_CHANGED = "update_scale_changed"
+    CHECKSUM_MISMATCH = "checksum_mismatch"
+
+
+class Exclusion(StrEnum):
+    """Why a sampled site is not a survivor."""
+
+    NOT_CONNECTED = "not_connected"
+    DISCONNECTED = "disconnected"
+    LINK_TOO_SLOW = "link_too_slow"
+    MISSED_DEADLINE = "missed_deadline"
+    TRAINING_FAILED = "training_failed"
+    RESTARTED = "restarted"
+    REFUSED_REQUEST = "refused_request"
+
+
+class AttemptRecord(Document, frozen=True, kw_only=True):
+    """The outcome of an ended attempt. Times are Unix seconds of the cluster clock."""
+
+    attempt: int
+    base_version: int
+    version: int | None = None
+    """The published version; None after an abort."""
+    abort_reason: AbortReason | None = None
+    abort_message: str | None = None
+    opened_at: float
+    upload_cutoff_at: float | None = None
+    """When the leader last waited for a site that it then left out; None if it left out none."""
+    ended_at: float
+    sampled_count: int
+    survivor_count: int
+    exclusions: dict[Exclusion, bytes]
+    """Roster indexes, packed by `pack_indexes`."""
+    modulus_bits: int
+    mask_degree: int
+
+
+class Command(Document, frozen=True, tag=True):
+    pass
+
+
+class ChangeSettings(Command, frozen=True):
+    """Takes effect from the next attempt."""
+
+    settings: Settings
+
+
+class ChangeMembership(Command, frozen=True):
+    """Installs a later roster, a later policy or both, from the next attempt."""
+
+    signed_roster: bytes | None = None
+    signed_policy: bytes | None = None
+
+
+class AllowRetry(Command, frozen=True):
+    """Waives the retry rule for the survivor sets revealed so far on the current base version."""
+
+
+OperatorCommand = ChangeSettings | ChangeMembership | AllowRetry
+
+
+class NodeStatus(Document, frozen=True, kw_only=True):
+    name: str
+    is_replica: bool
+    is_connected: bool
+    """Whether a worker of the node follows the leader."""
+    site_count: int
+
+
+class AttemptStatus(Document, frozen=True, kw_only=True):
+    attempt: int
+    run_kind: str
+    phase: str
+    opened_at: float
+    upload_deadline: float
+    deadline: float
+    site_counts: dict[str, int]
+    """Sampled sites by state: connected, downloading, training, uploading, committed or an
+    `Exclusion`."""
+
+
+class ClusterStatus(Document, frozen=True, kw_only=True):
+    """What the leader knows now. Only a leader produces it."""
+
+    time: float
+    leader: str
+    epoch: int
+    head_version: int
+    settings: Settings
+    signed_policy: bytes
+    roster_digest: bytes
+    connected_site_count: int
+    nodes: tuple[NodeStatus, ...]
+    attempt: AttemptStatus | None
+    waiting_reason: str | None
+    """Why no attempt is open."""
+    last_attempt: AttemptRecord | None

@@ -1,0 +1,31 @@
+"""Operational settings. They affect timing and precision, never privacy, and are not signed."""
+
+from secagg.protocol.wire import Document
+
+
+class Settings(Document, frozen=True, kw_only=True):
+    round_seconds: float = 600.0
+    """8 to 86,400. An attempt publishes or aborts within this time."""
+    back_to_back: bool = False
+    max_versions: int | None = None
+    """No attempt opens once this version is published."""
+    modulus_bits: int = 32
+    """16 to 32."""
+    metrics: tuple[str, ...] = ("loss",)
+    """Names of the training metrics that are averaged under the masks; at most 32."""
+    paused: bool = False
+
+    @property
+    def silence_seconds(self) -> float:
+        """A connection that carries no message for this long is treated as lost."""
+        return min(max(self.round_seconds / 40, 2.0), 15.0)
+
+    @property
+    def heartbeat_seconds(self) -> float:
+        return self.silence_seconds / 5
+
+    @property
+    def upload_window_seconds(self) -> float:
+        """Time from opening to the upload deadline. The rest is for unmasking and one failover."""
+        reserve_seconds = max(self.round_seconds / 20, min(self.round_seconds * 0.4, 6.0))
+        return self.round_seconds - reserve_seconds

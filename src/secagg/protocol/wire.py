@@ -1,0 +1,98 @@
+"""Serialization shared by the wire and the disk: one format version byte, then MessagePack."""
+
+from collections.abc import Iterable
+from typing import Annotated, Any, TypeVar, cast, overload
+
+import msgspec
+import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
+
+from secagg.errors import ProtocolError
+
+FORMAT_VERSION = 1
+DIGEST_BYTES = 32
+
+Digest = Annotated[bytes, msgspec.Meta(min_length=DIGEST_BYTES, max_length=DIGEST_BYTES)]
+Count = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
+BytesLike = bytes | bytearray | memoryview
+Flags = NDArray[np.bool_]
+
+T = TypeVar("T")
+_decoders: dict[Any, msgspec.msgpack.Decoder[Any]] = {}
+
+
+class Document(msgspec.Struct, frozen=True, dict=True):
+    """An immutable record. `dict=True` allows `functools.cached_property`."""
+
+
+class BlobRef(Document, frozen=True):
+    """The name of an immutable blob. `attempt` is 0 for rosters and the initial model."""
+
+    attempt: Count
+    digest: Digest
+    size: Count
+
+
+def encode(value: object) -> bytes:
+    return bytes([FORMAT_VERSION]) + msgspec.msgpack.encode(value)
+
+
+@overload
+def decode(data: BytesLike, expected_type: type[T]) -> T: ...
+@overload
+def decode(data: BytesLike, expected_type: Any) -> Any: ...
+def decode(data: BytesLike, expected_type: Any) -> Any:
+    if len(data) == 0 or data[0] != FORMAT_VERSION:
+        actual = data[0] if len(data) else "missing"
+        raise ProtocolError(
+            f"cannot decode document: format_version={actual}, expected {FORMAT_VERSION}; "
+            "upgrade secagg if the document comes from a later release"
+        )
+    if expected_type not in _decoders:
+        _decoders[expected_type] = msgspec.msgpack.Decoder(expected_type)
+    try:
+        return _decoders[expected_type].decode(memoryview(data)[1:])
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise ProtocolError(f"cannot decode document: {error}") from None
+
+
+def compute_digest(data: BytesLike) -> bytes:
+    return blake3(data).digest()
+
+
+def create_blob_ref(attempt: int, data: BytesLike) -> BlobRef:
+    return BlobRef(attempt, compute_digest(data), len(data))
+
+
+def pack_flags(flags: Flags) -> bytes:
+    """Return a bitmap in which position i is bit `i % 8` of byte `i // 8`."""
+    return np.packbits(flags, bitorder="little").tobytes()
+
+
+def pack_positions(positions: Iterable[int], size: int) -> bytes:
+    flags = np.zeros(size, dtype=np.bool_)
+    flags[list(positions)] = True
+    return pack_flags(flags)
+
+
+def unpack_flags(bitmap: bytes, size: int) -> Flags:
+    """Inverse of `pack_flags`. Padding must be zero, so that a set has exactly one bitmap."""
+    bits = np.unpackbits(np.frombuffer(bitmap, dtype=np.uint8), bitorder="little")
+    if len(bitmap) != (size + 7) // 8 or bits[size:].any():
+        raise ProtocolError(f"bitmap of {len(bitmap)} bytes does not encode {size} positions")
+    return bits[:size].view(np.bool_)
+
+
+def list_positions(flags: Flags) -> list[int]:
+    return cast(list[int], np.flatnonzero(flags).tolist())
+
+
+def pack_indexes(indexes: Iterable[int]) -> bytes:
+    return np.fromiter(indexes, dtype="<u4").tobytes()
+
+
+def unpack_indexes(data: bytes) -> list[int]:
+    if len(data) % 4:
+        raise ProtocolError(f"index array has {len(data)} bytes, expected a multiple of 4")
+    return cast(list[int], np.frombuffer(data, dtype="<u4").tolist())

@@ -1,0 +1,105 @@
+"""The one model version that a site holds on disk, and its resumable downloads."""
+
+import os
+from pathlib import Path
+from typing import Protocol
+
+from secagg.errors import ProtocolError
+from secagg.protocol.delta import apply_delta
+from secagg.protocol.manifest import Manifest
+from secagg.protocol.model import Model
+from secagg.protocol.wire import BlobRef, BytesLike, compute_digest
+from secagg.storage.blobs import map_file
+
+
+class ModelCache(Protocol):
+    """`get_held_version`, `install_model` and `install_delta` may block; they run in a thread."""
+
+    def get_held_version(self) -> tuple[int, bytes] | None:
+        """Return the version number and the digest of the held model."""
+
+    def get_model(self) -> Model:
+        """Return the held model, read-only."""
+
+    def get_downloaded_size(self, blob: BlobRef) -> int:
+        """Return the offset at which the download of `blob` continues."""
+
+    def append_download(self, blob: BlobRef, data: bytes) -> None: ...
+
+    def install_model(self, manifest: Manifest) -> None:
+        """Hold the downloaded `manifest.model`, and discard the download in every case.
+
+        Raises ProtocolError if the digest differs.
+        """
+
+    def install_delta(self, manifest: Manifest) -> None:
+        """Like `install_model`, from the held model and the downloaded `manifest.delta`."""
+
+
+def verify_blob(blob: BlobRef, data: BytesLike, description: str) -> None:
+    if compute_digest(data) != blob.digest:
+        raise ProtocolError(f"{description} does not match digest {blob.digest.hex()}")
+
+
+class DiskModelCache:
+    """Nothing is fsynced: the held model is verified at start, and can be downloaded again."""
+
+    def __init__(self, directory: Path) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        self._directory = directory
+        self._held: tuple[int, bytes, Model] | None = None
+
+    def get_held_version(self) -> tuple[int, bytes] | None:
+        if self._held is None:
+            for path in self._directory.glob("*.safetensors"):
+                version, _, digest = path.stem.partition("-")
+                data = map_file(path)
+                if compute_digest(data).hex() == digest:
+                    self._held = (int(version), bytes.fromhex(digest), Model(data))
+        return self._held[:2] if self._held else None
+
+    def get_model(self) -> Model:
+        if self._held is None:
+            raise LookupError("the site holds no model")
+        return self._held[2]
+
+    def get_downloaded_size(self, blob: BlobRef) -> int:
+        path = self._get_download_path(blob)
+        return path.stat().st_size if path.exists() else 0
+
+    def append_download(self, blob: BlobRef, data: bytes) -> None:
+        with self._get_download_path(blob).open("ab") as file:
+            file.write(data)
+
+    def install_model(self, manifest: Manifest) -> None:
+        path = self._get_download_path(manifest.model)
+        try:
+            verify_blob(manifest.model, map_file(path), f"model of version {manifest.version}")
+            self._hold_file(manifest, path)
+        finally:
+            path.unlink(missing_ok=True)
+
+    def install_delta(self, manifest: Manifest) -> None:
+        if manifest.delta is None:
+            raise ProtocolError(f"version {manifest.version} has no delta")
+        path = self._get_download_path(manifest.delta)
+        try:
+            delta = map_file(path)
+            verify_blob(manifest.delta, delta, f"delta of version {manifest.version}")
+            model = apply_delta(self.get_model(), delta)
+        finally:
+            path.unlink(missing_ok=True)
+        verify_blob(manifest.model, model.data, f"rebuilt model of version {manifest.version}")
+        path.write_bytes(model.data)
+        self._hold_file(manifest, path)
+
+    def _get_download_path(self, blob: BlobRef) -> Path:
+        return self._directory / f"{blob.digest.hex()}.part"
+
+    def _hold_file(self, manifest: Manifest, source_path: Path) -> None:
+        path = self._directory / f"{manifest.version}-{manifest.model.digest.hex()}.safetensors"
+        os.replace(source_path, path)
+        self._held = (manifest.version, manifest.model.digest, Model(map_file(path)))
+        for other_path in self._directory.iterdir():
+            if other_path != path:
+                other_path.unlink()

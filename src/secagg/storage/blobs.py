@@ -1,0 +1,150 @@
+"""Immutable files named by their digest: `ATTEMPT/DIGEST` under one directory.
+
+Invariant: a file gets its name only after its bytes are fsynced, and is read only after its digest
+was verified. Every process of a node opens the same directory. All methods block.
+"""
+
+import logging
+import mmap
+import os
+import shutil
+import tempfile
+import time
+from collections.abc import Collection
+from pathlib import Path
+from types import TracebackType
+from typing import Self
+
+from blake3 import blake3
+
+from secagg.errors import ProtocolError
+from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, create_blob_ref
+from secagg.storage.files import TEMPORARY_SUFFIX, sync_directory
+
+logger = logging.getLogger(__name__)
+
+VERIFICATION_VALID_SECONDS = 60.0
+MAX_VERIFICATION_COUNT = 1024
+
+
+def map_file(path: Path) -> memoryview:
+    """Return the file's bytes, read-only. The mapping ends with the last reference to it."""
+    with path.open("rb") as file:
+        if os.fstat(file.fileno()).st_size == 0:
+            return memoryview(b"")
+        return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+
+
+class BlobWriter:
+    """Writes one blob in pieces. Leaving the context without `commit` discards it."""
+
+    def __init__(self, path: Path, blob: BlobRef) -> None:
+        self._path, self._blob = path, blob
+        path.parent.mkdir(parents=True, exist_ok=True)
+        descriptor, name = tempfile.mkstemp(TEMPORARY_SUFFIX, ".", path.parent)
+        self._temporary_path = Path(name)
+        self._file = open(descriptor, "wb")  # noqa: SIM115 - closed by __exit__
+        self._hasher = blake3()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, kind: object, error: object, traceback: TracebackType | None) -> None:
+        self._temporary_path.unlink(missing_ok=True)
+        self._file.close()
+
+    def write(self, data: BytesLike) -> None:
+        self._hasher.update(data)
+        self._file.write(data)
+
+    def commit(self) -> None:
+        if self._hasher.digest() != self._blob.digest:
+            raise ProtocolError(f"received bytes do not match blob {self._blob.digest.hex()}")
+        self._file.flush()
+        os.fsync(self._file.fileno())
+        os.replace(self._temporary_path, self._path)
+        _sync_name(self._path)
+
+
+def _sync_name(path: Path) -> None:
+    sync_directory(path.parent)
+    sync_directory(path.parent.parent)
+
+
+class BlobStore:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self._verified_at: dict[tuple[bytes, int, int, int], float] = {}
+
+    def get_path(self, attempt: int, digest: bytes) -> Path:
+        return self.directory / str(attempt) / digest.hex()
+
+    def has_blob(self, blob: BlobRef) -> bool:
+        """Whether a file of the right size exists. Its content is not verified."""
+        try:
+            return self.get_path(blob.attempt, blob.digest).stat().st_size == blob.size
+        except FileNotFoundError:
+            return False
+
+    def create_writer(self, blob: BlobRef) -> BlobWriter:
+        return BlobWriter(self.get_path(blob.attempt, blob.digest), blob)
+
+    def write_blob(self, attempt: int, data: BytesLike) -> BlobRef:
+        blob = create_blob_ref(attempt, data)
+        with self.create_writer(blob) as writer:
+            writer.write(data)
+            writer.commit()
+        return blob
+
+    def sync_blob(self, blob: BlobRef) -> None:
+        """Make the name durable; the process that renamed the file may not have done so yet."""
+        _sync_name(self.get_path(blob.attempt, blob.digest))
+
+    def read_blob(self, attempt: int, digest: bytes) -> memoryview | None:
+        """Return the verified bytes, or None if the blob is missing. A corrupt file is set aside."""
+        path = self.get_path(attempt, digest)
+        try:
+            status = path.stat()
+            data = map_file(path)
+        except FileNotFoundError:
+            return None
+        key = (digest, status.st_ino, status.st_size, status.st_ctime_ns)
+        now = time.monotonic()
+        if now - self._verified_at.get(key, float("-inf")) > VERIFICATION_VALID_SECONDS:
+            if compute_digest(data) != digest:
+                logger.error("blob %s is corrupt; it will be fetched from a peer", path)
+                # The damaged copy may be the last one, so it is kept for manual recovery.
+                path.replace(path.with_suffix(".corrupt"))
+                return None
+            if len(self._verified_at) >= MAX_VERIFICATION_COUNT:
+                self._verified_at.clear()
+            self._verified_at[key] = now
+        return data
+
+    def delete_blob(self, blob: BlobRef) -> None:
+        self.get_path(blob.attempt, blob.digest).unlink(missing_ok=True)
+
+    def list_attempts(self) -> list[int]:
+        if not self.directory.exists():
+            return []
+        return sorted(int(name) for name in os.listdir(self.directory) if name.isdecimal())
+
+    def prune_attempt(self, attempt: int, kept_digests: Collection[bytes]) -> None:
+        """Delete the files of an ended attempt, except those of `kept_digests`."""
+        attempt_directory = self.directory / str(attempt)
+        if not kept_digests:
+            shutil.rmtree(attempt_directory, ignore_errors=True)
+            return
+        kept_names = {digest.hex() for digest in kept_digests}
+        for path in attempt_directory.glob("*"):
+            # A recent temporary file may be the repair of a kept blob.
+            is_temporary = path.suffix == TEMPORARY_SUFFIX
+            if path.stem not in kept_names and not (is_temporary and _is_recent(path)):
+                path.unlink(missing_ok=True)
+
+
+def _is_recent(path: Path) -> bool:
+    try:
+        return time.time() - path.stat().st_mtime < 600
+    except FileNotFoundError:
+        return True
