@@ -1,0 +1,143 @@
+"""Mask expansion, the linear checksum and bit packing: the loops over every model parameter.
+
+All backends return identical bits. The fastest one that the CPU supports is selected at import,
+unless the environment variable SECAGG_KERNEL names another, such as `library`. The C backends
+release the GIL, so threads may process disjoint arrays in parallel.
+
+Arrays are one-dimensional and need no alignment. An array that is modified must be contiguous.
+"""
+
+import mmap
+import os
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from secagg.errors import SecaggError
+from secagg.protocol.kernel.backends import select_backend
+from secagg.protocol.kernel.library import CHECKSUM_PRIME, SEED_BYTES, get_packed_size
+
+__all__ = [
+    "CHECKSUM_PRIME",
+    "SEED_BYTES",
+    "KernelArgumentError",
+    "add_masks",
+    "add_packed",
+    "compute_checksum",
+    "get_backend_name",
+    "get_packed_size",
+    "pack_words",
+]
+
+_MAX_OFFSET = 2**63 - 1
+_backend = select_backend(os.environ.get("SECAGG_KERNEL"))
+
+
+class KernelArgumentError(SecaggError, ValueError):
+    """An argument of a kernel function has an invalid type, size or value."""
+
+
+def get_backend_name() -> str:
+    """Return `vaes512`, `vaes256`, `aesni` or `library`."""
+    return _backend.name
+
+
+def add_masks(
+    words: NDArray[np.uint32], word_offset: int, added_seeds: bytes, subtracted_seeds: bytes
+) -> None:
+    """Add to or subtract from `words[i]` word `word_offset + i` of each seed's mask, mod 2^32.
+
+    Seeds are concatenated AES-128 keys. The mask of a seed is its AES-128-CTR keystream, with a
+    128-bit big-endian counter that starts at 0, read as little-endian uint32.
+    """
+    _validate_accumulator(words)
+    word_offset = _validate_integer("word_offset", word_offset, 0, _MAX_OFFSET)
+    for name, seeds in (("added_seeds", added_seeds), ("subtracted_seeds", subtracted_seeds)):
+        if len(seeds) % SEED_BYTES:
+            raise KernelArgumentError(
+                f"{name} has {len(seeds)} bytes, expected a multiple of {SEED_BYTES}"
+            )
+    _backend.add_masks(words, word_offset, added_seeds, subtracted_seeds)
+
+
+def compute_checksum(values: NDArray[np.int64], index_offset: int, seed: bytes) -> int:
+    """Return the sum of `c[index_offset + i] * values[i]` mod CHECKSUM_PRIME, non-negative.
+
+    `c[j]` is the low 61 bits of little-endian uint64 number `j` of the keystream of `seed`.
+    """
+    _validate_array("values", values, np.int64)
+    index_offset = _validate_integer("index_offset", index_offset, 0, _MAX_OFFSET)
+    if len(seed) != SEED_BYTES:
+        raise KernelArgumentError(f"seed has {len(seed)} bytes, expected {SEED_BYTES}")
+    return _backend.compute_checksum(np.ascontiguousarray(values), index_offset, seed)
+
+
+def pack_words(words: NDArray[np.uint32], width: int) -> bytes | memoryview:
+    """Return the low `width` bits of each word, least significant bit first, zero-padded.
+
+    At width 32 the result is a view that shares memory with a contiguous `words`.
+    """
+    _validate_array("words", words, np.uint32)
+    width = _validate_integer("width", width, 1, 32)
+    if width == 32:
+        return np.ascontiguousarray(words, "<u4").view(np.uint8).data
+    return _backend.pack_words(np.ascontiguousarray(words), width)
+
+
+def add_packed(
+    words: NDArray[np.uint32],
+    packed: bytes | bytearray | memoryview | mmap.mmap | NDArray[np.uint8],
+    width: int,
+    shift: int,
+    *,
+    subtract: bool = False,
+) -> None:
+    """Add to or subtract from `words[i]` value `i` of `packed`, shifted left, mod 2^32.
+
+    `packed` has the format and the exact size that `pack_words` returns, and must not overlap
+    `words`. Its padding bits are ignored.
+    """
+    _validate_accumulator(words)
+    width = _validate_integer("width", width, 1, 32)
+    shift = _validate_integer("shift", shift, 0, 31)
+    expected_size = get_packed_size(len(words), width)
+    # Explicit release: a traceback that referenced a view would prevent closing an mmap.
+    with memoryview(packed) as view:  # type: ignore[arg-type]  # NumPy stubs need Python 3.12.
+        if view.nbytes != expected_size:
+            raise KernelArgumentError(
+                f"packed has {view.nbytes} bytes, expected {expected_size} for "
+                f"word_count={len(words)} and width={width}"
+            )
+        if not view.c_contiguous:
+            raise KernelArgumentError("packed is strided, expected a contiguous buffer")
+        if expected_size:
+            with view.cast("B") as byte_view:
+                _backend.add_packed(words, byte_view, width, shift, subtract)
+
+
+def _validate_array(name: str, array: object, dtype: type[np.integer[Any]]) -> None:
+    if not isinstance(array, np.ndarray):
+        raise KernelArgumentError(f"{name} has type {type(array).__name__}, expected ndarray")
+    if array.dtype != dtype or array.ndim != 1:
+        raise KernelArgumentError(
+            f"{name} has dtype={array.dtype} and ndim={array.ndim}, "
+            f"expected dtype={dtype.__name__} and ndim=1"
+        )
+
+
+def _validate_accumulator(words: NDArray[np.uint32]) -> None:
+    _validate_array("words", words, np.uint32)
+    flags = words.flags
+    if not (flags.writeable and flags.c_contiguous):
+        raise KernelArgumentError(
+            f"words has writeable={flags.writeable} and c_contiguous={flags.c_contiguous}, "
+            "expected both to be True"
+        )
+
+
+def _validate_integer(name: str, value: object, minimum: int, maximum: int) -> int:
+    """Return `value` as a Python integer, because arithmetic on a NumPy scalar can overflow."""
+    if not isinstance(value, int | np.integer) or not minimum <= int(value) <= maximum:
+        raise KernelArgumentError(f"{name}={value!r}, expected an integer in {minimum}..{maximum}")
+    return int(value)

@@ -1,0 +1,25 @@
+import numpy as np
+from numpy.typing import NDArray
+
+def list_variants() -> list[str]: ...
+def add_masks(
+    variant: str,
+    words: NDArray[np.uint32],
+    word_offset: int,
+    added_seeds: bytes,
+    subtracted_seeds: bytes,
+    /,
+) -> None: ...
+def compute_checksum(
+    variant: str, values: NDArray[np.int64], index_offset: int, seed: bytes, /
+) -> int: ...
+def pack_words(variant: str, words: NDArray[np.uint32], width: int, /) -> bytes: ...
+def add_packed(
+    variant: str,
+    words: NDArray[np.uint32],
+    packed: memoryview,
+    width: int,
+    shift: int,
+    subtract: bool,
+    /,
+) -> None: ...

@@ -1,0 +1,57 @@
+"""Discovery and selection of the kernel implementations that can run on this machine."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from importlib.util import find_spec
+
+import numpy as np
+from numpy.typing import NDArray
+
+from secagg.errors import ConfigurationError
+from secagg.protocol.kernel import library
+
+
+@dataclass(frozen=True)
+class Backend:
+    name: str
+    add_masks: Callable[[NDArray[np.uint32], int, bytes, bytes], None]
+    compute_checksum: Callable[[NDArray[np.int64], int, bytes], int]
+    pack_words: Callable[[NDArray[np.uint32], int], bytes]
+    add_packed: Callable[[NDArray[np.uint32], memoryview, int, int, bool], None]
+
+
+def list_backends() -> dict[str, Backend]:
+    """Return the usable backends by name, fastest first. The C extension is optional."""
+    backends = {}
+    if find_spec("secagg.protocol.kernel._native"):
+        from secagg.protocol.kernel import _native
+
+        for name in _native.list_variants():
+            backends[name] = Backend(
+                name,
+                partial(_native.add_masks, name),
+                partial(_native.compute_checksum, name),
+                partial(_native.pack_words, name),
+                partial(_native.add_packed, name),
+            )
+    backends["library"] = Backend(
+        "library",
+        library.add_masks,
+        library.compute_checksum,
+        library.pack_words,
+        library.add_packed,
+    )
+    return backends
+
+
+def select_backend(name: str | None) -> Backend:
+    """Return the backend called `name`, or the fastest one if `name` is None or empty."""
+    backends = list_backends()
+    if not name:
+        return next(iter(backends.values()))
+    if name not in backends:
+        raise ConfigurationError(
+            f"SECAGG_KERNEL={name!r} is not available, expected one of {list(backends)}"
+        )
+    return backends[name]

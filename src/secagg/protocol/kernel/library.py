@@ -1,0 +1,112 @@
+"""The kernel operations on `cryptography` and NumPy.
+
+This is the reference for the C extension, and the backend where the extension is unavailable.
+Arguments are validated by the package's public functions.
+"""
+
+from typing import Final
+
+import numpy as np
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+from numpy.typing import NDArray
+
+SEED_BYTES: Final = 16
+CHECKSUM_PRIME: Final = 2**61 - 1
+
+_BLOCK_BYTES = 16
+# Elements processed at a time, so that temporaries stay in the L2 cache. A multiple of 8.
+_TILE_LENGTH = 32768
+_ZEROS = memoryview(bytes(8 * _TILE_LENGTH))
+# A product of two limbs is at most 2^44 in magnitude, so a tile's dot product fits in int64.
+_LIMB_BITS = 22
+# Eight packed values occupy exactly `width` bytes.
+_GROUP_LENGTH = 8
+
+
+class _Keystream:
+    """Sequential reader of the AES-128-CTR keystream of `seed`, starting at `byte_offset`."""
+
+    def __init__(self, seed: bytes, byte_offset: int) -> None:
+        block_index, skipped_bytes = divmod(byte_offset, _BLOCK_BYTES)
+        counter = block_index.to_bytes(_BLOCK_BYTES, "big")
+        self._encryptor = Cipher(algorithms.AES128(seed), modes.CTR(counter)).encryptor()
+        self._encryptor.update(_ZEROS[:skipped_bytes])
+
+    def read_bytes(self, byte_count: int) -> bytes:
+        return self._encryptor.update(_ZEROS[:byte_count])
+
+
+def add_masks(
+    words: NDArray[np.uint32], word_offset: int, added_seeds: bytes, subtracted_seeds: bytes, /
+) -> None:
+    for seeds, operation in ((added_seeds, np.add), (subtracted_seeds, np.subtract)):
+        for seed_start in range(0, len(seeds), SEED_BYTES):
+            keystream = _Keystream(seeds[seed_start : seed_start + SEED_BYTES], 4 * word_offset)
+            for start in range(0, len(words), _TILE_LENGTH):
+                tile = words[start : start + _TILE_LENGTH]
+                operation(tile, np.frombuffer(keystream.read_bytes(tile.nbytes), "<u4"), out=tile)
+
+
+def _split_limbs(values: NDArray[np.int64]) -> list[NDArray[np.int64]]:
+    """Return three limbs, least significant first. The last one carries the sign."""
+    limb_mask = 2**_LIMB_BITS - 1
+    return [values & limb_mask, (values >> _LIMB_BITS) & limb_mask, values >> (2 * _LIMB_BITS)]
+
+
+def compute_checksum(values: NDArray[np.int64], index_offset: int, seed: bytes, /) -> int:
+    keystream = _Keystream(seed, 8 * index_offset)
+    total = 0
+    for start in range(0, len(values), _TILE_LENGTH):
+        tile = values[start : start + _TILE_LENGTH]
+        coefficients = np.frombuffer(keystream.read_bytes(tile.nbytes), "<i8") & CHECKSUM_PRIME
+        value_limbs = _split_limbs(tile)
+        for i, coefficient_limb in enumerate(_split_limbs(coefficients)):
+            for j, value_limb in enumerate(value_limbs):
+                total += int(np.dot(coefficient_limb, value_limb)) << (_LIMB_BITS * (i + j))
+    return total % CHECKSUM_PRIME
+
+
+def get_packed_size(word_count: int, width: int) -> int:
+    """Return the number of bytes that `word_count` packed values of `width` bits occupy."""
+    return (word_count * width + 7) // 8
+
+
+def pack_words(words: NDArray[np.uint32], width: int, /) -> bytes:
+    parts = []
+    for start in range(0, len(words), _TILE_LENGTH):
+        tile = words[start : start + _TILE_LENGTH] & np.uint32(2**width - 1)
+        groups = np.zeros((-(-len(tile) // _GROUP_LENGTH), 4), "<u8")
+        for lane in range(_GROUP_LENGTH):
+            values = tile[lane::_GROUP_LENGTH].astype(np.uint64)
+            column, bit_offset = divmod(lane * width, 64)
+            groups[: len(values), column] |= values << np.uint64(bit_offset)
+            if bit_offset + width > 64:
+                groups[: len(values), column + 1] |= values >> np.uint64(64 - bit_offset)
+        parts.append(
+            groups.view(np.uint8)[:, :width].tobytes()[: get_packed_size(len(tile), width)]
+        )
+    return b"".join(parts)
+
+
+def _unpack_words(packed: memoryview, word_count: int, width: int) -> NDArray[np.uint32]:
+    if width == 32:
+        return np.frombuffer(packed, "<u4")
+    # Each value is read with an 8-byte load, which can extend beyond the last packed byte.
+    padded = bytes(packed) + bytes(width + 8)
+    words = np.empty(word_count, np.uint32)
+    for lane in range(_GROUP_LENGTH):
+        lane_words = words[lane::_GROUP_LENGTH]
+        byte_offset, bit_offset = divmod(lane * width, 8)
+        loads = np.ndarray(lane_words.shape, "<u8", padded, byte_offset, (width,))
+        lane_words[:] = (loads >> np.uint64(bit_offset)) & np.uint64(2**width - 1)
+    return words
+
+
+def add_packed(
+    words: NDArray[np.uint32], packed: memoryview, width: int, shift: int, subtract: bool, /
+) -> None:
+    operation = np.subtract if subtract else np.add
+    for start in range(0, len(words), _TILE_LENGTH):
+        tile = words[start : start + _TILE_LENGTH]
+        packed_tile = packed[start * width // 8 : get_packed_size(start + len(tile), width)]
+        operation(tile, _unpack_words(packed_tile, len(tile), width) << np.uint32(shift), out=tile)
