@@ -7,7 +7,7 @@ point could round differently on two machines. docs/parameters.md has the defini
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import lru_cache
-from itertools import islice, repeat
+from itertools import repeat
 from typing import Literal, get_args
 
 from secagg.errors import ConfigurationError
@@ -145,14 +145,15 @@ def _find_semi_honest_ring(
     sample_size: int, min_survivors: int, max_colluding_sites: int
 ) -> tuple[int, int] | None:
     """Like `_find_malicious_ring`, for dropouts independent of the ring: no window check."""
-    bounds = _iterate_tail_bounds(
-        sample_size,
-        sample_size - min_survivors + max_colluding_sites,
-        sample_size**2 << _SEMI_HONEST_PRIVACY_BITS,
-    )
-    window_pair_bounds = islice(bounds, 1, None, 2)
+    dropped_or_colluding = sample_size - min_survivors + max_colluding_sites
+    # Number of subsets of size 2 * half_degree: all, and those without an honest survivor.
+    total_count, failing_count = 1, 1
     for half_degree in range(1, sample_size // 2):
-        if next(window_pair_bounds) < 2 * half_degree:
+        for draws in (2 * half_degree - 2, 2 * half_degree - 1):
+            total_count = total_count * (sample_size - draws) // (draws + 1)
+            failing_count = failing_count * (dropped_or_colluding - draws) // (draws + 1)
+        window_pair_count = sample_size * (sample_size - 2 * half_degree + 1) // 2
+        if failing_count * window_pair_count * (2 << _SEMI_HONEST_PRIVACY_BITS) <= total_count:
             return half_degree, 0
     return None
 

@@ -61,10 +61,8 @@ def combine_shares(member_indexes: Sequence[int], shares: NDArray[np.uint8]) -> 
             f"cannot combine shares: member_indexes must be non-empty, distinct and between 0 and "
             f"{MAX_SHARE_COUNT - 1}; got member_count={member_count}"
         )
-    if shares.dtype != np.uint8 or shares.shape[:1] + shares.shape[2:] != (
-        member_count,
-        SHARE_BYTES,
-    ):
+    outer_shape = shares.shape[:1] + shares.shape[2:]
+    if shares.dtype != np.uint8 or outer_shape != (member_count, SHARE_BYTES):
         raise ProtocolError(
             f"cannot combine shares: dtype={shares.dtype} and shape={shares.shape}, "
             f"expected uint8 and ({member_count}, secret_count, {SHARE_BYTES})"
@@ -78,7 +76,7 @@ def combine_shares(member_indexes: Sequence[int], shares: NDArray[np.uint8]) -> 
 def _generate_field_elements(count: int) -> NDArray[np.uint32]:
     """Return uniform field elements. Rejection of the 31-bit value _PRIME avoids modulo bias."""
     while True:
-        elements = np.frombuffer(os.urandom(4 * count), "<u4") & _PRIME
+        elements: NDArray[np.uint32] = np.frombuffer(os.urandom(4 * count), "<u4") & _PRIME
         if elements.max() < _PRIME:
             return elements.astype("<u4")
 

@@ -62,7 +62,7 @@ class Topology:
             return True
         length = self.parameters.half_degree
         prefix_sums = np.cumsum(survivors[np.concatenate((self._ring, self._ring[:length]))])
-        window_counts = prefix_sums[length:] - prefix_sums[:-length]
+        window_counts: NDArray[np.intp] = prefix_sums[length:] - prefix_sums[:-length]
         return bool(window_counts.min() >= self.parameters.min_window_survivors)
 
     def _validate_position(self, position: int) -> None:
