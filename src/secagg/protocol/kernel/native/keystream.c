@@ -157,6 +157,27 @@ __attribute__((target("avx2"))) void add_masks(const Variant *variant, uint8_t *
     }
 }
 
+/* Return a number below 2^80 in magnitude that is congruent to the checksum of one tile. */
+static __int128 sum_products(const UnalignedValue *keystream, const UnalignedValue *values,
+                             size_t count)
+{
+    /* A product is below 2^124 in magnitude, so the sum of 8 fits in a signed 128-bit integer. */
+    enum { RUN_LENGTH = 8 };
+    __int128 total = 0;
+    for (size_t start = 0; start < count; start += RUN_LENGTH) {
+        __int128 sum = 0;
+        for (size_t i = 0; i < min_size(RUN_LENGTH, count - start); i++) {
+            int64_t coefficient = keystream[start + i] & (int64_t)CHECKSUM_PRIME;
+            /* Hide the sign: GCC needs two multiplications if one factor is non-negative. */
+            __asm__("" : "+r"(coefficient));
+            sum += (__int128)coefficient * values[start + i];
+        }
+        /* 2^61 = 1 mod CHECKSUM_PRIME. */
+        total += (sum >> 61) + (sum & CHECKSUM_PRIME);
+    }
+    return total;
+}
+
 uint64_t compute_checksum(const Variant *variant, const uint8_t *values, size_t value_count,
                           uint64_t index_offset, const uint8_t *seed)
 {
@@ -169,16 +190,7 @@ uint64_t compute_checksum(const Variant *variant, const uint8_t *values, size_t 
         variant->add_keystreams(&tile, &schedule, 1);
         const UnalignedValue *keystream = (const UnalignedValue *)(tile.bytes + tile.start_byte);
         const UnalignedValue *input = (const UnalignedValue *)values + start;
-
-        /* The halves of the products are summed separately, so that neither sum overflows. */
-        __int128 low_sum = 0, high_sum = 0;
-        for (size_t i = 0; i < count; i++) {
-            __int128 product = (__int128)(keystream[i] & (int64_t)CHECKSUM_PRIME) * input[i];
-            low_sum += (uint64_t)product;
-            high_sum += (int64_t)(product >> 64);
-        }
-        /* 2^64 = 8 mod CHECKSUM_PRIME. */
-        checksum = (checksum + low_sum + 8 * high_sum) % CHECKSUM_PRIME;
+        checksum = (checksum + sum_products(keystream, input, count)) % CHECKSUM_PRIME;
     }
     return (uint64_t)(checksum < 0 ? checksum + CHECKSUM_PRIME : checksum);
 }

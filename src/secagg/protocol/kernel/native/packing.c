@@ -9,25 +9,55 @@ enum { GROUP_LENGTH = 8, VECTOR_BYTES = 32 };
 
 typedef uint32_t Words __attribute__((vector_size(VECTOR_BYTES), aligned(1), may_alias));
 
+/* Pack `group_count` groups. Each writes up to VECTOR_BYTES bytes and advances by `width`.
+ * Inlined with a constant `width`, every shift and index below is a constant. */
+__attribute__((always_inline)) static inline void
+pack_groups(uint8_t *packed, const UnalignedWord *words, size_t group_count, unsigned width)
+{
+    for (; group_count; group_count--, words += GROUP_LENGTH, packed += width) {
+        UnalignedValue *output = (UnalignedValue *)packed;
+        uint64_t pending = 0;
+#pragma GCC unroll 8
+        for (unsigned i = 0; i < GROUP_LENGTH; i++) {
+            const uint64_t value = words[i] & (UINT32_MAX >> (32 - width));
+            const unsigned bit_offset = i * width % 64;
+            pending |= value << bit_offset;
+            if (bit_offset + width >= 64) {
+                *output++ = (int64_t)pending;
+                pending = value >> (64 - bit_offset);
+            }
+        }
+        if (width % 8)
+            *output = (int64_t)pending;
+    }
+}
+
+static void dispatch_pack_groups(uint8_t *packed, const UnalignedWord *words, size_t group_count,
+                                 unsigned width)
+{
+#define CASE(n) case n: pack_groups(packed, words, group_count, n); break;
+#define CASES_4(n) CASE(n) CASE(n + 1) CASE(n + 2) CASE(n + 3)
+#define CASES_16(n) CASES_4(n) CASES_4(n + 4) CASES_4(n + 8) CASES_4(n + 12)
+    switch (width) {
+        CASES_16(1)
+        CASES_16(17)
+    }
+}
+
 void pack_words(uint8_t *packed, const uint8_t *words, size_t word_count, unsigned width)
 {
     const size_t packed_size = get_packed_size(word_count, width);
-    const uint32_t value_mask = UINT32_MAX >> (32 - width);
-    uint64_t pending = 0;
-    unsigned pending_bits = 0;
-    size_t position = 0;
-    for (size_t i = 0; i < word_count; i++) {
-        pending |= (uint64_t)(((const UnalignedWord *)words)[i] & value_mask) << pending_bits;
-        pending_bits += width;
-        /* Store all pending bits, then advance by the bytes that are complete. */
-        if (__builtin_expect(packed_size - position >= sizeof pending, 1))
-            *(UnalignedValue *)(packed + position) = (int64_t)pending;
-        else
-            for (size_t byte = 0; position + byte < packed_size; byte++)
-                packed[position + byte] = (uint8_t)(pending >> (8 * byte));
-        position += pending_bits / 8;
-        pending >>= pending_bits / 8 * 8;
-        pending_bits %= 8;
+    const size_t group_count = packed_size < VECTOR_BYTES ? 0 : (packed_size - VECTOR_BYTES) / width;
+    dispatch_pack_groups(packed, (const UnalignedWord *)words, group_count, width);
+
+    /* The last groups go through buffers, so that no access crosses the end of an array. */
+    for (size_t group = group_count; group * GROUP_LENGTH < word_count; group++) {
+        const size_t count = min_size(GROUP_LENGTH, word_count - group * GROUP_LENGTH);
+        UnalignedWord input[GROUP_LENGTH] = {0};
+        uint8_t output[VECTOR_BYTES];
+        memcpy(input, words + group * sizeof input, count * sizeof(uint32_t));
+        dispatch_pack_groups(output, input, 1, width);
+        memcpy(packed + group * width, output, get_packed_size(count, width));
     }
 }
 
@@ -52,6 +82,11 @@ __attribute__((target("avx2"))) void add_packed(uint8_t *words, size_t word_coun
     const uint32_t factor = (subtract ? UINT32_MAX : 1) << shift;
     size_t remaining_bytes = get_packed_size(word_count, width);
     UnalignedWord *output = (UnalignedWord *)words;
+    if (width == 32) {
+        for (size_t i = 0; i < word_count; i++)
+            output[i] += ((const UnalignedWord *)packed)[i] * factor;
+        return;
+    }
     while (word_count >= GROUP_LENGTH && remaining_bytes >= VECTOR_BYTES) {
         *(Words *)output += unpack_group(packed, width) * factor;
         output += GROUP_LENGTH;
