@@ -15,7 +15,7 @@ class Manifest(Document, frozen=True, kw_only=True):
     evidence: BlobRef | None = None
     survivor_count: Count = 0
     error_bound: float = 0.0
-    """Worst-case absolute error of any value before it is rounded to its dtype."""
+    """Worst-case absolute error of any value; an integer is then rounded, which adds up to 0.5."""
     metrics: dict[str, float] = {}  # noqa: RUF012 - msgspec copies the default
     published_at: float = 0.0
 

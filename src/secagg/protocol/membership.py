@@ -62,9 +62,13 @@ def sign_document(authority_key: Ed25519PrivateKey, document: Roster | Policy) -
     return encode(_Signed(payload, sign_payload(authority_key, purpose, payload)))
 
 
-def _verify_document(authority_key: bytes, purpose: Literal["roster", "policy"], data: bytes) -> bytes:
+def _verify_document(
+    authority_key: bytes, purpose: Literal["roster", "policy"], data: bytes
+) -> bytes:
     signed = decode(data, _Signed)
-    verify_signature(authority_key, purpose, signed.payload, signed.signature, signer="the authority")
+    verify_signature(
+        authority_key, purpose, signed.payload, signed.signature, signer="the authority"
+    )
     return signed.payload
 
 

@@ -1,0 +1,101 @@
+"""Verification of certificates and of the version chain."""
+
+from collections.abc import Callable
+
+from secagg.errors import ProtocolError
+from secagg.protocol.descriptor import Descriptor, RunContext, RunKind
+from secagg.protocol.manifest import Certificate, Evidence, Manifest, Statement
+from secagg.protocol.membership import Roster, verify_policy
+from secagg.protocol.signatures import SIGNATURE_BYTES, verify_signature
+from secagg.protocol.wire import (
+    compute_digest,
+    decode,
+    list_positions,
+    unpack_flags,
+    unpack_indexes,
+)
+
+SignatureVerifier = Callable[..., None]
+"""Has the signature of `verify_signature`; a process with many sites passes a caching one."""
+
+
+def validate_statement(context: RunContext, statement: Statement) -> None:
+    if statement.descriptor_digest != context.digest:
+        raise ProtocolError("statement names another descriptor")
+    survivors = context.unpack(statement.survivors)
+    if (survivors & ~context.unpack(statement.participants)).any():
+        raise ProtocolError("survivor set is not within the participant list")
+    if defect := context.find_survivor_defect(survivors):
+        raise ProtocolError(f"cannot accept survivor set: {defect}")
+
+
+def verify_certificate(
+    context: RunContext,
+    statement: Statement,
+    certificate: Certificate,
+    verify: SignatureVerifier = verify_signature,
+) -> None:
+    member_indexes = list_positions(unpack_flags(certificate.signers, len(context.committee)))
+    threshold = context.parameters.threshold
+    if len(member_indexes) < threshold:
+        raise ProtocolError(
+            f"certificate has {len(member_indexes)} signers, expected threshold={threshold}"
+        )
+    if len(certificate.signatures) != len(member_indexes) * SIGNATURE_BYTES:
+        raise ProtocolError("certificate does not have one signature for each signer")
+    payload = statement.payload
+    for row, member_index in enumerate(member_indexes):
+        site = context.sites[context.committee[member_index]]
+        signature = certificate.signatures[row * SIGNATURE_BYTES : (row + 1) * SIGNATURE_BYTES]
+        verify(site.identity_key, "statement", payload, signature, signer=site.site_id)
+
+
+def verify_link(previous_version: int, previous_digest: bytes, manifest: Manifest) -> None:
+    """Check that `manifest` directly follows the manifest with `previous_digest`."""
+    if manifest.version != previous_version + 1 or manifest.previous_digest != previous_digest:
+        raise ProtocolError(
+            f"version {manifest.version} does not follow version {previous_version} with manifest "
+            f"digest {previous_digest.hex()}; the version chain is forked"
+        )
+
+
+def get_roster_digest(encoded_evidence: bytes) -> bytes:
+    return decode(decode(encoded_evidence, Evidence).descriptor, Descriptor).roster_digest
+
+
+def verify_evidence(
+    manifest: Manifest,
+    encoded_evidence: bytes,
+    roster: Roster,
+    authority_key: bytes,
+    verify: SignatureVerifier = verify_signature,
+) -> Evidence:
+    """Check that a committee certified the survivor set of `manifest`.
+
+    `roster` must be the verified roster whose digest `get_roster_digest` returns.
+    """
+    if manifest.evidence is None or manifest.evidence.digest != compute_digest(encoded_evidence):
+        raise ProtocolError(f"evidence does not match the manifest of version {manifest.version}")
+    evidence = decode(encoded_evidence, Evidence)
+    policy = verify_policy(authority_key, evidence.signed_policy)
+    context = RunContext(evidence.descriptor, policy, roster)
+    descriptor = context.descriptor
+    if descriptor.policy_digest != compute_digest(evidence.signed_policy):
+        raise ProtocolError(f"evidence of version {manifest.version} holds another policy")
+    if descriptor.kind is not RunKind.MAIN:
+        raise ProtocolError(f"evidence of version {manifest.version} is of a calibration run")
+    verify_link(descriptor.base_version, descriptor.base_digest, manifest)
+    validate_statement(context, evidence.statement)
+    if manifest.survivor_count != context.unpack(evidence.statement.survivors).sum():
+        raise ProtocolError(
+            f"survivor_count of version {manifest.version} is not the certified one"
+        )
+    verify_certificate(context, evidence.statement, evidence.certificate, verify)
+    return evidence
+
+
+def list_survivor_ids(evidence: Evidence, roster: Roster) -> list[str]:
+    """`roster` may be any roster at least as recent as the evidence, as indexes never change."""
+    sample = unpack_indexes(decode(evidence.descriptor, Descriptor).sample)
+    positions = list_positions(unpack_flags(evidence.statement.survivors, len(sample)))
+    return [roster.sites[sample[position]].site_id for position in positions]

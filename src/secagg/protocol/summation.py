@@ -1,0 +1,59 @@
+"""The running sum of masked uploads."""
+
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any
+
+import numpy as np
+
+from secagg.protocol.encoding import UploadFormat
+from secagg.protocol.kernel import add_packed, get_packed_size
+from secagg.protocol.model import split_range
+
+BlockMapper = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
+"""`map`, or `Executor.map`: blocks are independent, and the kernel releases the GIL."""
+
+BLOCK_WORDS = 2**18
+
+
+class PartialSum:
+    """`data` is the stored form: the vector as 32-bit words, then the trailer."""
+
+    def __init__(self, upload_format: UploadFormat, map_blocks: BlockMapper = map) -> None:
+        self._format, self._map_blocks = upload_format, map_blocks
+        self._vector_size = 4 * upload_format.word_count
+        array = np.zeros(self._vector_size + upload_format.trailer.size, dtype=np.uint8)
+        self.data = array.data
+        self.words = array[: self._vector_size].view(np.uint32)
+
+    @property
+    def trailer(self) -> int:
+        return int.from_bytes(self.data[self._vector_size :], "little")
+
+    def add_uploads(self, uploads: Mapping[int, memoryview], *, subtract: bool = False) -> None:
+        """Add or subtract complete uploads, given by position."""
+        vectors, trailers = [], []
+        for position, upload in uploads.items():
+            vector, trailer, _ = self._format.split_upload(position, upload)
+            shift = self._format.encoding.dropped_bits[position]
+            vectors.append((vector, self._format.get_width(position), shift))
+            trailers.append(trailer)
+        self._add(vectors, trailers, subtract)
+
+    def add_partial_sums(self, partial_sums: Iterable[memoryview]) -> None:
+        parts = list(partial_sums)
+        vectors = [(data[: self._vector_size], 32, 0) for data in parts]
+        self._add(vectors, [data[self._vector_size :] for data in parts], False)
+
+    def _add(
+        self, vectors: list[tuple[memoryview, int, int]], trailers: list[memoryview], subtract: bool
+    ) -> None:
+        def add_block(block: tuple[int, int]) -> None:
+            start, stop = block
+            for vector, width, shift in vectors:
+                packed = vector[start * width // 8 : get_packed_size(stop, width)]
+                add_packed(self.words[start:stop], packed, width, shift, subtract=subtract)
+
+        list(self._map_blocks(add_block, split_range(len(self.words), BLOCK_WORDS)))
+        total = sum(int.from_bytes(trailer, "little") for trailer in trailers)
+        trailer = self.trailer + (-total if subtract else total)
+        self.data[self._vector_size :] = self._format.trailer.to_bytes(trailer)

@@ -1,0 +1,1 @@
+"""HTTP over mutual TLS, as sites, operators and nodes use it."""

@@ -1,0 +1,201 @@
+"""HTTP and WebSocket clients. Every network failure becomes an `UnavailableError`."""
+
+import asyncio
+import contextlib
+import socket
+import ssl
+import urllib.request
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterator, Mapping
+from typing import Any, Self
+
+import aiohttp
+import msgspec
+
+from secagg.configuration import ClientDirectory, format_url
+from secagg.errors import ProtocolError, UnavailableError
+from secagg.identity.tls import create_client_context
+from secagg.protocol.messages import Endpoint
+from secagg.protocol.wire import BytesLike
+from secagg.transport.errors import ErrorCode, RequestError
+
+CHUNK_BYTES = 256 * 1024
+"""The size of one write. Larger writes cost more CPU per byte in the TLS layer."""
+MAX_RESPONSE_BYTES = 64 * 2**20
+
+SocketFactory = Callable[[Any], socket.socket]
+Body = BytesLike | AsyncIterable[BytesLike] | None
+Params = Mapping[str, str | int] | None
+
+
+class _ErrorBody(msgspec.Struct):
+    code: ErrorCode
+    message: str
+
+
+@contextlib.contextmanager
+def translate_network_errors(endpoint: Endpoint) -> Iterator[None]:
+    try:
+        yield
+    except (aiohttp.ClientError, TimeoutError, ConnectionError, ssl.SSLError) as error:
+        # A proxy error's text would hold the proxy URL with its password.
+        is_response = isinstance(error, aiohttp.ClientResponseError)
+        cause = f"HTTP status {error.status}" if is_response else str(error)  # type: ignore[union-attr]
+        raise UnavailableError(
+            f"{endpoint.name} at {endpoint.host}:{endpoint.port} is unavailable: "
+            f"{cause or type(error).__name__}"
+        ) from None
+
+
+async def read_limited(stream: aiohttp.StreamReader, max_bytes: int) -> bytes:
+    chunks, size = [], 0
+    async for chunk, _ in stream.iter_chunks():
+        size += len(chunk)
+        if size > max_bytes:
+            raise ProtocolError(f"body exceeds the limit of {max_bytes} bytes")
+        chunks.append(chunk)
+    return b"".join(chunks)
+
+
+async def iterate_chunks(data: BytesLike) -> AsyncIterator[BytesLike]:
+    view = memoryview(data)
+    for start in range(0, len(view), CHUNK_BYTES):
+        yield view[start : start + CHUNK_BYTES]
+
+
+class HttpClient:
+    def __init__(
+        self,
+        ssl_context: ssl.SSLContext,
+        *,
+        get_proxy: Callable[[Endpoint], str | None] = lambda endpoint: None,
+        socket_factory: SocketFactory | None = None,
+    ) -> None:
+        self.ssl_context = ssl_context
+        self._get_proxy = get_proxy
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(
+                ssl=ssl_context, limit=0, keepalive_timeout=30, socket_factory=socket_factory
+            ),
+            cookie_jar=aiohttp.DummyCookieJar(),
+            skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
+            auto_decompress=False,
+            read_bufsize=CHUNK_BYTES,
+        )
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    @contextlib.asynccontextmanager
+    async def open_response(
+        self,
+        endpoint: Endpoint,
+        method: str,
+        path: str,
+        *,
+        params: Params = None,
+        headers: Mapping[str, str] | None = None,
+        body: Body = None,
+        timeout_seconds: float | None = 30.0,
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        """`timeout_seconds` bounds the connection and each read, not the whole transfer."""
+        if isinstance(body, BytesLike) and len(body) > CHUNK_BYTES:
+            headers = {**(headers or {}), "Content-Length": str(len(body))}
+            body = iterate_chunks(body)
+        with translate_network_errors(endpoint):
+            async with self._session.request(
+                method,
+                format_url(endpoint.host, endpoint.port) + path,
+                params=params,
+                headers=headers,
+                data=body,
+                proxy=self._get_proxy(endpoint),
+                allow_redirects=False,
+                timeout=aiohttp.ClientTimeout(connect=timeout_seconds, sock_read=timeout_seconds),
+            ) as response:
+                if response.status >= 300:
+                    raise await _read_error(endpoint, response)
+                yield response
+
+    async def request(
+        self,
+        endpoint: Endpoint,
+        method: str,
+        path: str,
+        *,
+        params: Params = None,
+        headers: Mapping[str, str] | None = None,
+        body: Body = None,
+        timeout_seconds: float | None = 30.0,
+        max_response_bytes: int = MAX_RESPONSE_BYTES,
+    ) -> bytes:
+        async with self.open_response(
+            endpoint,
+            method,
+            path,
+            params=params,
+            headers=headers,
+            body=body,
+            timeout_seconds=timeout_seconds,
+        ) as response:
+            return await read_limited(response.content, max_response_bytes)
+
+    async def connect_websocket(
+        self, endpoint: Endpoint, path: str, *, timeout_seconds: float, max_message_bytes: int
+    ) -> aiohttp.ClientWebSocketResponse:
+        with translate_network_errors(endpoint):
+            try:
+                async with asyncio.timeout(timeout_seconds):
+                    return await self._session.ws_connect(
+                        format_url(endpoint.host, endpoint.port) + path,
+                        proxy=self._get_proxy(endpoint),
+                        max_msg_size=max_message_bytes,
+                        timeout=aiohttp.ClientWSTimeout(ws_close=0.1),
+                    )
+            except aiohttp.WSServerHandshakeError as error:
+                if error.status != 403:
+                    raise
+        raise RequestError(
+            ErrorCode.FORBIDDEN,
+            f"{endpoint.name} refused this certificate: its key is revoked or not in the roster",
+        )
+
+
+async def _read_error(endpoint: Endpoint, response: aiohttp.ClientResponse) -> Exception:
+    try:
+        error = msgspec.json.decode(await read_limited(response.content, 2**16), type=_ErrorBody)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return UnavailableError(f"{endpoint.name} answered with HTTP status {response.status}")
+    if error.code is ErrorCode.UNAVAILABLE:
+        return UnavailableError(f"{endpoint.name} is unavailable: {error.message}")
+    return RequestError(error.code, error.message)
+
+
+def _find_environment_proxy(endpoint: Endpoint) -> str | None:
+    is_loopback = endpoint.host in ("localhost", "127.0.0.1", "::1")
+    if is_loopback or urllib.request.proxy_bypass(endpoint.host):
+        return None
+    return urllib.request.getproxies().get("https")
+
+
+class NodeClient(HttpClient):
+    """The client of a site or an operator. Without `proxy`, HTTPS_PROXY and NO_PROXY apply."""
+
+    def __init__(
+        self,
+        directory: ClientDirectory,
+        *,
+        proxy: str | None = None,
+        socket_factory: SocketFactory | None = None,
+    ) -> None:
+        self.endpoints = directory.config.endpoints
+        super().__init__(
+            create_client_context(directory),
+            get_proxy=lambda endpoint: proxy or _find_environment_proxy(endpoint),
+            socket_factory=socket_factory,
+        )

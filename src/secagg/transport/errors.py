@@ -1,0 +1,36 @@
+"""Refusals with a stable code. The body of an HTTP error is `{"code": ..., "message": ...}`."""
+
+from enum import StrEnum
+
+from secagg.errors import SecaggError
+
+
+class ErrorCode(StrEnum):
+    BAD_REQUEST = "bad_request"
+    FORBIDDEN = "forbidden"
+    NOT_FOUND = "not_found"
+    UPLOAD_CLOSED = "upload_closed"
+    WRONG_OFFSET = "wrong_offset"
+    TOO_LARGE = "too_large"
+    BUSY = "busy"
+    UNAVAILABLE = "unavailable"
+
+
+HTTP_STATUS_BY_CODE = {
+    ErrorCode.BAD_REQUEST: 400,
+    ErrorCode.FORBIDDEN: 403,
+    ErrorCode.NOT_FOUND: 404,
+    ErrorCode.UPLOAD_CLOSED: 410,
+    ErrorCode.WRONG_OFFSET: 409,
+    ErrorCode.TOO_LARGE: 413,
+    ErrorCode.BUSY: 429,
+    ErrorCode.UNAVAILABLE: 503,
+}
+
+
+class RequestError(SecaggError):
+    """The node understood the request and refused it."""
+
+    def __init__(self, code: ErrorCode, message: str) -> None:
+        super().__init__(message)
+        self.code, self.message = code, message
