@@ -1,1 +1,27 @@
-"""The demo's demand forecaster and its synthetic data."""
+"""A demand forecaster with seeded synthetic retail data, for the demo and for simulations."""
+
+from secagg.forecaster.config import ForecasterConfig
+from secagg.forecaster.data import SiteData, generate_record_counts, generate_site_data
+from secagg.forecaster.evaluation import (
+    evaluate_model,
+    evaluate_seasonal_naive,
+    evaluate_training_alone,
+    run_plaintext_round,
+)
+from secagg.forecaster.model import Model, create_model, predict_sales
+from secagg.forecaster.training import train_model
+
+__all__ = [
+    "ForecasterConfig",
+    "Model",
+    "SiteData",
+    "create_model",
+    "evaluate_model",
+    "evaluate_seasonal_naive",
+    "evaluate_training_alone",
+    "generate_record_counts",
+    "generate_site_data",
+    "predict_sales",
+    "run_plaintext_round",
+    "train_model",
+]
