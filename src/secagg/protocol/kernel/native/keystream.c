@@ -10,6 +10,8 @@ enum {
     BATCH_SEEDS = 128,
     /* The most bytes that a variant processes in one iteration. */
     MAX_GROUP_BYTES = 512,
+    /* A checksum product is below 2^124 in magnitude, so a sum of 8 fits in __int128. */
+    RUN_LENGTH = 8,
 };
 
 _Static_assert(256 % TILE_PAGES == 0, "only counter bytes 14 and 15 may vary within a tile");
@@ -157,25 +159,21 @@ __attribute__((target("avx2"))) void add_masks(const Variant *variant, uint8_t *
     }
 }
 
-/* Return a number below 2^80 in magnitude that is congruent to the checksum of one tile. */
-static __int128 sum_products(const UnalignedValue *keystream, const UnalignedValue *values,
-                             size_t count)
+/* Return a number below 2^67 in magnitude that is congruent to the checksum of `count` values.
+ * `count` is at most RUN_LENGTH. */
+static inline __int128 sum_products(const UnalignedValue *keystream, const UnalignedValue *values,
+                                    size_t count)
 {
-    /* A product is below 2^124 in magnitude, so the sum of 8 fits in a signed 128-bit integer. */
-    enum { RUN_LENGTH = 8 };
-    __int128 total = 0;
-    for (size_t start = 0; start < count; start += RUN_LENGTH) {
-        __int128 sum = 0;
-        for (size_t i = 0; i < min_size(RUN_LENGTH, count - start); i++) {
-            int64_t coefficient = keystream[start + i] & (int64_t)CHECKSUM_PRIME;
-            /* Hide the sign: GCC needs two multiplications if one factor is non-negative. */
-            __asm__("" : "+r"(coefficient));
-            sum += (__int128)coefficient * values[start + i];
-        }
-        /* 2^61 = 1 mod CHECKSUM_PRIME. */
-        total += (sum >> 61) + (sum & CHECKSUM_PRIME);
+    __int128 sum = 0;
+#pragma GCC unroll 8
+    for (size_t i = 0; i < count; i++) {
+        int64_t coefficient = keystream[i] & (int64_t)CHECKSUM_PRIME;
+        /* Hide the sign: GCC emits two multiplications if one factor is known to be unsigned. */
+        __asm__("" : "+r"(coefficient));
+        sum += (__int128)coefficient * values[i];
     }
-    return total;
+    /* 2^64 = 8 mod CHECKSUM_PRIME. */
+    return 8 * (sum >> 64) + (uint64_t)sum;
 }
 
 uint64_t compute_checksum(const Variant *variant, const uint8_t *values, size_t value_count,
@@ -190,7 +188,10 @@ uint64_t compute_checksum(const Variant *variant, const uint8_t *values, size_t 
         variant->add_keystreams(&tile, &schedule, 1);
         const UnalignedValue *keystream = (const UnalignedValue *)(tile.bytes + tile.start_byte);
         const UnalignedValue *input = (const UnalignedValue *)values + start;
-        checksum = (checksum + sum_products(keystream, input, count)) % CHECKSUM_PRIME;
+        size_t i = 0;
+        for (; i + RUN_LENGTH <= count; i += RUN_LENGTH)
+            checksum += sum_products(keystream + i, input + i, RUN_LENGTH);
+        checksum = (checksum + sum_products(keystream + i, input + i, count - i)) % CHECKSUM_PRIME;
     }
     return (uint64_t)(checksum < 0 ? checksum + CHECKSUM_PRIME : checksum);
 }

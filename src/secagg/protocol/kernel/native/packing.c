@@ -47,7 +47,8 @@ static void dispatch_pack_groups(uint8_t *packed, const UnalignedWord *words, si
 void pack_words(uint8_t *packed, const uint8_t *words, size_t word_count, unsigned width)
 {
     const size_t packed_size = get_packed_size(word_count, width);
-    const size_t group_count = packed_size < VECTOR_BYTES ? 0 : (packed_size - VECTOR_BYTES) / width;
+    const size_t group_count =
+        packed_size < VECTOR_BYTES ? 0 : (packed_size - VECTOR_BYTES) / width;
     dispatch_pack_groups(packed, (const UnalignedWord *)words, group_count, width);
 
     /* The last groups go through buffers, so that no access crosses the end of an array. */
