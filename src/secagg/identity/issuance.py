@@ -1,0 +1,137 @@
+"""Certificate authorities and certificate signing requests.
+
+Python 3.13 verifies with X509_V_FLAG_X509_STRICT, which requires key identifiers, critical basic
+constraints and a key usage extension on the CA.
+"""
+
+import ipaddress
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+from functools import cached_property
+from typing import Self
+
+from cryptography import x509
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from secagg.errors import ConfigurationError
+from secagg.identity.certificates import PrivateKey, PublicKey, Role, create_subject, parse_subject
+
+BACKDATING = timedelta(hours=25)
+"""A certificate is valid from this long before it was issued, to tolerate a day of clock skew."""
+CERTIFICATE_LIFETIME = timedelta(days=730)
+CA_LIFETIME = timedelta(days=7300)
+LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
+
+
+@dataclass(frozen=True)
+class CertificateRequest:
+    role: Role
+    name: str
+    public_key: PublicKey
+
+
+@dataclass(frozen=True)
+class CertificateAuthority:
+    key: PrivateKey
+    certificate: x509.Certificate
+
+    @classmethod
+    def create(cls, common_name: str) -> Self:
+        key = ec.generate_private_key(ec.SECP256R1())
+        subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+        builder = _create_builder(subject, subject, key.public_key(), CA_LIFETIME, is_ca=True)
+        return cls(key, builder.sign(key, hashes.SHA256()))
+
+    @cached_property
+    def _key_identifier(self) -> x509.AuthorityKeyIdentifier:
+        return x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
+
+    def issue_certificate(
+        self,
+        request: CertificateRequest,
+        host: str | None = None,
+        lifetime: timedelta = CERTIFICATE_LIFETIME,
+    ) -> x509.Certificate:
+        """`host` is given for a node, whose certificate serves both ends of a connection."""
+        builder = _create_builder(
+            create_subject(request.role, request.name),
+            self.certificate.subject,
+            request.public_key,
+            lifetime,
+            is_ca=False,
+        ).add_extension(self._key_identifier, critical=False)
+        usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
+        if host is not None:
+            usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
+            names = [_create_general_name(name) for name in dict.fromkeys((host, *LOOPBACK_HOSTS))]
+            builder = builder.add_extension(x509.SubjectAlternativeName(names), critical=False)
+        builder = builder.add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+        return builder.sign(self.key, hashes.SHA256())
+
+
+def _create_general_name(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _create_builder(
+    subject: x509.Name, issuer: x509.Name, key: PublicKey, lifetime: timedelta, *, is_ca: bool
+) -> x509.CertificateBuilder:
+    now = datetime.now(UTC)
+    key_usage = x509.KeyUsage(
+        digital_signature=not is_ca,
+        key_cert_sign=is_ca,
+        crl_sign=is_ca,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    return (
+        x509.CertificateBuilder()
+        .subject_name(subject)
+        .issuer_name(issuer)
+        .public_key(key)
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(now - BACKDATING)
+        .not_valid_after(now + lifetime)
+        .add_extension(x509.BasicConstraints(is_ca, 0 if is_ca else None), critical=True)
+        .add_extension(key_usage, critical=True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
+    )
+
+
+def encode_request(role: Role, name: str, key: PrivateKey) -> bytes:
+    """Return a PEM certificate signing request, which proves possession of `key`."""
+    builder = x509.CertificateSigningRequestBuilder().subject_name(create_subject(role, name))
+    algorithm = None if isinstance(key, Ed25519PrivateKey) else hashes.SHA256()
+    return builder.sign(key, algorithm).public_bytes(serialization.Encoding.PEM)
+
+
+def decode_request(data: bytes) -> CertificateRequest:
+    """Verify a request. Its extensions are ignored: the authority alone chooses hosts and usage."""
+    try:
+        request = x509.load_pem_x509_csr(data)
+        role, name = parse_subject(request.subject)
+        key = request.public_key()
+        if not request.is_signature_valid:
+            raise ValueError("the signature does not match the public key")
+    except (ValueError, TypeError, UnsupportedAlgorithm, x509.InvalidVersion) as error:
+        raise ConfigurationError(f"invalid certificate request: {error}") from None
+    if role == "node":
+        if isinstance(key, ec.EllipticCurvePublicKey) and isinstance(key.curve, ec.SECP256R1):
+            return CertificateRequest(role, name, key)
+    elif isinstance(key, Ed25519PublicKey):
+        return CertificateRequest(role, name, key)
+    raise ConfigurationError(
+        f"invalid certificate request of {name}: expected a P-256 key for a node "
+        "and an Ed25519 key otherwise"
+    )

@@ -1,0 +1,88 @@
+"""Mutual TLS 1.3 contexts. Each trusts exactly one CA of the federation and no system CA."""
+
+import asyncio
+import logging
+import ssl
+from collections.abc import Iterable
+from pathlib import Path
+from typing import NoReturn
+
+from secagg.configuration import ClientDirectory, CredentialDirectory, NodeDirectory
+from secagg.errors import ConfigurationError
+
+logger = logging.getLogger(__name__)
+
+RELOAD_INTERVAL_SECONDS = 2.0
+
+
+def create_site_server_context(directory: NodeDirectory) -> ssl.SSLContext:
+    return _create_context(directory, directory.client_ca_path, is_server=True)
+
+
+def create_peer_server_context(directory: NodeDirectory) -> ssl.SSLContext:
+    return _create_context(directory, directory.node_ca_path, is_server=True)
+
+
+def create_peer_client_context(directory: NodeDirectory) -> ssl.SSLContext:
+    return _create_context(directory, directory.node_ca_path, is_server=False)
+
+
+def create_client_context(directory: ClientDirectory) -> ssl.SSLContext:
+    return _create_context(directory, directory.node_ca_path, is_server=False)
+
+
+def _create_context(
+    directory: CredentialDirectory, ca_path: Path, *, is_server: bool
+) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.verify_mode = ssl.CERT_REQUIRED
+    context.verify_flags |= ssl.VERIFY_X509_STRICT
+    if is_server:
+        context.num_tickets = 0  # No client resumes sessions.
+    try:
+        context.load_verify_locations(ca_path)
+    except OSError as error:
+        raise ConfigurationError(f"cannot load CA {ca_path}: {error.strerror}") from None
+    _load_credentials(context, directory)
+    return context
+
+
+def _load_credentials(context: ssl.SSLContext, directory: CredentialDirectory) -> None:
+    if not directory.certificate_path.exists():
+        command = "coordinator" if isinstance(directory, NodeDirectory) else "site"
+        raise ConfigurationError(
+            f"{directory.certificate_path} does not exist; complete the enrollment with "
+            f"`secagg {command} request` and `secagg {command} install`"
+        )
+    try:
+        context.load_cert_chain(directory.certificate_path, directory.key_path, password="")
+    except OSError as error:
+        raise ConfigurationError(
+            f"cannot load {directory.certificate_path} with {directory.key_path}: {error.strerror}"
+        ) from None
+
+
+async def reload_certificates_forever(
+    directory: CredentialDirectory,
+    contexts: Iterable[ssl.SSLContext],
+    interval_seconds: float = RELOAD_INTERVAL_SECONDS,
+) -> NoReturn:
+    """Apply a replaced certificate to new connections. Open connections are unaffected."""
+    contexts = list(contexts)
+    loaded_certificate, last_error = None, None
+    while True:
+        try:
+            certificate = directory.certificate_path.read_bytes()
+            if certificate != loaded_certificate:
+                # A failed load leaves a context unusable, so a scratch context goes first.
+                for context in (ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), *contexts):
+                    _load_credentials(context, directory)
+                if loaded_certificate is not None:
+                    logger.info("reloaded certificate %s", directory.certificate_path)
+                loaded_certificate, last_error = certificate, None
+        except (OSError, ConfigurationError) as error:
+            if str(error) != last_error:
+                logger.error("the previous certificate stays in use: %s", error)
+            last_error = str(error)
+        await asyncio.sleep(interval_seconds)
