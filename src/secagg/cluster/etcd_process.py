@@ -1,0 +1,147 @@
+"""The command line, the environment and the log of an etcd member."""
+
+import asyncio
+import contextlib
+import ipaddress
+import logging
+import logging.handlers
+import os
+import socket
+import ssl
+from collections import deque
+from collections.abc import AsyncIterator, Sequence
+from pathlib import Path
+
+from secagg.cluster.etcd_binary import require_etcd
+from secagg.cluster.processes import start_process
+from secagg.configuration import NodeAddress, NodeConfig, NodeDirectory, format_url
+from secagg.identity.tls import create_peer_client_context
+
+HEARTBEAT_MILLISECONDS = 50
+MIN_ELECTION_MILLISECONDS = 500
+QUOTA_BYTES = 8 << 30
+STOP_TIMEOUT_SECONDS = 0.5
+"""Enough for a leadership transfer. etcd is crash-safe, so SIGKILL may follow."""
+MAX_LOG_BYTES = 2 << 20
+
+_ENVIRONMENT_FAILURES = ("address already in use", "cannot assign requested", "no space left")
+
+
+def runs_etcd_member(config: NodeConfig) -> bool:
+    return len(config.replicas) > 1 and config.is_replica
+
+
+def get_peer_url(address: NodeAddress) -> str:
+    return format_url(address.host, address.ports.etcd_peer)
+
+
+def get_client_url(address: NodeAddress) -> str:
+    return format_url(address.host, address.ports.etcd_client)
+
+
+def _resolve_listen_host(config: NodeConfig) -> str:
+    """etcd binds only to IP addresses."""
+    addresses = socket.getaddrinfo(config.listen_host or "0.0.0.0", None, type=socket.SOCK_STREAM)
+    return str(min(addresses)[4][0])
+
+
+def get_local_gateway_url(config: NodeConfig) -> str:
+    host = _resolve_listen_host(config)
+    if ipaddress.ip_address(host).is_unspecified:
+        host = "127.0.0.1"
+    return format_url(host, config.listen_ports.etcd_client)
+
+
+def create_local_gateway_context(directory: NodeDirectory) -> ssl.SSLContext:
+    """Verify only the CA: behind NAT, the listen address is not in the node's certificate."""
+    context = create_peer_client_context(directory)
+    context.check_hostname = False
+    return context
+
+
+def build_etcd_command(
+    directory: NodeDirectory,
+    etcd_directory: Path,
+    start_flags: Sequence[str],
+    election_milliseconds: int,
+) -> list[str]:
+    config = directory.config
+    listen_host = _resolve_listen_host(config)
+    tls_flags = [
+        f"--{prefix}{flag}"
+        for prefix in ("", "peer-")
+        for flag in (
+            f"cert-file={directory.certificate_path}",
+            f"key-file={directory.key_path}",
+            f"trusted-ca-file={directory.node_ca_path}",
+            "client-cert-auth",
+        )
+    ]
+    return [
+        str(require_etcd()),
+        f"--name={config.name}",
+        f"--data-dir={etcd_directory}",
+        f"--listen-client-urls={format_url(listen_host, config.listen_ports.etcd_client)}",
+        f"--listen-peer-urls={format_url(listen_host, config.listen_ports.etcd_peer)}",
+        f"--advertise-client-urls={get_client_url(config.address)}",
+        f"--initial-advertise-peer-urls={get_peer_url(config.address)}",
+        f"--initial-cluster-token={config.federation_id}",
+        *tls_flags,
+        # Behind NAT or a proxy, a peer's source address is not in its certificate.
+        "--experimental-peer-skip-client-san-verification",
+        f"--heartbeat-interval={HEARTBEAT_MILLISECONDS}",
+        f"--election-timeout={election_milliseconds}",
+        "--pre-vote",
+        # The check refuses to add a learner while any voter is down. `membership` has its own.
+        "--strict-reconfig-check=false",
+        f"--quota-backend-bytes={QUOTA_BYTES}",
+        "--snapshot-count=250",
+        "--max-snapshots=2",
+        "--max-wals=2",
+        "--logger=zap",
+        "--log-level=warn",
+        "--log-outputs=stderr",
+        *start_flags,
+    ]
+
+
+class EtcdProcess:
+    def __init__(self, process: asyncio.subprocess.Process, log_path: Path) -> None:
+        self._process = process
+        self._last_lines: deque[str] = deque(maxlen=4)
+        self.log_task = asyncio.create_task(self._copy_output(log_path))
+
+    async def _copy_output(self, log_path: Path) -> None:
+        handler = logging.handlers.RotatingFileHandler(
+            log_path, maxBytes=MAX_LOG_BYTES, backupCount=1, delay=True
+        )
+        with contextlib.closing(handler):
+            while self._process.stdout and (output := await self._process.stdout.read(1 << 16)):
+                text = output.decode(errors="replace").rstrip()
+                self._last_lines.extend(text.splitlines())
+                await asyncio.to_thread(handler.handle, logging.makeLogRecord({"msg": text}))
+
+    async def wait_for_exit(self) -> int:
+        exit_code = await self._process.wait()
+        await asyncio.wait([self.log_task])
+        return exit_code
+
+    def find_environment_failure(self) -> str | None:
+        """Return the cause of the exit if it is one that does not implicate the stored data."""
+        output = "\n".join(self._last_lines)
+        return next((failure for failure in _ENVIRONMENT_FAILURES if failure in output), None)
+
+
+@contextlib.asynccontextmanager
+async def start_etcd(command: Sequence[str], log_path: Path) -> AsyncIterator[EtcdProcess]:
+    # Nothing else is inherited: ETCD_* would change flags, and HTTPS_PROXY would reroute peers.
+    # etcd keeps 5,000 log entries in memory; GOGC limits the garbage on top of them to a quarter.
+    environment = {"PATH": os.environ.get("PATH", os.defpath), "GOGC": "25"}
+    async with start_process(
+        command,
+        STOP_TIMEOUT_SECONDS,
+        env=environment,
+        stdout=asyncio.subprocess.PIPE,
+        stderr=asyncio.subprocess.STDOUT,
+    ) as process:
+        yield EtcdProcess(process, log_path)

@@ -1,0 +1,163 @@
+"""A replica's etcd directory together with its guard state."""
+
+import asyncio
+import contextlib
+import fcntl
+import os
+import shutil
+import time
+from collections.abc import Callable, Iterator
+
+import msgspec
+from msgspec.structs import replace
+
+from secagg.cluster.admission import DiskCondition, GuardState
+from secagg.cluster.etcd_process import get_peer_url, runs_etcd_member
+from secagg.cluster.etcd_wal import has_log, read_log_position
+from secagg.configuration import NodeDirectory
+from secagg.errors import ConfigurationError
+from secagg.storage.files import TEMPORARY_SUFFIX, sync_directory, write_durably
+
+
+@contextlib.contextmanager
+def lock_node_directory(directory: NodeDirectory) -> Iterator[None]:
+    descriptor = os.open(directory.path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise ConfigurationError(
+                f"a coordinator is already running in {directory.path}; stop it first"
+            ) from None
+        yield
+    finally:
+        os.close(descriptor)
+
+
+class GuardedDisk:
+    def __init__(self, directory: NodeDirectory) -> None:
+        self.path = directory.data_directory / "consensus"
+        self.etcd_directory = self.path / "etcd"
+        self._state_path = self.path / "guard.json"
+        self._anchor_path = self.path / "anchor"
+        self._peer_url = get_peer_url(directory.config.address)
+        self._write_lock = asyncio.Lock()
+        self.state = GuardState()
+        self.condition = DiskCondition.UNUSABLE
+
+    def load_state(self) -> None:
+        """Set `state` and `condition` from the files."""
+        self.path.mkdir(parents=True, exist_ok=True)
+        for path in self.path.glob(f".*{TEMPORARY_SUFFIX}"):
+            path.unlink(missing_ok=True)
+        self.state = self.read_state()
+        has_entries = read_log_position(self.etcd_directory) is not None
+        if self.state.is_new:
+            # An interrupted first boot leaves a log, in which this member may have voted.
+            self.condition = DiskCondition.PRESENT if has_entries else DiskCondition.NEW
+        elif not has_entries or self.state.peer_url != self._peer_url:
+            self.condition = DiskCondition.UNUSABLE
+        elif self.state.file_identity != self._read_file_identity():
+            self.condition = DiskCondition.COPIED
+        else:
+            self.condition = DiskCondition.PRESENT
+
+    def read_state(self) -> GuardState:
+        try:
+            state = msgspec.json.decode(self._state_path.read_bytes(), type=GuardState)
+        except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+            return GuardState()
+        if state.format_version != GuardState().format_version:
+            raise ConfigurationError(
+                f"{self._state_path} has format_version={state.format_version}, "
+                f"expected {GuardState().format_version}; upgrade secagg"
+            )
+        return state
+
+    def _read_file_identity(self) -> tuple[int, int] | None:
+        try:
+            status = self._anchor_path.stat()
+        except FileNotFoundError:
+            return None
+        return status.st_ino, status.st_ctime_ns
+
+    def write_state(self, state: GuardState) -> None:
+        write_durably(self._state_path, msgspec.json.encode(state))
+        self.state = state
+
+    async def update_state(self, transform: Callable[[GuardState], GuardState]) -> None:
+        """Durably replace `state` with `transform(state)`, which runs on a worker thread."""
+
+        async def run_update() -> None:
+            async with self._write_lock:
+                state = await asyncio.to_thread(transform, self.state)
+                if state != self.state:
+                    await asyncio.to_thread(self.write_state, state)
+
+        # A cancelled caller must not release the lock while the thread still writes.
+        await asyncio.shield(run_update())
+
+    async def is_unchanged(self) -> bool:
+        """Return whether the files are still the ones that this supervisor verified."""
+        async with self._write_lock:
+            return await asyncio.to_thread(
+                lambda: (
+                    has_log(self.etcd_directory)
+                    and self._read_file_identity() == self.state.file_identity
+                    and self.read_state().revision >= self.state.revision
+                )
+            )
+
+    def claim_files(self, state: GuardState) -> GuardState:
+        """Return `state` bound to the current files and address."""
+        if self._read_file_identity() != state.file_identity:
+            write_durably(self._anchor_path, os.urandom(16))
+        identity = self._read_file_identity() or (0, 0)
+        return replace(state, is_new=False, peer_url=self._peer_url, file_identity=identity)
+
+    def discard_log(self) -> None:
+        """Move the etcd directory to `etcd.discarded`, replacing an earlier one."""
+        if has_log(self.etcd_directory) and self.state.peer_url:
+            discarded_directory = self.path / "etcd.discarded"
+            shutil.rmtree(discarded_directory, ignore_errors=True)
+            self.etcd_directory.rename(discarded_directory)
+        shutil.rmtree(self.etcd_directory, ignore_errors=True)
+        sync_directory(self.path)
+
+
+def prepare_first_boot(directory: NodeDirectory) -> None:
+    """Mark the data directory as new, which distinguishes it from a wiped one.
+
+    Call this only when the cluster is created, never for a replacement machine.
+    """
+    if not runs_etcd_member(directory.config):
+        return
+    disk = GuardedDisk(directory)
+    disk.load_state()
+    if has_log(disk.etcd_directory):
+        raise ConfigurationError(f"{directory.data_directory} already holds a cluster's state")
+    disk.write_state(GuardState(is_new=True))
+    sync_directory(directory.data_directory)
+    sync_directory(directory.path)
+
+
+def accept_local_state(directory: NodeDirectory) -> None:
+    """Declare this stopped replica's disk authoritative after the loss of the quorum.
+
+    At its next start it forms a new cluster, and every other replica discards its own log and
+    rejoins. Writes that this disk does not hold are lost.
+    """
+    if not runs_etcd_member(directory.config):
+        raise ConfigurationError(f"{directory.path} is not a replica of a replicated cluster")
+    with lock_node_directory(directory):
+        disk = GuardedDisk(directory)
+        disk.load_state()
+        if read_log_position(disk.etcd_directory) is None:
+            raise ConfigurationError(
+                f"{disk.etcd_directory} holds no readable log; choose another replica or restore "
+                "a backup of the data directory first"
+            )
+        # The clock orders this override after one that a restored backup does not know of.
+        generation = max(disk.state.generation + 1, time.time_ns() // 1_000_000)
+        state = GuardState(generation=generation, is_forced=True, history_id=disk.state.history_id)
+        disk.write_state(disk.claim_files(state))

@@ -1,0 +1,115 @@
+"""The protocol between supervisors: two JSON requests over mutual TLS on the supervisor port."""
+
+import asyncio
+import contextlib
+import ssl
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from secagg.cluster.admission import Report
+from secagg.configuration import NodeAddress, NodeConfig, format_url
+from secagg.errors import ConfigurationError, UnavailableError
+
+REPORT_TIMEOUT_SECONDS = 1.0
+LOG_REPORT_TIMEOUT_SECONDS = 3.0
+BARRIER_TIMEOUT_SECONDS = 30.0
+
+ReplyT = TypeVar("ReplyT")
+
+
+class BarrierReply(msgspec.Struct, frozen=True):
+    """The peer now holds every write that was acknowledged before the request."""
+
+    voter_count: int = 0
+    refusal: str = ""
+
+
+@contextlib.asynccontextmanager
+async def serve_peers(
+    config: NodeConfig,
+    ssl_context: ssl.SSLContext,
+    create_report: Callable[[bool], Awaitable[Report]],
+    run_barrier: Callable[[str], Awaitable[int]],
+) -> AsyncIterator[None]:
+    async def handle_report(request: web.Request) -> web.Response:
+        return web.Response(body=msgspec.json.encode(await create_report("log" in request.query)))
+
+    async def handle_barrier(request: web.Request) -> web.Response:
+        try:
+            address = msgspec.json.decode(await request.read(), type=NodeAddress)
+            # This also keeps a replaced machine from evicting its replacement.
+            if address not in config.replicas:
+                raise UnavailableError(f"its node.json has another address for {address.name}")
+            reply = BarrierReply(await run_barrier(address.name))
+        except (UnavailableError, OSError, msgspec.DecodeError) as error:
+            reply = BarrierReply(refusal=str(error))
+        return web.Response(body=msgspec.json.encode(reply))
+
+    application = web.Application(client_max_size=4096)
+    application.router.add_get("/v1/report", handle_report)
+    application.router.add_post("/v1/barrier", handle_barrier)
+    runner = web.AppRunner(
+        application, access_log=None, shutdown_timeout=0.1, handler_cancellation=True
+    )
+    await runner.setup()
+    try:
+        port = config.listen_ports.supervisor
+        try:
+            await web.TCPSite(runner, config.listen_host, port, ssl_context=ssl_context).start()
+        except OSError as error:
+            raise ConfigurationError(
+                f"cannot listen on supervisor port {config.listen_host}:{port}: {error.strerror}"
+            ) from None
+        yield
+    finally:
+        await runner.cleanup()
+
+
+class PeerClient:
+    def __init__(self, config: NodeConfig, ssl_context: ssl.SSLContext) -> None:
+        self._address = config.address
+        self._peers = {peer.name: peer for peer in config.replicas if peer.name != config.name}
+        self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=ssl_context))
+
+    async def fetch_reports(self, *, with_log_position: bool = False) -> dict[str, Report]:
+        """Return the report of each reachable peer."""
+        path = "report?log" if with_log_position else "report"
+        timeout = LOG_REPORT_TIMEOUT_SECONDS if with_log_position else REPORT_TIMEOUT_SECONDS
+        reports = await self._request_all(self._peers, path, None, Report, timeout)
+        return {name: report for name, report in reports.items() if report.name == name}
+
+    async def request_barriers(self, names: Collection[str]) -> dict[str, BarrierReply]:
+        body = msgspec.json.encode(self._address)
+        return await self._request_all(
+            names, "barrier", body, BarrierReply, BARRIER_TIMEOUT_SECONDS
+        )
+
+    async def _request_all(
+        self,
+        names: Collection[str],
+        path: str,
+        body: bytes | None,
+        reply_type: type[ReplyT],
+        timeout_seconds: float,
+    ) -> dict[str, ReplyT]:
+        replies: dict[str, ReplyT] = {}
+
+        async def request_one(peer: NodeAddress) -> None:
+            url = f"{format_url(peer.host, peer.ports.supervisor)}/v1/{path}"
+            with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
+                async with (
+                    asyncio.timeout(timeout_seconds),
+                    self._session.request("POST" if body else "GET", url, data=body) as response,
+                ):
+                    response.raise_for_status()
+                    replies[peer.name] = msgspec.json.decode(await response.read(), type=reply_type)
+
+        await asyncio.gather(*(request_one(self._peers[name]) for name in names))
+        return replies
+
+    async def close(self) -> None:
+        await self._session.close()

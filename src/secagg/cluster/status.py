@@ -1,0 +1,66 @@
+"""The status file in which a supervisor says what it is doing or waiting for."""
+
+import enum
+import logging
+import os
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from secagg.configuration import NodeDirectory
+
+logger = logging.getLogger(__name__)
+
+
+class SupervisorState(enum.StrEnum):
+    WAITING = "waiting"
+    STARTING = "starting"
+    REJOINING = "rejoining"
+    SERVING = "serving"
+    STOPPED = "stopped"
+
+
+class SupervisorStatus(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int = 1
+    state: SupervisorState
+    reason: str
+    pid: int
+
+
+def _get_status_path(directory: NodeDirectory) -> Path:
+    return directory.data_directory / "supervisor.json"
+
+
+def read_supervisor_status(directory: NodeDirectory) -> SupervisorStatus | None:
+    """Return None if no supervisor has run here, and state STOPPED if its process has ended."""
+    try:
+        status = msgspec.json.decode(
+            _get_status_path(directory).read_bytes(), type=SupervisorStatus
+        )
+    except (OSError, msgspec.DecodeError, UnicodeDecodeError):
+        return None
+    if psutil.pid_exists(status.pid):
+        return status
+    return SupervisorStatus(state=SupervisorState.STOPPED, reason="", pid=status.pid)
+
+
+class StatusWriter:
+    def __init__(self, directory: NodeDirectory) -> None:
+        self._path = _get_status_path(directory)
+        self._status: SupervisorStatus | None = None
+
+    def set_status(self, state: SupervisorState, reason: str = "") -> None:
+        """Log and publish a changed status. The file is advisory, so it is not synced."""
+        status = SupervisorStatus(state=state, reason=reason, pid=os.getpid())
+        if status == self._status:
+            return
+        self._status = status
+        logger.info("supervisor is %s%s", state, reason and f": {reason}")
+        temporary_path = self._path.with_suffix(".new")
+        try:
+            self._path.parent.mkdir(parents=True, exist_ok=True)
+            temporary_path.write_bytes(msgspec.json.encode(status))
+            temporary_path.replace(self._path)
+        except OSError as error:
+            logger.warning("cannot write %s: %s", self._path, error.strerror)

@@ -1,0 +1,57 @@
+"""The top process of a node: it runs the etcd member and the coordinator's processes."""
+
+import asyncio
+import signal
+from collections.abc import Mapping, Sequence
+
+from secagg.cluster.etcd_binary import require_etcd
+from secagg.cluster.etcd_process import runs_etcd_member
+from secagg.cluster.guarded_disk import lock_node_directory
+from secagg.cluster.member import ReplicaMember
+from secagg.cluster.processes import run_child
+from secagg.cluster.status import StatusWriter, SupervisorState
+from secagg.cluster.tasks import run_until_first_returns
+from secagg.configuration import NodeDirectory
+
+_STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+
+
+async def run_supervisor(
+    directory: NodeDirectory, child_commands: Mapping[str, Sequence[str]]
+) -> None:
+    """Run the node until SIGINT or SIGTERM. Must be called on the main thread.
+
+    On a replica of a replicated cluster, `child_commands` run only while the etcd member is
+    verified as caught up. They keep running if that member merely loses its quorum.
+    """
+    has_member = runs_etcd_member(directory.config)
+    if has_member:
+        require_etcd()
+    status = StatusWriter(directory)
+    stop_requested = asyncio.Event()
+
+    async def wait_for_stop() -> None:
+        await stop_requested.wait()
+
+    async def run_children() -> None:
+        status.set_status(SupervisorState.SERVING)
+        await run_until_first_returns(
+            asyncio.Event().wait(), *(run_child(*child) for child in child_commands.items())
+        )
+
+    loop = asyncio.get_running_loop()
+    with lock_node_directory(directory):
+        for signal_number in _STOP_SIGNALS:
+            loop.add_signal_handler(signal_number, stop_requested.set)
+        try:
+            status.set_status(SupervisorState.STARTING)
+            await run_until_first_returns(
+                wait_for_stop(),
+                ReplicaMember(directory, status, run_children).run_forever()
+                if has_member
+                else run_children(),
+            )
+        finally:
+            status.set_status(SupervisorState.STOPPED)
+            for signal_number in _STOP_SIGNALS:
+                loop.remove_signal_handler(signal_number)

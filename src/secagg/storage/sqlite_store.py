@@ -1,0 +1,131 @@
+"""The store of a single replica, on SQLite. Several processes may open the same file."""
+
+import asyncio
+import fcntl
+import sqlite3
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+from secagg.errors import ConfigurationError, UnavailableError
+from secagg.storage.store import Record, create_conflict_error, validate_transaction
+
+SCHEMA_VERSION = 1
+LOCK_TIMEOUT_SECONDS = 30
+
+_SCHEMA = f"""
+BEGIN IMMEDIATE;
+CREATE TABLE records (key TEXT PRIMARY KEY, value BLOB NOT NULL, revision INTEGER NOT NULL);
+CREATE TABLE store (revision INTEGER NOT NULL);
+INSERT INTO store VALUES (1);
+PRAGMA user_version = {SCHEMA_VERSION};
+COMMIT;
+"""
+
+ResultT = TypeVar("ResultT")
+
+
+def _open_database(path: Path) -> sqlite3.Connection:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    # Changing journal_mode ignores the busy timeout, so concurrent openers need their own lock.
+    with path.with_suffix(".lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        connection = sqlite3.connect(path, timeout=LOCK_TIMEOUT_SECONDS, isolation_level=None)
+        try:
+            connection.execute("PRAGMA journal_mode = WAL")
+            connection.execute("PRAGMA synchronous = FULL")
+            (schema_version,) = connection.execute("PRAGMA user_version").fetchone()
+            if schema_version == 0:
+                connection.executescript(_SCHEMA)
+            elif schema_version != SCHEMA_VERSION:
+                raise ConfigurationError(
+                    f"{path} has schema_version={schema_version}, expected {SCHEMA_VERSION}; "
+                    "upgrade secagg"
+                )
+        except BaseException:
+            connection.close()
+            raise
+    return connection
+
+
+class _ConnectionThread:
+    """A connection that is opened and used on one dedicated thread."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._connection: sqlite3.Connection | None = None
+        self._executor = ThreadPoolExecutor(1, "sqlite")
+
+    async def run_operation(self, operation: Callable[[sqlite3.Connection], ResultT]) -> ResultT:
+        def run_on_thread() -> ResultT:
+            try:
+                self._connection = self._connection or _open_database(self._path)
+                with self._connection:
+                    return operation(self._connection)
+            except (sqlite3.DatabaseError, OSError) as error:
+                raise UnavailableError(f"cannot use the store {self._path}: {error}") from error
+
+        return await asyncio.wrap_future(self._executor.submit(run_on_thread))
+
+    async def close(self) -> None:
+        def close_on_thread() -> None:
+            if self._connection is not None:
+                self._connection.close()
+
+        await asyncio.wrap_future(self._executor.submit(close_on_thread))
+        self._executor.shutdown(wait=False)
+
+
+class SqliteStore:
+    """Implements `Store`. Reads have their own connection, so they never wait for an fsync."""
+
+    def __init__(self, path: Path) -> None:
+        self._reader = _ConnectionThread(path)
+        self._writer = _ConnectionThread(path)
+
+    async def get(self, key: str, *, linearizable: bool = True) -> Record | None:
+        records = await self._select_records("key = ?", key)
+        return records[0] if records else None
+
+    async def list_range(
+        self, start: str, end: str, *, limit: int, linearizable: bool = True
+    ) -> list[Record]:
+        return await self._select_records(
+            "key >= ? AND key < ? ORDER BY key LIMIT ?", start, end, max(limit, 0)
+        )
+
+    async def _select_records(self, condition: str, *parameters: str | int) -> list[Record]:
+        query = f"SELECT key, value, revision FROM records WHERE {condition}"
+        return await self._reader.run_operation(
+            lambda connection: [Record(*row) for row in connection.execute(query, parameters)]
+        )
+
+    async def commit(
+        self,
+        expected_revisions: Mapping[str, int],
+        puts: Mapping[str, bytes],
+        deletes: Sequence[str] = (),
+    ) -> int:
+        validate_transaction(expected_revisions, puts, deletes)
+
+        def apply_transaction(connection: sqlite3.Connection) -> int:
+            connection.execute("BEGIN IMMEDIATE")
+            for key, expected_revision in expected_revisions.items():
+                rows = connection.execute("SELECT revision FROM records WHERE key = ?", (key,))
+                if (rows.fetchone() or (0,))[0] != expected_revision:
+                    raise create_conflict_error(expected_revisions)
+            revision: int = connection.execute("SELECT revision + 1 FROM store").fetchone()[0]
+            connection.execute("UPDATE store SET revision = ?", (revision,))
+            connection.executemany(
+                "INSERT OR REPLACE INTO records VALUES (?, ?, ?)",
+                [(key, value, revision) for key, value in puts.items()],
+            )
+            connection.executemany("DELETE FROM records WHERE key = ?", [(key,) for key in deletes])
+            return revision
+
+        return await self._writer.run_operation(apply_transaction)
+
+    async def close(self) -> None:
+        await self._reader.close()
+        await self._writer.close()
