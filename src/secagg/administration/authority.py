@@ -1,0 +1,127 @@
+"""The authority directory: the signing key, both CAs and the record of what was signed.
+
+Invariant: a roster or policy is stored here before it is sent anywhere, so no serial number is
+ever signed for two different documents, and the cluster is never ahead of this record.
+"""
+
+import contextlib
+import fcntl
+import secrets
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Self
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from secagg.administration.directories import FederationDirectory
+from secagg.configuration import ClientConfig, NodeConfig
+from secagg.errors import ConfigurationError
+from secagg.identity.certificates import (
+    encode_certificate,
+    encode_private_key,
+    load_certificate,
+    load_private_key,
+    load_signing_key,
+)
+from secagg.identity.issuance import CertificateAuthority
+from secagg.protocol import wire
+from secagg.protocol.membership import Policy, Roster, verify_policy, verify_roster
+from secagg.storage.files import write_durably
+
+PUBLIC_FILE_MODE = 0o644
+
+
+class NodeRecord(wire.Document, frozen=True):
+    config: NodeConfig
+    certificate: bytes | None = None
+    """The newest certificate, as PEM; None until the node has enrolled."""
+
+
+class AuthorityState(wire.Document, frozen=True, kw_only=True):
+    operator_config: ClientConfig
+    genesis: bytes
+    signed_roster: bytes
+    signed_policy: bytes
+    policy_values: dict[str, int | str | None]
+    """The policy keys that were set. The others are derived again after each roster change."""
+    invited_sites: dict[str, str]
+    """The organization of each site ID that `init` listed for later enrollment."""
+    nodes: dict[str, NodeRecord]
+
+    @cached_property
+    def roster(self) -> Roster:
+        return verify_roster(self.operator_config.authority_key, self.signed_roster)
+
+    @cached_property
+    def policy(self) -> Policy:
+        return verify_policy(self.operator_config.authority_key, self.signed_policy)
+
+
+@dataclass(frozen=True)
+class Authority:
+    path: Path
+    signing_key: Ed25519PrivateKey
+    node_ca: CertificateAuthority
+    client_ca: CertificateAuthority
+
+    @classmethod
+    def create(cls, path: Path) -> Self:
+        path.mkdir(mode=0o700)
+        signing_key = Ed25519PrivateKey.generate()
+        write_durably(path / "signing-key.pem", encode_private_key(signing_key))
+        suffix = secrets.token_hex(8)
+        return cls(
+            path, signing_key, _create_ca(path, "node", suffix), _create_ca(path, "client", suffix)
+        )
+
+    @classmethod
+    def load(cls, path: Path) -> Self:
+        signing_key = load_signing_key(path / "signing-key.pem")
+        return cls(path, signing_key, _load_ca(path, "node"), _load_ca(path, "client"))
+
+    @cached_property
+    def node_ca_pem(self) -> bytes:
+        return encode_certificate(self.node_ca.certificate)
+
+    def read_state(self) -> AuthorityState:
+        return read_authority_state(self.path)
+
+    def write_state(self, state: AuthorityState) -> None:
+        write_durably(self.path / "state.bin", wire.encode(state))
+
+
+def read_authority_state(path: Path) -> AuthorityState:
+    return wire.decode((path / "state.bin").read_bytes(), AuthorityState)
+
+
+def _create_ca(path: Path, kind: str, suffix: str) -> CertificateAuthority:
+    ca = CertificateAuthority.create(f"secagg {kind} CA {suffix}")
+    write_durably(path / f"{kind}-ca-key.pem", encode_private_key(ca.key))
+    write_durably(path / f"{kind}-ca.pem", encode_certificate(ca.certificate), PUBLIC_FILE_MODE)
+    return ca
+
+
+def _load_ca(path: Path, kind: str) -> CertificateAuthority:
+    key = load_private_key(path / f"{kind}-ca-key.pem")
+    return CertificateAuthority(key, load_certificate(path / f"{kind}-ca.pem"))
+
+
+@contextlib.contextmanager
+def lock_authority(directory: FederationDirectory) -> Iterator[Authority]:
+    """Load the authority and exclude every other command that changes its state."""
+    path = directory.authority_path
+    if not path.is_dir():
+        raise ConfigurationError(
+            f"{path} does not exist; this command needs the authority's keys, so run it on the "
+            "federation directory that `secagg init` created"
+        )
+    with (path / "lock").open("a") as lock_file:
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise ConfigurationError(
+                f"another command is changing {path}; retry when it has finished"
+            ) from None
+        yield Authority.load(path)

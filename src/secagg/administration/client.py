@@ -1,0 +1,307 @@
+"""The client of the read and operator API. It trusts digests and signatures, not replicas."""
+
+import asyncio
+import itertools
+import os
+import secrets
+from collections.abc import AsyncIterator, Awaitable, Callable
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import IO, Literal, Self, TypeVar
+
+from secagg.administration.directories import find_client_directory
+from secagg.administration.download import STALL_TIMEOUT_SECONDS, BlobDownload
+from secagg.administration.failover import RETRY_DELAY_SECONDS, cancel_tasks, request_first
+from secagg.administration.progress import ProgressCallback, ignore_progress
+from secagg.administration.watermark import Watermark
+from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
+from secagg.protocol import chain, wire
+from secagg.protocol.manifest import Evidence, Manifest
+from secagg.protocol.membership import Roster, verify_roster
+from secagg.protocol.messages import Endpoint
+from secagg.protocol.operations import AttemptRecord, ClusterStatus, OperatorCommand
+from secagg.storage.files import TEMPORARY_SUFFIX, sync_directory
+from secagg.transport.client import NodeClient, Params
+
+MANIFEST_PAGE_SIZE = 1000
+EVIDENCE_PAGE_SIZE = 100
+MAX_ATTEMPT_COUNT = 1000
+HEAD_GRACE_SECONDS = 0.5
+"""How long the other replicas may take to report a later head than the first answer."""
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class EncodedManifest:
+    data: bytes
+
+    @cached_property
+    def manifest(self) -> Manifest:
+        return wire.decode(self.data, Manifest)
+
+    @cached_property
+    def digest(self) -> bytes:
+        return wire.compute_digest(self.data)
+
+
+@dataclass(frozen=True)
+class Version:
+    manifest: Manifest
+    manifest_digest: bytes
+    survivor_ids: list[str]
+
+
+class ClusterClient:
+    """An async context manager. `timeout_seconds` bounds the retries of one request."""
+
+    def __init__(
+        self, directory: Path | str, *, timeout_seconds: float = 15.0, proxy: str | None = None
+    ) -> None:
+        self.directory = find_client_directory(Path(directory))
+        self.timeout_seconds = timeout_seconds
+        self.watermark = Watermark(self.directory)
+        self._proxy = proxy
+        self._endpoints = list(self.directory.config.endpoints)
+        self._rosters: dict[bytes, Roster] = {}
+
+    async def __aenter__(self) -> Self:
+        self._client = NodeClient(self.directory, proxy=self._proxy)
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self._client.close()
+
+    async def _request_first(self, send: Callable[[Endpoint], Awaitable[T]]) -> T:
+        endpoint, result = await request_first(self._endpoints, send, self.timeout_seconds)
+        self._endpoints = sorted(self._endpoints, key=lambda other: other != endpoint)
+        return result
+
+    async def _get_from(self, endpoint: Endpoint, path: str, params: Params = None) -> bytes:
+        timeout_seconds = min(self.timeout_seconds, STALL_TIMEOUT_SECONDS)
+        return await self._client.request(
+            endpoint, "GET", path, params=params, timeout_seconds=timeout_seconds
+        )
+
+    async def _get(self, path: str, parse: Callable[[bytes], T], params: Params = None) -> T:
+        """`parse` raises for an unacceptable answer, which leaves the request to other replicas."""
+
+        async def send(endpoint: Endpoint) -> T:
+            return parse(await self._get_from(endpoint, path, params))
+
+        return await self._request_first(send)
+
+    def _require_version(self, version: int, min_version: int) -> None:
+        if version < min_version:
+            raise UnavailableError(
+                f"a replica is at version {version}, but {self.watermark.path} "
+                f"records version {min_version}"
+            )
+
+    async def get_status(self) -> ClusterStatus:
+        def parse_status(data: bytes) -> ClusterStatus:
+            status = wire.decode(data, ClusterStatus)
+            self._require_version(status.head_version, self.watermark.read_version())
+            return status
+
+        status = await self._get("/v1/status", parse_status)
+        self.watermark.advance(status.head_version)
+        return status
+
+    async def get_replica_head(self, endpoint: Endpoint) -> EncodedManifest:
+        """Return what one replica knows, which may be older than what was reported before."""
+        return EncodedManifest(await self._get_from(endpoint, "/v1/head"))
+
+    async def get_head(self) -> EncodedManifest:
+        """Return the newest manifest, never an older one than before. Works without a quorum."""
+        heads = []
+
+        async def ask_replica(endpoint: Endpoint) -> None:
+            head = await self.get_replica_head(endpoint)
+            self._require_version(head.manifest.version, self.watermark.read_version())
+            heads.append(head)
+
+        await self._request_first(ask_replica)
+        if tasks := [asyncio.create_task(ask_replica(other)) for other in self._endpoints[1:]]:
+            try:
+                await asyncio.wait(tasks, timeout=HEAD_GRACE_SECONDS)
+            finally:
+                await cancel_tasks(tasks)
+        head = max(heads, key=lambda head: head.manifest.version)
+        version = head.manifest.version
+        if any(other.manifest.version == version and other != head for other in heads):
+            raise ProtocolError(f"replicas disagree on version {version}; the chain is forked")
+        self.watermark.verify_manifest(version, head.digest)
+        pinned_version = self.watermark.read_pinned_version()
+        if pinned_version is not None and pinned_version < version:
+            manifests = await self._list_manifests(pinned_version, head)
+            self.watermark.verify_manifest(pinned_version, manifests[0].digest)
+        self.watermark.advance(version, head.digest)
+        return head
+
+    async def _get_page(
+        self, path: str, start: int, limit: int, parse_item: Callable[[int, bytes], T]
+    ) -> list[T]:
+        def parse_page(data: bytes) -> list[T]:
+            items = wire.decode(data, list[bytes])[:limit]
+            if not items:
+                raise UnavailableError(f"a replica does not have version {start} yet")
+            return [parse_item(version, item) for version, item in enumerate(items, start)]
+
+        return await self._get(path, parse_page, {"start": start, "limit": limit})
+
+    async def _list_manifests(self, start: int, head: EncodedManifest) -> list[EncodedManifest]:
+        items: list[EncodedManifest] = []
+        while (missing_count := head.manifest.version - start - len(items)) > 0:
+            items += await self._get_page(
+                "/v1/versions",
+                start + len(items),
+                min(missing_count, MANIFEST_PAGE_SIZE),
+                lambda version, data: EncodedManifest(data),
+            )
+        items.append(head)
+        for version, (previous, item) in enumerate(itertools.pairwise(items), start):
+            chain.verify_link(version, previous.digest, item.manifest)
+        return items
+
+    async def list_manifests(self, start: int = 0) -> list[EncodedManifest]:
+        """Return the versions from `start` to the head, with their links verified."""
+        head = await self.get_head()
+        return await self._list_manifests(start, head) if start <= head.manifest.version else []
+
+    async def get_manifest(self, version: int | None = None) -> Manifest:
+        head = await self.get_head()
+        if version is None:
+            return head.manifest
+        if not 0 <= version <= head.manifest.version:
+            raise ConfigurationError(
+                f"version={version} is not published: expected 0 to {head.manifest.version}"
+            )
+        return (await self._list_manifests(version, head))[0].manifest
+
+    async def iterate_evidence(
+        self, manifests: list[EncodedManifest]
+    ) -> AsyncIterator[tuple[EncodedManifest, bytes]]:
+        """Yield the digest-verified evidence of consecutive versions. Version 0 has none."""
+        items = {item.manifest.version: item for item in manifests if item.manifest.version}
+
+        def verify_digest(version: int, data: bytes) -> tuple[EncodedManifest, bytes]:
+            blob = items[version].manifest.evidence
+            if blob is None or blob.digest != wire.compute_digest(data):
+                raise ProtocolError(f"evidence does not match the manifest of version {version}")
+            return items[version], data
+
+        start, stop = min(items, default=0), max(items, default=-1) + 1
+        while start < stop:
+            limit = min(stop - start, EVIDENCE_PAGE_SIZE)
+            page = await self._get_page("/v1/evidence", start, limit, verify_digest)
+            start += len(page)
+            for pair in page:
+                yield pair
+
+    async def list_versions(
+        self, start: int = 0, report_progress: ProgressCallback = ignore_progress
+    ) -> list[Version]:
+        manifests = await self.list_manifests(start)
+        versions = [
+            Version(item.manifest, item.digest, [])
+            for item in manifests
+            if item.manifest.version == 0
+        ]
+        async for item, data in self.iterate_evidence(manifests):
+            roster = await self.get_roster(chain.get_roster_digest(data))
+            survivor_ids = chain.list_survivor_ids(wire.decode(data, Evidence), roster)
+            versions.append(Version(item.manifest, item.digest, survivor_ids))
+            report_progress(len(versions), len(manifests))
+        return versions
+
+    async def get_signed_roster(self, digest: bytes) -> bytes:
+        def verify_digest(data: bytes) -> bytes:
+            if wire.compute_digest(data) != digest:
+                raise ProtocolError(f"roster does not match digest {digest.hex()}")
+            return data
+
+        return await self._get(f"/v1/rosters/{digest.hex()}", verify_digest)
+
+    async def get_roster(self, digest: bytes) -> Roster:
+        if digest not in self._rosters:
+            signed_roster = await self.get_signed_roster(digest)
+            self._rosters[digest] = verify_roster(
+                self.directory.config.authority_key, signed_roster
+            )
+        return self._rosters[digest]
+
+    async def list_attempts(
+        self, start: int = 0, limit: int = MAX_ATTEMPT_COUNT
+    ) -> list[AttemptRecord]:
+        """Return ended attempts from number `start` on. The cluster keeps the last 1,000."""
+
+        def parse_records(data: bytes) -> list[AttemptRecord]:
+            return wire.decode(data, list[AttemptRecord])
+
+        return await self._get("/v1/attempts", parse_records, {"start": start, "limit": limit})
+
+    async def send_command(self, command: OperatorCommand) -> None:
+        """Send `command` to one replica at a time, and only to one that has just answered.
+
+        A hedged copy could wait in a paused replica and later overwrite a newer command.
+        """
+        deadline = asyncio.get_running_loop().time() + self.timeout_seconds
+        while True:
+            await self.get_status()
+            try:
+                await self._client.request(
+                    self._endpoints[0],
+                    "POST",
+                    "/v1/commands",
+                    body=wire.encode(command),
+                    timeout_seconds=self.timeout_seconds,
+                )
+                return
+            except UnavailableError as error:
+                if asyncio.get_running_loop().time() > deadline:
+                    raise UnavailableError(
+                        f"the command may or may not have been applied: {error}"
+                    ) from None
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    async def download_model(
+        self,
+        output_path: Path,
+        version: int | None = None,
+        report_progress: ProgressCallback = ignore_progress,
+    ) -> Manifest:
+        """Replace `output_path` atomically with the verified model of `version` or of the head."""
+        if output_path.is_dir() or not output_path.parent.is_dir():
+            raise ConfigurationError(
+                f"output={output_path} is invalid: expected a file in an existing directory"
+            )
+        manifest = await self.get_manifest(version)
+        temporary_path = output_path.with_name(f".{secrets.token_hex(8)}{TEMPORARY_SUFFIX}")
+        try:
+            with temporary_path.open("xb") as file:
+                await self.download_blob(
+                    manifest.version, "model", manifest.model, file, report_progress
+                )
+                file.flush()
+                os.fsync(file.fileno())
+            temporary_path.replace(output_path)
+        finally:
+            temporary_path.unlink(missing_ok=True)
+        sync_directory(output_path.parent)
+        return manifest
+
+    async def download_blob(
+        self,
+        version: int,
+        kind: Literal["model", "delta"],
+        blob: wire.BlobRef,
+        file: IO[bytes] | None,
+        report_progress: ProgressCallback = ignore_progress,
+    ) -> None:
+        """Write a verified blob to `file`, or only verify it if `file` is None."""
+        download = BlobDownload(
+            self._client, f"/v1/versions/{version}/{kind}", blob, file, report_progress
+        )
+        await download.run(self._endpoints, self.timeout_seconds)

@@ -1,0 +1,82 @@
+"""Requests that any replica can answer. A dead or paused replica costs at most a short delay."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Collection, Sequence
+from typing import Any, TypeVar
+
+from secagg.errors import ProtocolError, SecaggError, UnavailableError
+from secagg.protocol.messages import Endpoint
+from secagg.transport.errors import ErrorCode, RequestError
+
+HEDGE_DELAY_SECONDS = 0.3
+"""The next replica is asked if the previous one has not answered within this time."""
+RETRY_DELAY_SECONDS = 0.25
+
+T = TypeVar("T")
+
+
+def is_retriable(error: SecaggError) -> bool:
+    """NOT_FOUND is included, because callers ask only for what some replica has announced."""
+    if isinstance(error, RequestError):
+        return error.code in (ErrorCode.NOT_FOUND, ErrorCode.BUSY)
+    return isinstance(error, UnavailableError)
+
+
+async def cancel_tasks(tasks: Collection[asyncio.Task[Any]]) -> None:
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def request_first(
+    endpoints: Sequence[Endpoint],
+    send: Callable[[Endpoint], Awaitable[T]],
+    timeout_seconds: float,
+) -> tuple[Endpoint, T]:
+    """Return the first successful answer. `send` must bound its own waits.
+
+    Failures are retried for `timeout_seconds`. A transfer that is making progress is not cut off.
+    """
+    loop = asyncio.get_running_loop()
+    deadline = loop.time() + timeout_seconds
+    has_failed = [asyncio.Event() for _ in endpoints]
+
+    async def ask_endpoint(index: int) -> tuple[Endpoint, T]:
+        if index:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(has_failed[index - 1].wait(), index * HEDGE_DELAY_SECONDS)
+        while True:
+            try:
+                return endpoints[index], await send(endpoints[index])
+            except SecaggError as error:
+                has_failed[index].set()
+                if not is_retriable(error) or loop.time() + RETRY_DELAY_SECONDS > deadline:
+                    raise
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    tasks = [asyncio.create_task(ask_endpoint(index)) for index in range(len(endpoints))]
+    errors = []
+    try:
+        for next_result in asyncio.as_completed(tasks):
+            try:
+                return await next_result
+            except SecaggError as error:
+                if not is_retriable(error) and not isinstance(error, ProtocolError):
+                    raise
+                errors.append(error)
+    finally:
+        await cancel_tasks(tasks)
+    raise combine_errors(errors)
+
+
+def combine_errors(errors: Sequence[SecaggError]) -> SecaggError:
+    """Prefer an invalid answer or a refusal to mere unavailability."""
+    for error in errors:
+        if not is_retriable(error):
+            return error
+    causes = "".join(f"\n  {cause}" for cause in sorted(set(map(str, errors))))
+    return UnavailableError(
+        "no replica could answer; check that a majority of the replicas is running "
+        f"(`secagg cluster up` or `secagg coordinator run`):{causes}"
+    )

@@ -1,0 +1,239 @@
+"""The authority's decisions: approve, revoke and renew, and change the policy.
+
+The functions return a `Decision` and store nothing. `commit_decision` stores it and then sends it.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from msgspec.structs import replace
+
+from secagg.administration.authority import Authority, AuthorityState, NodeRecord
+from secagg.administration.nodes import get_node_record
+from secagg.administration.policy import derive_policy, describe_shortfall, list_policy_notes
+from secagg.administration.roster import RosterRow, normalize_rows
+from secagg.errors import ConfigurationError
+from secagg.identity.certificates import PublicKey, Role, encode_certificate
+from secagg.identity.issuance import CertificateRequest
+from secagg.protocol.membership import Roster, RosterEntry, sign_document
+
+
+@dataclass(frozen=True)
+class Decision:
+    state: AuthorityState
+    certificates: dict[tuple[Role, str], x509.Certificate] = field(default_factory=dict)
+    notes: Sequence[str] = ()
+
+
+def _list_organizations(entries: Iterable[RosterEntry]) -> list[str]:
+    return [entry.organization for entry in entries if not entry.is_revoked]
+
+
+def _get_site_index(roster: Roster, site_id: str) -> int:
+    if site_id not in roster.index_by_site_id:
+        raise ConfigurationError(
+            f"site_id={site_id!r} is not in the roster; `secagg site list` prints the roster"
+        )
+    return roster.index_by_site_id[site_id]
+
+
+def _sign_membership(
+    authority: Authority,
+    state: AuthorityState,
+    entries: Sequence[RosterEntry],
+    policy_changes: Mapping[str, Any],
+    *,
+    allow_stall: bool,
+) -> Decision:
+    """Sign the roster and the policy that follows from it, each only if it changed."""
+    old_roster, old_policy = state.roster, state.policy
+    organizations = _list_organizations(entries)
+    values = {**state.policy_values, **policy_changes}
+    policy = derive_policy(
+        old_policy.federation_id,
+        old_policy.serial,
+        old_policy.genesis_digest,
+        organizations,
+        values,
+    )
+    notes = list_policy_notes(policy, organizations) if policy != old_policy else []
+    if shortfall := describe_shortfall(policy, organizations):
+        was_stalled = describe_shortfall(old_policy, _list_organizations(old_roster.sites))
+        if not (allow_stall or was_stalled):
+            raise ConfigurationError(
+                f"this change would stop training: {shortfall}. Nothing was changed; "
+                "pass --allow-stall to apply it anyway"
+            )
+        notes = [f"Training waits, because {shortfall}."]
+    state = replace(state, policy_values={**values, "sample_size": policy.sample_size})
+    if policy != old_policy:
+        policy = replace(policy, serial=policy.serial + 1)
+        state = replace(state, signed_policy=sign_document(authority.signing_key, policy))
+    if tuple(entries) != old_roster.sites:
+        roster = Roster(old_roster.federation_id, old_roster.serial + 1, tuple(entries))
+        state = replace(state, signed_roster=sign_document(authority.signing_key, roster))
+    return Decision(state, notes=notes)
+
+
+def change_policy(
+    authority: Authority,
+    state: AuthorityState,
+    policy_changes: Mapping[str, Any],
+    *,
+    allow_stall: bool = False,
+) -> Decision:
+    entries = state.roster.sites
+    return _sign_membership(authority, state, entries, policy_changes, allow_stall=allow_stall)
+
+
+def revoke_sites(
+    authority: Authority,
+    state: AuthorityState,
+    site_ids: Iterable[str],
+    policy_changes: Mapping[str, Any],
+    *,
+    allow_stall: bool = False,
+) -> Decision:
+    entries = list(state.roster.sites)
+    for site_id in site_ids:
+        index = _get_site_index(state.roster, site_id)
+        entries[index] = replace(entries[index], is_revoked=True)
+    return _sign_membership(authority, state, entries, policy_changes, allow_stall=allow_stall)
+
+
+def approve_requests(
+    authority: Authority,
+    state: AuthorityState,
+    requests: Sequence[CertificateRequest],
+    rows: Sequence[RosterRow],
+    policy_changes: Mapping[str, Any],
+    *,
+    replace_key: bool = False,
+) -> Decision:
+    """Approve all of `requests` or none. Approving a request again issues a new certificate.
+
+    A site's organization comes from `rows`, the roster or the invited sites, never from a request.
+    """
+    key_by_name: dict[tuple[Role, str], PublicKey] = {}
+    for request in requests:
+        if request.role == "operator":
+            raise ConfigurationError(
+                f"{request.name} requests the operator role, expected a site or a node"
+            )
+        if (
+            key_by_name.setdefault((request.role, request.name), request.public_key)
+            != request.public_key
+        ):
+            raise ConfigurationError(
+                f"two requests for {request.name} have different keys; ask its owner for one"
+            )
+        if request.role == "node" and not replace_key:
+            certificate = get_node_record(state, request.name).certificate
+            if certificate and _read_public_key(certificate) != request.public_key:
+                raise _create_key_conflict_error(request.name)
+    site_keys = {
+        name: key.public_bytes_raw()
+        for (_, name), key in key_by_name.items()
+        if isinstance(key, Ed25519PublicKey)
+    }
+    entries = _enroll_sites(state, site_keys, rows, replace_key)
+    decision = _sign_membership(authority, state, entries, policy_changes, allow_stall=False)
+    issued = _issue_certificates(authority, decision.state, requests)
+    return Decision(issued.state, issued.certificates, decision.notes)
+
+
+def _create_key_conflict_error(name: str) -> ConfigurationError:
+    return ConfigurationError(
+        f"{name} is already enrolled with another key; confirm the request with its owner "
+        "and pass --replace-key"
+    )
+
+
+def _enroll_sites(
+    state: AuthorityState,
+    site_keys: Mapping[str, bytes],
+    rows: Sequence[RosterRow],
+    replace_key: bool,
+) -> list[RosterEntry]:
+    entries = list(state.roster.sites)
+    organization_by_site_id = state.invited_sites | {
+        entry.site_id: entry.organization for entry in entries
+    }
+    for row in normalize_rows(rows, organization_by_site_id.values()):
+        organization_by_site_id[row.site_id] = row.organization
+    index_by_folded_id = {entry.site_id.lower(): index for index, entry in enumerate(entries)}
+    site_id_by_key = {entry.identity_key: entry.site_id for entry in entries}
+    for site_id, key in site_keys.items():
+        if site_id not in organization_by_site_id:
+            raise ConfigurationError(
+                f"site_id={site_id!r} is neither invited nor enrolled; "
+                "pass --organization, or --roster with a row for it"
+            )
+        if site_id_by_key.setdefault(key, site_id) != site_id:
+            raise ConfigurationError(
+                f"{site_id} uses the key of {site_id_by_key[key]}, expected its own"
+            )
+        entry = RosterEntry(site_id, organization_by_site_id[site_id], key)
+        index = index_by_folded_id.setdefault(site_id.lower(), len(entries))
+        if index == len(entries):
+            entries.append(entry)
+        old_entry = entries[index]
+        if old_entry.site_id != site_id:
+            raise ConfigurationError(
+                f"site_id={site_id!r} differs from {old_entry.site_id!r} only by case"
+            )
+        if old_entry.identity_key != key and not replace_key:
+            raise _create_key_conflict_error(site_id)
+        if old_entry.identity_key == key and old_entry.is_revoked:
+            raise ConfigurationError(
+                f"this key of {site_id} is revoked; the site must create a request in a new "
+                "directory, which --replace-key approves"
+            )
+        entries[index] = entry
+    return entries
+
+
+def renew_certificates(
+    authority: Authority, state: AuthorityState, site_ids: Iterable[str], node_names: Iterable[str]
+) -> Decision:
+    """Issue new certificates for the enrolled keys. The roster does not change."""
+    requests = []
+    for site_id in site_ids:
+        entry = state.roster.sites[_get_site_index(state.roster, site_id)]
+        if entry.is_revoked:
+            raise ConfigurationError(f"{site_id} is revoked; it must enroll again with a new key")
+        key = Ed25519PublicKey.from_public_bytes(entry.identity_key)
+        requests.append(CertificateRequest("site", site_id, key))
+    for name in node_names:
+        certificate = get_node_record(state, name).certificate
+        if certificate is None:
+            raise ConfigurationError(
+                f"node {name} has not enrolled; run `secagg coordinator request`"
+            )
+        requests.append(CertificateRequest("node", name, _read_public_key(certificate)))
+    return _issue_certificates(authority, state, requests)
+
+
+def _read_public_key(certificate_pem: bytes) -> PublicKey:
+    key = x509.load_pem_x509_certificate(certificate_pem).public_key()
+    if not isinstance(key, PublicKey):
+        raise ConfigurationError("a recorded node certificate has an unsupported key type")
+    return key
+
+
+def _issue_certificates(
+    authority: Authority, state: AuthorityState, requests: Iterable[CertificateRequest]
+) -> Decision:
+    nodes, certificates = dict(state.nodes), {}
+    for request in requests:
+        if request.role == "node":
+            config = get_node_record(state, request.name).config
+            certificate = authority.node_ca.issue_certificate(request, config.address.host)
+            nodes[request.name] = NodeRecord(config, encode_certificate(certificate))
+        else:
+            certificate = authority.client_ca.issue_certificate(request)
+        certificates[request.role, request.name] = certificate
+    return Decision(replace(state, nodes=nodes), certificates)

@@ -1,0 +1,165 @@
+"""Node directories: the first replicas, added aggregators and replacements of lost nodes."""
+
+from pathlib import Path
+
+import msgspec
+
+from secagg.administration.authority import (
+    PUBLIC_FILE_MODE,
+    Authority,
+    AuthorityState,
+    NodeRecord,
+    lock_authority,
+)
+from secagg.administration.directories import FederationDirectory, create_directory_atomically
+from secagg.administration.ports import (
+    LOOPBACK_HOST,
+    allocate_loopback_address,
+    parse_address,
+    validate_distinct_addresses,
+)
+from secagg.configuration import (
+    NAME_PATTERN,
+    Config,
+    NodeAddress,
+    NodeConfig,
+    NodeDirectory,
+    encode_config,
+)
+from secagg.errors import ConfigurationError
+from secagg.identity.certificates import encode_certificate, encode_private_key, generate_key
+from secagg.identity.issuance import CertificateRequest
+from secagg.storage.files import write_durably
+
+
+def create_node_config(
+    federation: Config,
+    address: NodeAddress,
+    replicas: tuple[NodeAddress, ...],
+    worker_count: int | None,
+    *,
+    is_public: bool,
+) -> NodeConfig:
+    wildcard_host = "::" if ":" in address.host else "0.0.0.0"
+    return NodeConfig(
+        federation_id=federation.federation_id,
+        authority_key=federation.authority_key,
+        address=address,
+        replicas=replicas,
+        listen_host=wildcard_host if is_public else LOOPBACK_HOST,
+        listen_ports=address.ports,
+        worker_count=worker_count,
+    )
+
+
+def write_node_directory(
+    directory: NodeDirectory,
+    authority: Authority,
+    config: NodeConfig,
+    genesis: bytes,
+    *,
+    has_key: bool,
+) -> NodeRecord:
+    """Write everything except `data/`. Without `has_key`, the node must enroll by request."""
+    directory.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    public_files = {
+        directory.config_path: encode_config(config),
+        directory.genesis_path: genesis,
+        directory.node_ca_path: authority.node_ca_pem,
+        directory.client_ca_path: encode_certificate(authority.client_ca.certificate),
+    }
+    if has_key:
+        key = generate_key("node")
+        write_durably(directory.key_path, encode_private_key(key))
+        request = CertificateRequest("node", config.name, key.public_key())
+        certificate = authority.node_ca.issue_certificate(request, config.address.host)
+        public_files[directory.certificate_path] = encode_certificate(certificate)
+    for path, data in public_files.items():
+        write_durably(path, data, PUBLIC_FILE_MODE)
+    return NodeRecord(config, public_files.get(directory.certificate_path))
+
+
+def get_node_record(state: AuthorityState, name: str) -> NodeRecord:
+    if name not in state.nodes:
+        raise ConfigurationError(f"node {name!r} is unknown: expected one of {list(state.nodes)}")
+    return state.nodes[name]
+
+
+def add_aggregator(
+    path: Path,
+    name: str | None = None,
+    *,
+    host: str | None = None,
+    worker_count: int | None = None,
+    enroll_by_request: bool = False,
+) -> NodeDirectory:
+    """Create the directory of a node that has no vote. It registers with the leader when run."""
+    federation = FederationDirectory(path)
+    with lock_authority(federation) as authority:
+        state = authority.read_state()
+        used_names = {used_name.lower() for used_name in state.nodes}
+        numbered_names = (f"aggregator-{number}" for number in range(1, len(used_names) + 1))
+        name = name or next(name for name in numbered_names if name not in used_names)
+        if not NAME_PATTERN.fullmatch(name) or name.lower() in used_names:
+            raise ConfigurationError(
+                f"name={name!r} is invalid: expected a match of {NAME_PATTERN.pattern} "
+                f"other than {list(state.nodes)}"
+            )
+        template = _read_replica_config(federation, state)
+        if host is None and template.listen_host != LOOPBACK_HOST:
+            raise ConfigurationError("the replicas have host names, so --host is required")
+        address = allocate_loopback_address(name) if host is None else parse_address(name, host)
+        validate_distinct_addresses(
+            [*(node.config.address for node in state.nodes.values()), address]
+        )
+        config = create_node_config(
+            template,
+            address,
+            template.replicas,
+            worker_count or template.worker_count,
+            is_public=host is not None,
+        )
+        output_path = federation.get_node_directory(name).path
+        return _create_node(authority, state, config, output_path, enroll_by_request)
+
+
+def _read_replica_config(federation: FederationDirectory, state: AuthorityState) -> NodeConfig:
+    """Prefer a local replica's file, which may have been edited, to the authority's record."""
+    local_configs = [node.config for node in federation.node_directories]
+    recorded_configs = [record.config for record in state.nodes.values()]
+    return next(config for config in local_configs + recorded_configs if config.is_replica)
+
+
+def recreate_node(
+    path: Path, name: str, output_path: Path | None = None, *, enroll_by_request: bool = False
+) -> NodeDirectory:
+    """Create a directory without data for a node whose machine was lost.
+
+    It is not prepared for a first boot, so a replica catches up from its peers before it votes.
+    """
+    federation = FederationDirectory(path)
+    with lock_authority(federation) as authority:
+        state = authority.read_state()
+        config = get_node_record(state, name).config
+        output_path = output_path or federation.get_node_directory(name).path
+        return _create_node(authority, state, config, output_path, enroll_by_request)
+
+
+def _create_node(
+    authority: Authority,
+    state: AuthorityState,
+    config: NodeConfig,
+    path: Path,
+    enroll_by_request: bool,
+) -> NodeDirectory:
+    with create_directory_atomically(path) as staging_path:
+        record = write_node_directory(
+            NodeDirectory(staging_path),
+            authority,
+            config,
+            state.genesis,
+            has_key=not enroll_by_request,
+        )
+        nodes = {**state.nodes, config.name: record}
+        authority.write_state(msgspec.structs.replace(state, nodes=nodes))
+    return NodeDirectory(path)

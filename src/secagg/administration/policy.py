@@ -1,0 +1,113 @@
+"""The privacy policy that follows from a roster and from the keys that the authority set."""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from secagg.errors import ConfigurationError
+from secagg.protocol.membership import Policy
+from secagg.protocol.parameters import (
+    MIN_SAMPLE_SIZE,
+    compute_parameters,
+    get_max_feasible_colluders,
+)
+
+MAX_DEFAULT_SAMPLE_SIZE = 600
+DEFAULT_MIN_ORGANIZATIONS = 3
+
+
+def _divide_rounding_up(numerator: int, denominator: int) -> int:
+    return -(-numerator // denominator)
+
+
+def derive_policy(
+    federation_id: str,
+    serial: int,
+    genesis_digest: bytes,
+    organizations: Sequence[str],
+    values: Mapping[str, Any],
+) -> Policy:
+    """`organizations` has one item for each site. A missing or None value takes its default."""
+    site_counts = Counter(organizations).values()
+    sample_size = values.get("sample_size") or max(
+        MIN_SAMPLE_SIZE, min(len(organizations), MAX_DEFAULT_SAMPLE_SIZE)
+    )
+    min_survivors = values.get("min_survivors") or max(
+        MIN_SAMPLE_SIZE, _divide_rounding_up(2 * sample_size, 3)
+    )
+    max_feasible_colluders = get_max_feasible_colluders(sample_size, min_survivors)
+    max_colluding_sites = values.get("max_colluding_sites")
+    if max_colluding_sites is None:
+        expected_largest_count = _divide_rounding_up(
+            sample_size * max(site_counts, default=0), max(sample_size, len(organizations))
+        )
+        max_colluding_sites = min(
+            max(_divide_rounding_up(sample_size, 20), expected_largest_count),
+            max_feasible_colluders,
+        )
+    threat_model = values.get("threat_model", "malicious")
+    compute_parameters(sample_size, min_survivors, max_colluding_sites, threat_model)
+    min_organizations = values.get("min_organizations", DEFAULT_MIN_ORGANIZATIONS)
+    if min_organizations > sample_size:
+        raise ConfigurationError(
+            f"min_organizations={min_organizations} is invalid: "
+            f"expected 1 to sample_size={sample_size}"
+        )
+    organization_cap = max(max_colluding_sites, 1)
+    if len(organizations) >= sample_size:
+        while sum(min(count, organization_cap) for count in site_counts) < sample_size:
+            organization_cap += 1
+    return Policy(
+        federation_id,
+        serial,
+        genesis_digest,
+        sample_size,
+        min_survivors,
+        max_colluding_sites,
+        organization_cap,
+        min_organizations,
+        threat_model,
+    )
+
+
+def describe_shortfall(policy: Policy, organizations: Sequence[str]) -> str | None:
+    """Return why sites of `organizations` cannot publish a version, or None if they can."""
+    site_count, organization_count = len(organizations), len(set(organizations))
+    if site_count < policy.sample_size:
+        remedy = f" or set sample_size={site_count}" if site_count >= MIN_SAMPLE_SIZE else ""
+        return (
+            f"sample_size={policy.sample_size} (at least {MIN_SAMPLE_SIZE}) exceeds the "
+            f"{site_count} sites of the roster; add sites{remedy}"
+        )
+    if organization_count < policy.min_organizations:
+        return (
+            f"min_organizations={policy.min_organizations} exceeds the {organization_count} "
+            f"organizations of the roster; add organizations, or set "
+            f"min_organizations={organization_count} to accept that a version averages so few"
+        )
+    return None
+
+
+def list_policy_notes(policy: Policy, organizations: Sequence[str]) -> list[str]:
+    """Return what the operator should know about the protection that `policy` gives."""
+    notes = []
+    uncovered_organizations = [
+        organization
+        for organization, site_count in Counter(organizations).most_common()
+        if min(site_count, policy.max_sites_per_organization) > policy.max_colluding_sites
+    ]
+    if uncovered_organizations:
+        notes.append(
+            "Single updates stay hidden from the coordinators colluding with up to "
+            f"max_colluding_sites={policy.max_colluding_sites} sampled sites. That does not cover "
+            f"all sampled sites of {len(uncovered_organizations)} organization(s), the largest "
+            f"being {uncovered_organizations[0]}: a sample can hold up to "
+            f"{policy.max_sites_per_organization} sites of one organization. Raise min_survivors "
+            "and max_colluding_sites, or add organizations, to cover them."
+        )
+    if policy.min_survivors == policy.sample_size:
+        notes.append(
+            f"min_survivors equals sample_size={policy.sample_size}, "
+            "so one missing site aborts an attempt."
+        )
+    return notes

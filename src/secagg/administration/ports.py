@@ -1,0 +1,100 @@
+"""Node addresses: named hosts with consecutive ports, or free loopback ports."""
+
+import fcntl
+import ipaddress
+import os
+import re
+import secrets
+import socket
+import tempfile
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from secagg.configuration import NodeAddress, Ports
+from secagg.errors import ConfigurationError
+
+LOOPBACK_HOST = "127.0.0.1"
+DEFAULT_FIRST_PORT = 8443
+PORTS_PER_NODE = len(Ports.__struct_fields__)
+LOOPBACK_PORTS = range(10_000, 32_768)
+"""Below the ephemeral range, so that no outgoing connection takes the port of a stopped node."""
+
+_LABEL = r"[a-z0-9](?:[a-z0-9-]{0,61}[a-z0-9])?"
+_HOST_NAME_PATTERN = re.compile(rf"(?![0-9.]+$)(?=.{{1,253}}$){_LABEL}(?:\.{_LABEL})*")
+_ADDRESS_PATTERN = re.compile(r"(?:\[(?P<ipv6>.+)\]|(?P<host>[^:]+))(?::(?P<port>[0-9]{1,5}))?")
+
+
+def allocate_ports(port_count: int) -> list[int]:
+    """Return free loopback ports.
+
+    A port is not bound until its server starts, so a bind test alone would hand it out twice.
+    All processes of a user therefore advance one cursor, which repeats only after a full cycle.
+    """
+    cursor_path = Path(tempfile.gettempdir()) / f"secagg-port-cursor-{os.getuid()}"
+    descriptor = os.open(cursor_path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        cursor = int.from_bytes(os.read(descriptor, 4) or secrets.token_bytes(4))
+        ports: list[int] = []
+        for _ in LOOPBACK_PORTS:
+            cursor = (cursor + 1) % len(LOOPBACK_PORTS)
+            if _is_port_free(LOOPBACK_PORTS[cursor]):
+                ports.append(LOOPBACK_PORTS[cursor])
+            if len(ports) == port_count:
+                os.pwrite(descriptor, cursor.to_bytes(4), 0)
+                return ports
+    finally:
+        os.close(descriptor)
+    raise ConfigurationError(f"fewer than {port_count} loopback ports are free in {LOOPBACK_PORTS}")
+
+
+def _is_port_free(port: int) -> bool:
+    with socket.socket() as probe:
+        try:
+            probe.bind((LOOPBACK_HOST, port))
+        except OSError:
+            return False
+    return True
+
+
+def allocate_loopback_address(name: str) -> NodeAddress:
+    return NodeAddress(
+        name=name, host=LOOPBACK_HOST, ports=_create_ports(allocate_ports(PORTS_PER_NODE))
+    )
+
+
+def _create_ports(numbers: Sequence[int]) -> Ports:
+    return Ports(**dict(zip(Ports.__struct_fields__, numbers, strict=True)))
+
+
+def parse_address(name: str, text: str) -> NodeAddress:
+    """Parse `HOST`, `HOST:PORT` or `[IPV6]:PORT`. The node uses consecutive ports from PORT."""
+    match = _ADDRESS_PATTERN.fullmatch(text.strip().lower())
+    host = (match["ipv6"] or match["host"]) if match else text
+    first_port = int(match["port"]) if match and match["port"] else DEFAULT_FIRST_PORT
+    try:
+        is_valid = not ipaddress.ip_address(host).is_unspecified
+    except ValueError:
+        is_valid = _HOST_NAME_PATTERN.fullmatch(host) is not None
+    max_first_port = 65_536 - PORTS_PER_NODE
+    if not is_valid or not 1 <= first_port <= max_first_port:
+        raise ConfigurationError(
+            f"host={text!r} is invalid: expected the DNS name or IP address that sites connect to, "
+            f"optionally followed by :PORT with a port from 1 to {max_first_port}"
+        )
+    ports = _create_ports(range(first_port, first_port + PORTS_PER_NODE))
+    return NodeAddress(name=name, host=host, ports=ports)
+
+
+def validate_distinct_addresses(addresses: Sequence[NodeAddress]) -> None:
+    name_by_socket: dict[tuple[str, int], str] = {}
+    for address in addresses:
+        for port in msgspec.structs.astuple(address.ports):
+            other_name = name_by_socket.setdefault((address.host, port), address.name)
+            if other_name != address.name:
+                raise ConfigurationError(
+                    f"{other_name} and {address.name} both use port {port} of host {address.host}; "
+                    f"give each node its own host, or HOST:PORT at least {PORTS_PER_NODE} apart"
+                )

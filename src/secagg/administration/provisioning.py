@@ -1,0 +1,207 @@
+"""Creation of a federation directory."""
+
+import secrets
+import time
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from types import MappingProxyType
+from typing import Any
+
+import msgspec
+import numpy as np
+import safetensors.numpy
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from numpy.typing import NDArray
+
+from secagg.administration.authority import PUBLIC_FILE_MODE, Authority, AuthorityState
+from secagg.administration.directories import FederationDirectory, create_directory_atomically
+from secagg.administration.enrollment import encode_invitation
+from secagg.administration.nodes import create_node_config, write_node_directory
+from secagg.administration.policy import derive_policy, describe_shortfall, list_policy_notes
+from secagg.administration.ports import (
+    allocate_loopback_address,
+    parse_address,
+    validate_distinct_addresses,
+)
+from secagg.administration.progress import ProgressCallback, ignore_progress
+from secagg.administration.roster import RosterRow, create_numbered_rows, normalize_rows
+from secagg.administration.settings import apply_settings, parse_settings, select_policy_values
+from secagg.cluster.etcd_binary import require_etcd
+from secagg.cluster.guarded_disk import prepare_first_boot
+from secagg.configuration import ClientConfig, ClientDirectory, Genesis, NodeAddress, encode_config
+from secagg.errors import ConfigurationError, ProtocolError
+from secagg.identity.certificates import Role, encode_certificate, encode_private_key
+from secagg.identity.issuance import CertificateRequest
+from secagg.protocol import wire
+from secagg.protocol.manifest import create_genesis_manifest
+from secagg.protocol.membership import Policy, Roster, RosterEntry, sign_document
+from secagg.protocol.model import DTYPES, Model
+from secagg.protocol.settings import Settings
+from secagg.storage.blobs import BlobStore
+from secagg.storage.files import write_durably
+
+__all__ = ["Federation", "RosterRow", "create_federation", "create_numbered_rows"]
+
+REPLICA_COUNTS = (1, 3, 5)
+
+
+@dataclass(frozen=True)
+class Federation(FederationDirectory):
+    policy: Policy
+    settings: Settings
+    site_ids: tuple[str, ...]
+    """In roster order."""
+    notes: tuple[str, ...]
+
+
+def create_federation(
+    directory: Path,
+    model: Path | Mapping[str, NDArray[Any]],
+    roster_rows: Sequence[RosterRow],
+    *,
+    replica_count: int = 3,
+    settings: Mapping[str, object] = MappingProxyType({}),
+    hosts: Sequence[str] | None = None,
+    enroll_by_request: bool = False,
+    report_progress: ProgressCallback = ignore_progress,
+) -> Federation:
+    """Write the authority, the operator, the replicas and the sites under `directory`.
+
+    With `enroll_by_request`, no site or node key is generated: `roster_rows` are the invited sites,
+    and the signed roster starts empty.
+    """
+    values = parse_settings(settings)
+    rows = normalize_rows(roster_rows)
+    organizations = [row.organization for row in rows]
+    model_data = _load_model(model)
+    manifest = create_genesis_manifest(wire.create_blob_ref(0, model_data), time.time())
+    policy_values = select_policy_values(values)
+    policy = derive_policy(
+        secrets.token_hex(16), 0, wire.compute_digest(manifest), organizations, policy_values
+    )
+    policy_values["sample_size"] = policy.sample_size
+    if shortfall := describe_shortfall(policy, organizations):
+        raise ConfigurationError(shortfall)
+    replicas = _create_replica_addresses(replica_count, hosts)
+    initial_settings = apply_settings(Settings(), values)
+
+    with create_directory_atomically(directory) as staging_path:
+        staging = FederationDirectory(staging_path)
+        authority = Authority.create(staging.authority_path)
+        operator_config = ClientConfig(
+            federation_id=policy.federation_id,
+            authority_key=authority.signing_key.public_key().public_bytes_raw(),
+            name="operator",
+            endpoints=tuple(replica.endpoint for replica in replicas),
+        )
+        _write_client(staging.operator_directory, authority, "operator", operator_config)
+        invitation = encode_invitation(operator_config, authority.node_ca_pem)
+        write_durably(staging.invitation_path, invitation, PUBLIC_FILE_MODE)
+        entries = []
+        for row in () if enroll_by_request else rows:
+            config = msgspec.structs.replace(operator_config, name=row.site_id)
+            key = _write_client(staging.get_site_directory(row.site_id), authority, "site", config)
+            entries.append(RosterEntry(row.site_id, row.organization, key))
+            report_progress(len(entries), len(rows))
+        roster = Roster(policy.federation_id, 0, tuple(entries))
+        genesis = Genesis(
+            manifest=manifest,
+            signed_policy=sign_document(authority.signing_key, policy),
+            signed_roster=sign_document(authority.signing_key, roster),
+            settings=initial_settings,
+        )
+        nodes = {}
+        for address in replicas:
+            node = staging.get_node_directory(address.name)
+            node_config = create_node_config(
+                operator_config,
+                address,
+                replicas,
+                values.get("worker_count"),
+                is_public=bool(hosts),
+            )
+            nodes[address.name] = write_node_directory(
+                node, authority, node_config, wire.encode(genesis), has_key=not enroll_by_request
+            )
+            for blob_data in (model_data, genesis.signed_roster):
+                BlobStore(node.blob_directory).write_blob(0, blob_data)
+            prepare_first_boot(node)
+        state = AuthorityState(
+            operator_config=operator_config,
+            genesis=wire.encode(genesis),
+            signed_roster=genesis.signed_roster,
+            signed_policy=genesis.signed_policy,
+            policy_values=policy_values,
+            invited_sites={row.site_id: row.organization for row in rows if enroll_by_request},
+            nodes=nodes,
+        )
+        authority.write_state(state)
+    site_ids = tuple(row.site_id for row in rows)
+    notes = tuple(list_policy_notes(policy, organizations))
+    return Federation(directory, policy, initial_settings, site_ids, notes)
+
+
+def _create_replica_addresses(count: int, hosts: Sequence[str] | None) -> tuple[NodeAddress, ...]:
+    if count not in REPLICA_COUNTS:
+        raise ConfigurationError(f"replicas={count} is invalid: expected 1, 3 or 5")
+    names = [f"replica-{number}" for number in range(1, count + 1)]
+    if not hosts:
+        if count > 1:
+            require_etcd()
+        return tuple(map(allocate_loopback_address, names))
+    if len(hosts) != count:
+        raise ConfigurationError(f"{len(hosts)} hosts were given, expected replicas={count}")
+    addresses = tuple(map(parse_address, names, hosts))
+    validate_distinct_addresses(addresses)
+    return addresses
+
+
+def _load_model(source: Path | Mapping[str, NDArray[Any]]) -> bytes:
+    description = f"model {source}" if isinstance(source, Path) else "the model"
+    try:
+        data = source.read_bytes() if isinstance(source, Path) else _serialize_arrays(source)
+        model = Model(data)
+    except OSError as error:
+        raise ConfigurationError(f"cannot read {description}: {error.strerror}") from None
+    except ProtocolError as error:
+        raise ConfigurationError(
+            f"cannot use {description}: {error}; save it with safetensors.numpy.save_file "
+            "or safetensors.torch.save_file"
+        ) from None
+    if model.parameter_count == 0:
+        raise ConfigurationError(f"{description} has 0 parameters, expected at least 1")
+    for index, tensor in enumerate(model.tensors):
+        if not np.isfinite(model.get_values(index)).all():
+            raise ConfigurationError(
+                f"tensor {tensor.name!r} of {description} contains NaN or infinity, "
+                "expected finite values"
+            )
+    return data
+
+
+def _serialize_arrays(arrays: Mapping[str, NDArray[Any]]) -> bytes:
+    contiguous_arrays = {name: np.asarray(array, order="C") for name, array in arrays.items()}
+    for name, array in contiguous_arrays.items():
+        if array.dtype not in DTYPES.values():
+            raise ConfigurationError(
+                f"tensor {name!r} has dtype {array.dtype}, expected one of {list(DTYPES)}"
+            )
+    return safetensors.numpy.save(contiguous_arrays)
+
+
+def _write_client(
+    directory: ClientDirectory, authority: Authority, role: Role, config: ClientConfig
+) -> bytes:
+    """Return the public identity key. The files are not fsynced, because a federation has up to
+    100,000 of them and the authority can issue new ones."""
+    key = Ed25519PrivateKey.generate()
+    request = CertificateRequest(role, config.name, key.public_key())
+    directory.path.mkdir(mode=0o700, parents=True)
+    directory.key_path.touch(mode=0o600)
+    directory.key_path.write_bytes(encode_private_key(key))
+    certificate = authority.client_ca.issue_certificate(request)
+    directory.certificate_path.write_bytes(encode_certificate(certificate))
+    directory.node_ca_path.write_bytes(authority.node_ca_pem)
+    directory.config_path.write_bytes(encode_config(config))
+    return key.public_key().public_bytes_raw()

@@ -1,0 +1,158 @@
+"""Roster rows, and the CSV file in which a spreadsheet exports them."""
+
+import csv
+import io
+import re
+import unicodedata
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from secagg.configuration import NAME_PATTERN
+from secagg.errors import ConfigurationError
+
+MAX_ORGANIZATION_LENGTH = 200
+MAX_REPORTED_ERROR_COUNT = 20
+DELIMITERS = ",;\t|"
+
+_COLUMN_BY_HEADER = {"siteid": 0, "organization": 1, "organisation": 1}
+
+
+@dataclass(frozen=True)
+class RosterRow:
+    site_id: str
+    organization: str
+    row_number: int | None = field(default=None, compare=False)
+    """The row in the spreadsheet, for error messages."""
+
+
+def create_numbered_rows(site_count: int) -> list[RosterRow]:
+    """Return sites that are each their own organization. The IDs sort in numeric order."""
+    site_ids = (f"site-{number:0{len(str(site_count))}}" for number in range(1, site_count + 1))
+    return [RosterRow(site_id, site_id) for site_id in site_ids]
+
+
+def _normalize_text(text: str) -> str:
+    """Remove invisible format characters, collapse white space and compose accents."""
+    if not text.isascii():
+        visible = "".join(
+            character for character in text if unicodedata.category(character) != "Cf"
+        )
+        text = unicodedata.normalize("NFC", visible)
+    return " ".join(text.split())
+
+
+def _fold_organization(name: str) -> str:
+    folded = unicodedata.normalize("NFKC", unicodedata.normalize("NFKC", name).casefold())
+    return "".join(folded.replace("\N{RIGHT SINGLE QUOTATION MARK}", "'").split())
+
+
+def _describe_invalid_site_id(site_id: str) -> str:
+    return (
+        f"site_id={site_id!r} is invalid: expected 1 to 64 ASCII letters, digits, '.', '_' or '-', "
+        "starting with a letter or digit"
+    )
+
+
+def validate_site_id(site_id: str) -> None:
+    if not NAME_PATTERN.fullmatch(site_id):
+        raise ConfigurationError(_describe_invalid_site_id(site_id))
+
+
+def normalize_rows(
+    rows: Sequence[RosterRow], known_organizations: Iterable[str] = ()
+) -> list[RosterRow]:
+    """Validate `rows` and give each organization one spelling: the known one, or the first.
+
+    Privacy limits count organizations, so two spellings of one name must not count twice.
+    """
+    spellings = {_fold_organization(name): name for name in set(known_organizations)}
+    row_number_by_site_id: dict[str, int] = {}
+    normalized_rows, errors = [], []
+    for index, row in enumerate(rows):
+        row_number = row.row_number or index + 1
+        organization = _normalize_text(row.organization)
+        first_row_number = row_number_by_site_id.setdefault(row.site_id.lower(), row_number)
+        if not NAME_PATTERN.fullmatch(row.site_id):
+            errors.append(f"row {row_number}: {_describe_invalid_site_id(row.site_id)}")
+        elif first_row_number != row_number:
+            errors.append(
+                f"row {row_number}: site_id={row.site_id!r} is a duplicate of row "
+                f"{first_row_number} (case is ignored)"
+            )
+        elif not (0 < len(organization) <= MAX_ORGANIZATION_LENGTH and organization.isprintable()):
+            errors.append(
+                f"row {row_number}: organization={organization!r} of {row.site_id} is invalid: "
+                f"expected 1 to {MAX_ORGANIZATION_LENGTH} printable characters"
+            )
+        spelling = spellings.setdefault(_fold_organization(organization), organization)
+        normalized_rows.append(RosterRow(row.site_id, spelling, row.row_number))
+    if errors:
+        header = f"the roster has {len(errors)} invalid row(s):"
+        raise ConfigurationError("\n  ".join([header, *errors[:MAX_REPORTED_ERROR_COUNT]]))
+    return normalized_rows
+
+
+def read_roster(path: Path) -> list[RosterRow]:
+    try:
+        return parse_roster(path.read_text(encoding="utf-8-sig"))
+    except OSError as error:
+        raise ConfigurationError(f"cannot read roster {path}: {error.strerror}") from None
+    except UnicodeDecodeError as error:
+        line_number = error.object.count(b"\n", 0, error.start) + 1
+        raise ConfigurationError(
+            f'{path}: line {line_number} is not UTF-8 text; save the roster as "CSV UTF-8"'
+        ) from None
+    except ConfigurationError as error:
+        raise ConfigurationError(f"{path}: {error}") from None
+
+
+def parse_roster(text: str) -> list[RosterRow]:
+    """Parse CSV text. Rows above the header, empty rows and other columns are ignored."""
+    lines = io.StringIO(text, newline=None).readlines()
+    for line_index, line in enumerate(lines):
+        for delimiter in DELIMITERS:
+            if sorted(_find_columns(line.split(delimiter)).values()) == [0, 1]:
+                return normalize_rows(_parse_rows(lines, line_index, delimiter))
+    raise ConfigurationError(
+        "no header row has exactly one column site_id and one column organization"
+    )
+
+
+def _find_columns(cells: Sequence[str]) -> dict[int, int]:
+    """Map the index of each known header cell to 0 (site ID) or 1 (organization)."""
+    headers = (re.sub(r"[\W_]", "", cell.lower()) for cell in cells)
+    return {
+        index: _COLUMN_BY_HEADER[header]
+        for index, header in enumerate(headers)
+        if header in _COLUMN_BY_HEADER
+    }
+
+
+def _parse_rows(lines: list[str], header_index: int, delimiter: str) -> list[RosterRow]:
+    reader = csv.reader(lines[header_index:], delimiter=delimiter, skipinitialspace=True)
+    rows = []
+    try:
+        header = next(reader)
+        columns = _find_columns(header)
+        if len(columns) != 2:
+            raise csv.Error("the quotation marks of the header are unbalanced")
+        site_column, organization_column = sorted(columns, key=columns.__getitem__)
+        for row_number, raw_cells in enumerate(reader, start=header_index + 2):
+            if any(cell.count("\n") and delimiter in cell for cell in _select(raw_cells, columns)):
+                raise csv.Error(f"row {row_number} has an unclosed quotation mark")
+            cells = [_normalize_text(cell) for cell in raw_cells] + [""] * len(header)
+            if any(cells[len(header) :]):
+                raise csv.Error(
+                    f"row {row_number} has more cells than the header; "
+                    f"enclose a value that contains {delimiter!r} in quotation marks"
+                )
+            if any(cells) and _find_columns(cells) != columns:
+                rows.append(RosterRow(cells[site_column], cells[organization_column], row_number))
+    except csv.Error as error:
+        raise ConfigurationError(f"invalid CSV: {error}") from None
+    return rows
+
+
+def _select(cells: Sequence[str], indexes: Iterable[int]) -> list[str]:
+    return [cells[index] for index in indexes if index < len(cells)]

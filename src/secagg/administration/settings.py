@@ -1,0 +1,124 @@
+"""The keys of `--set` and of a scenario's `[settings]` table, with their valid ranges."""
+
+import difflib
+import re
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from secagg.errors import ConfigurationError
+from secagg.protocol.parameters import MAX_SAMPLE_SIZE, MIN_SAMPLE_SIZE
+from secagg.protocol.settings import Settings
+
+MAX_METRIC_COUNT = 32
+POLICY_KEYS = (
+    "sample_size",
+    "min_survivors",
+    "max_colluding_sites",
+    "min_organizations",
+    "threat_model",
+)
+
+_METRIC_PATTERN = re.compile(r"[A-Za-z_][A-Za-z0-9_./@-]{0,63}")
+_BOOLEANS = {"true": True, "yes": True, "on": True, "1": True}
+_BOOLEANS |= {"false": False, "no": False, "off": False, "0": False}
+
+
+@dataclass(frozen=True)
+class _Rule:
+    expected: str
+    parse: Callable[[Any], object]
+    """Raises ValueError, TypeError or KeyError for an invalid value."""
+
+
+def _create_number_rule(
+    number_type: type[int] | type[float], minimum: int, maximum: int, none_word: str | None = None
+) -> _Rule:
+    def parse_number(value: Any) -> float | None:
+        if none_word and (value is None or str(value).lower() in (none_word, "none")):
+            return None
+        number = number_type(str(value))
+        if not minimum <= number <= maximum:
+            raise ValueError
+        return number
+
+    expected = f"{'an integer' if number_type is int else 'a number'} from {minimum} to {maximum}"
+    return _Rule(expected + (f", or {none_word}" if none_word else ""), parse_number)
+
+
+def _parse_metrics(value: Any) -> tuple[str, ...]:
+    if isinstance(value, str):
+        value = [name.strip(" \"'") for name in value.strip("[]").split(",") if name.strip()]
+    if not isinstance(value, list | tuple) or not all(map(_METRIC_PATTERN.fullmatch, value)):
+        raise ValueError
+    if len(value) > MAX_METRIC_COUNT or len(set(value)) < len(value):
+        raise ValueError
+    return tuple(value)
+
+
+def _parse_threat_model(value: Any) -> object:
+    if value not in ("malicious", "semi_honest"):
+        raise ValueError
+    return value
+
+
+_BOOLEAN_RULE = _Rule("true or false", lambda value: _BOOLEANS[str(value).lower()])
+_RULES = {
+    "round_seconds": _create_number_rule(float, 8, 86_400),
+    "back_to_back": _BOOLEAN_RULE,
+    "max_versions": _create_number_rule(int, 1, 10**9, "unlimited"),
+    "modulus_bits": _create_number_rule(int, 16, 32),
+    "metrics": _Rule(
+        f"at most {MAX_METRIC_COUNT} distinct names separated by commas, each matching "
+        f"{_METRIC_PATTERN.pattern}",
+        _parse_metrics,
+    ),
+    "paused": _BOOLEAN_RULE,
+    "sample_size": _create_number_rule(int, MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE, "auto"),
+    "min_survivors": _create_number_rule(int, MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE, "auto"),
+    "max_colluding_sites": _create_number_rule(int, 0, MAX_SAMPLE_SIZE, "auto"),
+    "min_organizations": _create_number_rule(int, 1, MAX_SAMPLE_SIZE),
+    "threat_model": _Rule("malicious or semi_honest", _parse_threat_model),
+    "worker_count": _create_number_rule(int, 1, 256, "auto"),
+}
+
+
+def split_assignments(assignments: Iterable[str]) -> dict[str, str]:
+    values = {}
+    for assignment in assignments:
+        key, separator, value = assignment.partition("=")
+        if not separator:
+            raise ConfigurationError(f"setting {assignment!r} is invalid: expected KEY=VALUE")
+        values[key.strip()] = value.strip()
+    return values
+
+
+def parse_settings(values: Mapping[str, object]) -> dict[str, Any]:
+    """Validate values that are strings or TOML values. `auto` and `unlimited` become None."""
+    parsed_values = {}
+    for key, value in values.items():
+        if key not in _RULES:
+            nearest_keys = difflib.get_close_matches(key.lower(), _RULES, n=1)
+            suggestion = f"did you mean {nearest_keys[0]}? " if nearest_keys else ""
+            raise ConfigurationError(
+                f"unknown setting {key!r}; {suggestion}valid keys: {', '.join(_RULES)}"
+            )
+        try:
+            parsed_values[key] = _RULES[key].parse(value)
+        except (ValueError, TypeError, KeyError):
+            raise ConfigurationError(
+                f"{key}={value} is invalid: expected {_RULES[key].expected}"
+            ) from None
+    return parsed_values
+
+
+def select_policy_values(values: Mapping[str, Any]) -> dict[str, Any]:
+    return {key: value for key, value in values.items() if key in POLICY_KEYS}
+
+
+def apply_settings(settings: Settings, values: Mapping[str, Any]) -> Settings:
+    """Return `settings` with those of the parsed `values` that are its fields."""
+    changes = {key: value for key, value in values.items() if key in Settings.__struct_fields__}
+    return msgspec.structs.replace(settings, **changes)

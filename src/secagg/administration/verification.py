@@ -1,0 +1,63 @@
+"""Verification of the whole version chain with only a site's or an operator's directory."""
+
+from dataclasses import dataclass
+from typing import Literal
+
+from secagg.administration.client import ClusterClient
+from secagg.administration.progress import ProgressCallback, ignore_progress
+from secagg.errors import ProtocolError
+from secagg.protocol import chain
+from secagg.protocol.membership import verify_policy
+
+ModelSelection = Literal["all", "head", "none"]
+
+
+@dataclass(frozen=True)
+class VerificationReport:
+    head_version: int
+    head_manifest_digest: str
+    certificate_count: int
+    model_count: int
+
+
+async def verify_chain(
+    client: ClusterClient,
+    models: ModelSelection = "all",
+    report_progress: ProgressCallback = ignore_progress,
+) -> VerificationReport:
+    """Check links, signed policies and rosters, committee certificates and blob digests."""
+    config = client.directory.config
+    manifests = await client.list_manifests()
+    selected = {"all": manifests, "head": manifests[-1:], "none": []}[models]
+    step_count = len(manifests) - 1 + len(selected)
+    serials, policies = (0, 0), []
+    async for item, data in client.iterate_evidence(manifests):
+        roster = await client.get_roster(chain.get_roster_digest(data))
+        evidence = chain.verify_evidence(item.manifest, data, roster, config.authority_key)
+        policy = verify_policy(config.authority_key, evidence.signed_policy)
+        if policy.serial < serials[0] or roster.serial < serials[1]:
+            raise ProtocolError(
+                f"version {item.manifest.version} uses an older policy or roster than its base version"
+            )
+        serials = (policy.serial, roster.serial)
+        policies.append(policy)
+        report_progress(item.manifest.version, step_count)
+    if not policies:
+        status = await client.get_status()
+        policies.append(verify_policy(config.authority_key, status.signed_policy))
+    for policy in policies:
+        if (policy.federation_id, policy.genesis_digest) != (
+            config.federation_id,
+            manifests[0].digest,
+        ):
+            raise ProtocolError("version 0 is not the one that the authority signed")
+    for count, item in enumerate(selected, len(manifests)):
+        manifest = item.manifest
+        await client.download_blob(manifest.version, "model", manifest.model, None)
+        if manifest.delta:
+            await client.download_blob(manifest.version, "delta", manifest.delta, None)
+        report_progress(count, step_count)
+    head = manifests[-1]
+    return VerificationReport(
+        head.manifest.version, head.digest.hex(), len(manifests) - 1, len(selected)
+    )
