@@ -1,12 +1,14 @@
-"""The steps of enrollment that run on a site's or a node's own machine. Its key never leaves it."""
+"""The files of an enrollment: invitation, request and certificate. None holds a private key."""
 
+from collections.abc import Iterable
+from datetime import UTC, datetime
 from pathlib import Path
 
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 
 from secagg.administration.authority import PUBLIC_FILE_MODE
-from secagg.administration.directories import create_directory_atomically
+from secagg.administration.directories import FederationDirectory, create_directory_atomically
 from secagg.administration.roster import validate_site_id
 from secagg.configuration import (
     ClientConfig,
@@ -20,15 +22,17 @@ from secagg.configuration import (
 from secagg.errors import ConfigurationError
 from secagg.identity.certificates import (
     Role,
+    compute_fingerprint,
     encode_certificate,
     encode_private_key,
     generate_key,
     load_certificate,
     load_private_key,
+    parse_subject,
 )
-from secagg.identity.issuance import encode_request
+from secagg.identity.issuance import CertificateRequest, decode_request, encode_request
 from secagg.protocol.messages import Endpoint
-from secagg.protocol.wire import compute_digest, encode
+from secagg.protocol.wire import encode
 from secagg.storage.files import write_durably
 
 
@@ -40,7 +44,7 @@ class Invitation(Config, frozen=True, kw_only=True):
 
     @property
     def fingerprint(self) -> str:
-        return compute_digest(encode(self))[:16].hex(" ", 2)
+        return compute_fingerprint(encode(self))
 
 
 def encode_invitation(config: ClientConfig, node_ca_pem: bytes) -> bytes:
@@ -87,10 +91,15 @@ def install_certificate(
 ) -> None:
     """Replace the certificate atomically. A running process applies it to new connections."""
     name = directory.config.name
-    if certificate.public_key() != load_private_key(directory.key_path).public_key():
+    if not _has_key(directory, certificate):
         raise ConfigurationError(
             f"the certificate of {certificate.subject.rfc4514_string()} is not for "
             f"{directory.key_path}; install the answer to the request of {name}"
+        )
+    if certificate.not_valid_after_utc < datetime.now(UTC):
+        raise ConfigurationError(
+            f"the certificate expired on {certificate.not_valid_after_utc:%Y-%m-%d}; "
+            "ask the authority to renew it"
         )
     if isinstance(directory, NodeDirectory):
         try:
@@ -101,3 +110,47 @@ def install_certificate(
                 "send the request to this federation's authority"
             ) from None
     write_durably(directory.certificate_path, encode_certificate(certificate), PUBLIC_FILE_MODE)
+
+
+def read_requests(paths: Iterable[Path]) -> list[CertificateRequest]:
+    """Read request files, and the `*.csr` files of directories."""
+    requests = []
+    for path in paths:
+        file_paths = sorted(path.glob("*.csr")) if path.is_dir() else [path]
+        if not file_paths:
+            raise ConfigurationError(f"{path} holds no *.csr file")
+        for file_path in file_paths:
+            try:
+                requests.append(decode_request(file_path.read_bytes()))
+            except ConfigurationError as error:
+                raise ConfigurationError(f"{file_path}: {error}") from None
+    return requests
+
+
+def deliver_certificate(
+    federation: FederationDirectory, certificate: x509.Certificate, output_directory: Path | None
+) -> tuple[Path, bool]:
+    """Install `certificate` if its key is in `federation` and no `output_directory` is given, and
+    else write it to a file for its owner. Return the path and whether it was installed."""
+    role, name = parse_subject(certificate.subject)
+    directories: dict[Role, ClientDirectory | NodeDirectory] = {
+        "site": federation.get_site_directory(name),
+        "node": federation.get_node_directory(name),
+        "operator": federation.operator_directory,
+    }
+    directory = directories[role]
+    if (
+        output_directory is None
+        and directory.key_path.exists()
+        and _has_key(directory, certificate)
+    ):
+        install_certificate(directory, certificate)
+        return directory.certificate_path, True
+    path = (output_directory or federation.path / "certificates") / f"{role}s" / f"{name}.pem"
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(encode_certificate(certificate))
+    return path, False
+
+
+def _has_key(directory: CredentialDirectory, certificate: x509.Certificate) -> bool:
+    return certificate.public_key() == load_private_key(directory.key_path).public_key()

@@ -4,7 +4,7 @@ The functions return a `Decision` and store nothing. `commit_decision` stores it
 """
 
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any
 
 from cryptography import x509
@@ -13,7 +13,12 @@ from msgspec.structs import replace
 
 from secagg.administration.authority import Authority, AuthorityState, NodeRecord
 from secagg.administration.nodes import get_node_record
-from secagg.administration.policy import derive_policy, describe_shortfall, list_policy_notes
+from secagg.administration.policy import (
+    MAX_DEFAULT_SAMPLE_SIZE,
+    derive_policy,
+    describe_shortfall,
+    list_policy_notes,
+)
 from secagg.administration.roster import RosterRow, normalize_rows
 from secagg.errors import ConfigurationError
 from secagg.identity.certificates import PublicKey, Role, encode_certificate
@@ -24,8 +29,10 @@ from secagg.protocol.membership import Roster, RosterEntry, sign_document
 @dataclass(frozen=True)
 class Decision:
     state: AuthorityState
-    certificates: dict[tuple[Role, str], x509.Certificate] = field(default_factory=dict)
+    certificates: Sequence[x509.Certificate] = ()
     notes: Sequence[str] = ()
+    needs_cluster: bool = True
+    """False for node certificates alone, which must exist before a cluster can run."""
 
 
 def _list_organizations(entries: Iterable[RosterEntry]) -> list[str]:
@@ -35,7 +42,7 @@ def _list_organizations(entries: Iterable[RosterEntry]) -> list[str]:
 def _get_site_index(roster: Roster, site_id: str) -> int:
     if site_id not in roster.index_by_site_id:
         raise ConfigurationError(
-            f"site_id={site_id!r} is not in the roster; `secagg site list` prints the roster"
+            f"site_id={site_id!r} is not in the roster; `secagg authority list` prints the roster"
         )
     return roster.index_by_site_id[site_id]
 
@@ -142,7 +149,17 @@ def approve_requests(
     entries = _enroll_sites(state, site_keys, rows, replace_key)
     decision = _sign_membership(authority, state, entries, policy_changes, allow_stall=False)
     issued = _issue_certificates(authority, decision.state, requests)
-    return Decision(issued.state, issued.certificates, decision.notes)
+    notes = list(decision.notes)
+    site_count, policy = len(_list_organizations(entries)), decision.state.policy
+    if (
+        len(entries) > len(state.roster.sites)
+        and policy.sample_size < site_count <= MAX_DEFAULT_SAMPLE_SIZE
+    ):
+        notes.append(
+            f"Each attempt still samples {policy.sample_size} of the {site_count} sites; "
+            "`secagg settings set DIRECTORY sample_size=auto` samples all."
+        )
+    return Decision(issued.state, issued.certificates, notes, bool(site_keys or policy_changes))
 
 
 def _create_key_conflict_error(name: str) -> ConfigurationError:
@@ -197,7 +214,11 @@ def _enroll_sites(
 
 
 def renew_certificates(
-    authority: Authority, state: AuthorityState, site_ids: Iterable[str], node_names: Iterable[str]
+    authority: Authority,
+    state: AuthorityState,
+    site_ids: Iterable[str],
+    node_names: Iterable[str],
+    operator_key: Ed25519PublicKey | None = None,
 ) -> Decision:
     """Issue new certificates for the enrolled keys. The roster does not change."""
     requests = []
@@ -214,6 +235,8 @@ def renew_certificates(
                 f"node {name} has not enrolled; run `secagg coordinator request`"
             )
         requests.append(CertificateRequest("node", name, _read_public_key(certificate)))
+    if operator_key:
+        requests.append(CertificateRequest("operator", state.operator_config.name, operator_key))
     return _issue_certificates(authority, state, requests)
 
 
@@ -227,7 +250,7 @@ def _read_public_key(certificate_pem: bytes) -> PublicKey:
 def _issue_certificates(
     authority: Authority, state: AuthorityState, requests: Iterable[CertificateRequest]
 ) -> Decision:
-    nodes, certificates = dict(state.nodes), {}
+    nodes, certificates = dict(state.nodes), []
     for request in requests:
         if request.role == "node":
             config = get_node_record(state, request.name).config
@@ -235,5 +258,5 @@ def _issue_certificates(
             nodes[request.name] = NodeRecord(config, encode_certificate(certificate))
         else:
             certificate = authority.client_ca.issue_certificate(request)
-        certificates[request.role, request.name] = certificate
+        certificates.append(certificate)
     return Decision(replace(state, nodes=nodes), certificates)

@@ -27,27 +27,27 @@ def is_published(state: AuthorityState, status: ClusterStatus) -> bool:
 
 
 async def commit_decision(
-    directory: FederationDirectory, decide: Decide, *, is_offline: bool = False
+    directory: FederationDirectory,
+    decide: Decide,
+    timeout_seconds: float,
+    *,
+    is_offline: bool = False,
 ) -> Decision:
     """Store the result of `decide` and install it in the cluster. `is_offline` only stores it."""
     with lock_authority(directory) as authority:
         state = authority.read_state()
         decision = decide(authority, state)
-        # Before a node has a certificate, or for a renewal, no cluster is needed.
-        only_nodes = bool(decision.certificates) and all(
-            role == "node" for role, _ in decision.certificates
-        )
-        if is_offline or (only_nodes and decision.state.signed_policy == state.signed_policy):
+        if is_offline or not decision.needs_cluster:
             authority.write_state(decision.state)
             return decision
-        async with ClusterClient(directory.path) as client:
+        async with ClusterClient(directory.path, timeout_seconds=timeout_seconds) as client:
             try:
                 status = await client.get_status()
                 current_state = await _adopt_later_documents(client, status, state)
             except UnavailableError as error:
                 raise UnavailableError(
-                    f"{error}\nNothing was changed. Start the cluster, or pass --offline and run "
-                    "`secagg authority sync` later."
+                    f"{error}\nNothing was changed. `secagg authority` commands accept --offline "
+                    "to record a change for a later `secagg authority sync`."
                 ) from None
             if current_state != state:
                 decision = decide(authority, current_state)

@@ -114,6 +114,13 @@ def parse_settings(values: Mapping[str, object]) -> dict[str, Any]:
     return parsed_values
 
 
+def format_value(value: object) -> str:
+    """Return the text that `parse_settings` reads back as `value`."""
+    if isinstance(value, tuple):
+        return ",".join(value)
+    return "unlimited" if value is None else str(value).lower().removesuffix(".0")
+
+
 def select_policy_values(values: Mapping[str, Any]) -> dict[str, Any]:
     return {key: value for key, value in values.items() if key in POLICY_KEYS}
 

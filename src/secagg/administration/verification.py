@@ -1,15 +1,12 @@
 """Verification of the whole version chain with only a site's or an operator's directory."""
 
 from dataclasses import dataclass
-from typing import Literal
 
 from secagg.administration.client import ClusterClient
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.errors import ProtocolError
 from secagg.protocol import chain
 from secagg.protocol.membership import verify_policy
-
-ModelSelection = Literal["all", "head", "none"]
 
 
 @dataclass(frozen=True)
@@ -22,13 +19,16 @@ class VerificationReport:
 
 async def verify_chain(
     client: ClusterClient,
-    models: ModelSelection = "all",
+    model_count: int | None = None,
     report_progress: ProgressCallback = ignore_progress,
 ) -> VerificationReport:
-    """Check links, signed policies and rosters, committee certificates and blob digests."""
+    """Check links, signed policies and rosters, committee certificates and blob digests.
+
+    `model_count` limits the downloads to the newest versions.
+    """
     config = client.directory.config
     manifests = await client.list_manifests()
-    selected = {"all": manifests, "head": manifests[-1:], "none": []}[models]
+    selected = manifests[::-1][:model_count]
     step_count = len(manifests) - 1 + len(selected)
     serials, policies = (0, 0), []
     async for item, data in client.iterate_evidence(manifests):
@@ -37,7 +37,7 @@ async def verify_chain(
         policy = verify_policy(config.authority_key, evidence.signed_policy)
         if policy.serial < serials[0] or roster.serial < serials[1]:
             raise ProtocolError(
-                f"version {item.manifest.version} uses an older policy or roster than its base version"
+                f"version {item.manifest.version} has an older policy or roster than its base"
             )
         serials = (policy.serial, roster.serial)
         policies.append(policy)

@@ -18,6 +18,7 @@ from cryptography.x509.oid import NameOID
 
 from secagg.configuration import NAME_PATTERN, ClientDirectory, CredentialDirectory
 from secagg.errors import ConfigurationError, ProtocolError
+from secagg.protocol.wire import compute_digest
 
 Role = Literal["site", "operator", "node"]
 PrivateKey = Ed25519PrivateKey | ec.EllipticCurvePrivateKey
@@ -81,6 +82,11 @@ def load_certificate(path: Path) -> x509.Certificate:
 
 def get_expiry(directory: CredentialDirectory) -> datetime:
     return load_certificate(directory.certificate_path).not_valid_after_utc
+
+
+def compute_fingerprint(data: bytes) -> str:
+    """Return 128 bits of the digest, in groups that two people can compare by telephone."""
+    return compute_digest(data)[:16].hex("-", 2)
 
 
 def create_subject(role: Role, name: str) -> x509.Name:

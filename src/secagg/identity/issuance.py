@@ -18,7 +18,14 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from secagg.errors import ConfigurationError
-from secagg.identity.certificates import PrivateKey, PublicKey, Role, create_subject, parse_subject
+from secagg.identity.certificates import (
+    PrivateKey,
+    PublicKey,
+    Role,
+    compute_fingerprint,
+    create_subject,
+    parse_subject,
+)
 
 BACKDATING = timedelta(hours=25)
 """A certificate is valid from this long before it was issued, to tolerate a day of clock skew."""
@@ -32,6 +39,14 @@ class CertificateRequest:
     role: Role
     name: str
     public_key: PublicKey
+
+    @property
+    def fingerprint(self) -> str:
+        return compute_fingerprint(
+            self.public_key.public_bytes(
+                serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo
+            )
+        )
 
 
 @dataclass(frozen=True)

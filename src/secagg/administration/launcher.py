@@ -1,0 +1,89 @@
+"""Runs the nodes of a federation directory as child processes."""
+
+import asyncio
+import logging
+import signal
+import sys
+from datetime import UTC, datetime
+from pathlib import Path
+
+from secagg.administration.directories import FederationDirectory
+from secagg.cluster.etcd_binary import require_etcd
+from secagg.cluster.etcd_process import runs_etcd_member
+from secagg.cluster.processes import start_process
+from secagg.cluster.tasks import run_until_first_returns
+from secagg.configuration import NodeDirectory
+from secagg.errors import ConfigurationError, SecaggError
+from secagg.identity.certificates import get_expiry
+from secagg.identity.tls import create_site_server_context
+
+logger = logging.getLogger(__name__)
+
+NODE_STOP_TIMEOUT_SECONDS = 15.0
+
+
+def validate_node(directory: NodeDirectory) -> None:
+    """Report once what would otherwise make the node's processes restart forever."""
+    create_site_server_context(directory)
+    if (expiry := get_expiry(directory)) < datetime.now(UTC):
+        raise ConfigurationError(
+            f"{directory.certificate_path} expired on {expiry:%Y-%m-%d}; renew it with "
+            f"`secagg authority renew DIRECTORY --node {directory.config.name}`"
+        )
+    if runs_etcd_member(directory.config):
+        require_etcd()
+
+
+async def run_local_nodes(path: Path) -> None:
+    """Run until SIGINT or SIGTERM. A node that exits stays down, and the others keep running."""
+    nodes = FederationDirectory(path).node_directories
+    if not nodes:
+        raise ConfigurationError(
+            f"{path / 'coordinators'} holds no node; pass the directory that `secagg init` created"
+        )
+    for node in nodes:
+        validate_node(node)
+    stop_requested = asyncio.Event()
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
+
+    async def run_nodes() -> None:
+        async with asyncio.TaskGroup() as group:
+            for node in nodes:
+                group.create_task(_run_node(node))
+        raise SecaggError("every node has exited; their errors are above")
+
+    async def wait_for_stop() -> None:
+        await stop_requested.wait()
+        logger.info("stopping %d node(s)", len(nodes))
+
+    await run_until_first_returns(wait_for_stop(), run_nodes())
+
+
+async def _run_node(node: NodeDirectory) -> None:
+    command = [
+        sys.executable,
+        "-P",
+        "-m",
+        "secagg",
+        "coordinator",
+        "run",
+        str(node.path.absolute()),
+    ]
+    # In its own session a node gets no SIGINT from the terminal, only this process's SIGTERM.
+    async with start_process(command, NODE_STOP_TIMEOUT_SECONDS, start_new_session=True) as process:
+        address = node.config.address
+        logger.info(
+            "started %s (pid %d) on %s:%d",
+            address.name,
+            process.pid,
+            address.host,
+            address.ports.site,
+        )
+        exit_code = await process.wait()
+    logger.error(
+        "%s exited with exit_code=%d; restart it with `secagg coordinator run %s`",
+        node.config.name,
+        exit_code,
+        node.path,
+    )

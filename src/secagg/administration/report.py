@@ -1,0 +1,207 @@
+"""The status report: what the leader, each replica and the local files say."""
+
+import asyncio
+import contextlib
+import os
+import time
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from secagg.administration.authority import read_authority_state
+from secagg.administration.client import ClusterClient
+from secagg.administration.directories import FederationDirectory
+from secagg.administration.failover import cancel_tasks
+from secagg.administration.publication import is_published
+from secagg.administration.settings import POLICY_KEYS
+from secagg.cluster.status import read_supervisor_status
+from secagg.errors import SecaggError, UnavailableError
+from secagg.identity.certificates import get_expiry
+from secagg.protocol.membership import Roster, verify_policy
+from secagg.protocol.messages import Endpoint
+from secagg.protocol.operations import AttemptRecord, AttemptStatus, ClusterStatus
+from secagg.protocol.wire import unpack_indexes
+
+EXPIRY_WARNING_PERIOD = timedelta(days=30)
+PROBE_GRACE_SECONDS = 1.0
+"""How long a replica may take to answer after the leader's status has arrived."""
+
+
+@dataclass
+class NodeReport:
+    name: str
+    role: str = "aggregator"
+    state: str = "unreachable"
+    """leader, following, reachable (answers, but follows no leader) or unreachable."""
+    head_version: int | None = None
+    site_count: int | None = None
+    certificate_expiry: datetime | None = None
+    supervisor: str | None = None
+
+
+@dataclass(frozen=True)
+class ExcludedSite:
+    site_id: str
+    organization: str
+    count: int
+    last_attempt: int
+    reasons: dict[str, int]
+
+
+@dataclass(frozen=True)
+class AbortReport:
+    attempt: int
+    ended_at: float
+    reason: str
+    message: str | None
+
+
+@dataclass
+class StatusReport:
+    time: float
+    certificate_expiry: datetime
+    head_version: int | None = None
+    leader: str | None = None
+    error: str | None = None
+    """Why no leader answered."""
+    settings: dict[str, Any] | None = None
+    connected_site_count: int | None = None
+    enrolled_site_count: int | None = None
+    attempt: AttemptStatus | None = None
+    waiting_reason: str | None = None
+    last_abort: AbortReport | None = None
+    nodes: list[NodeReport] = field(default_factory=list)
+    recorded_attempt_count: int = 0
+    excluded_sites: list[ExcludedSite] = field(default_factory=list)
+    warnings: list[str] = field(default_factory=list)
+
+
+def collect_settings(status: ClusterStatus, authority_key: bytes) -> dict[str, Any]:
+    policy = verify_policy(authority_key, status.signed_policy)
+    policy_values = {
+        key: getattr(policy, key) for key in (*POLICY_KEYS, "max_sites_per_organization")
+    }
+    return msgspec.structs.asdict(status.settings) | policy_values
+
+
+def count_exclusions(records: Iterable[AttemptRecord], roster: Roster) -> list[ExcludedSite]:
+    """Return the sampled sites that were left out, the most frequent first."""
+    reasons_by_index: dict[int, Counter[str]] = defaultdict(Counter)
+    last_attempt_by_index: dict[int, int] = defaultdict(int)
+    for record in records:
+        for reason, packed_indexes in record.exclusions.items():
+            for index in unpack_indexes(packed_indexes):
+                reasons_by_index[index][reason.value] += 1
+                last_attempt_by_index[index] = max(last_attempt_by_index[index], record.attempt)
+    sites = [
+        ExcludedSite(
+            entry.site_id,
+            entry.organization,
+            reasons_by_index[index].total(),
+            last_attempt_by_index[index],
+            dict(reasons_by_index[index].most_common()),
+        )
+        for index, entry in enumerate(roster.sites)
+        if index in reasons_by_index
+    ]
+    return sorted(sites, key=lambda site: (-site.count, -site.last_attempt))
+
+
+async def collect_report(client: ClusterClient, path: Path) -> StatusReport:
+    """Without a leader, the report holds what the replicas and the files under `path` say."""
+    report = StatusReport(time.time(), get_expiry(client.directory))
+    endpoints = client.directory.config.endpoints
+    report.nodes = [NodeReport(endpoint.name, "replica") for endpoint in endpoints]
+    federation = FederationDirectory(path)
+    try:
+        await _add_leader_status(report, client, federation)
+    except UnavailableError as error:
+        report.error = str(error)
+    await _probe_replicas(report, client, endpoints)
+    _add_local_nodes(report, federation)
+    expiries = [(client.directory.config.name, report.certificate_expiry)]
+    expiries += [
+        (node.name, node.certificate_expiry) for node in report.nodes if node.certificate_expiry
+    ]
+    report.warnings += [
+        f"the certificate of {name} ends on {expiry:%Y-%m-%d}; run `secagg authority renew`"
+        for name, expiry in expiries
+        if expiry - datetime.now(UTC) < EXPIRY_WARNING_PERIOD
+    ]
+    return report
+
+
+def _get_node_report(report: StatusReport, name: str) -> NodeReport:
+    if all(node.name != name for node in report.nodes):
+        report.nodes.append(NodeReport(name))
+    return next(node for node in report.nodes if node.name == name)
+
+
+async def _add_leader_status(
+    report: StatusReport, client: ClusterClient, federation: FederationDirectory
+) -> None:
+    status = await client.get_status()
+    report.time, report.leader, report.head_version = (
+        status.time,
+        status.leader,
+        status.head_version,
+    )
+    report.settings = collect_settings(status, client.directory.config.authority_key)
+    report.attempt, report.waiting_reason = status.attempt, status.waiting_reason
+    report.connected_site_count = status.connected_site_count
+    for node_status in status.nodes:
+        node = _get_node_report(report, node_status.name)
+        node.site_count = node_status.site_count
+        if node_status.is_connected:
+            node.state = "following"
+    _get_node_report(report, status.leader).state = "leader"
+    roster = await client.get_roster(status.roster_digest)
+    report.enrolled_site_count = sum(not entry.is_revoked for entry in roster.sites)
+    records = await client.list_attempts()
+    report.recorded_attempt_count = len(records)
+    report.excluded_sites = count_exclusions(records, roster)
+    for record in sorted(records, key=lambda record: record.attempt):
+        if record.abort_reason:
+            report.last_abort = AbortReport(
+                record.attempt, record.ended_at, record.abort_reason, record.abort_message
+            )
+    path = federation.authority_path
+    if os.access(path, os.R_OK) and not is_published(read_authority_state(path), status):
+        report.warnings.append(
+            "the cluster lacks the latest roster or policy; run `secagg authority sync`"
+        )
+
+
+async def _probe_replicas(
+    report: StatusReport, client: ClusterClient, endpoints: Sequence[Endpoint]
+) -> None:
+    async def probe_replica(endpoint: Endpoint) -> None:
+        node = _get_node_report(report, endpoint.name)
+        with contextlib.suppress(SecaggError):
+            node.head_version = (await client.get_replica_head(endpoint)).manifest.version
+            if node.state == "unreachable":
+                node.state = "reachable"
+
+    tasks = [asyncio.create_task(probe_replica(endpoint)) for endpoint in endpoints]
+    try:
+        await asyncio.wait(tasks, timeout=PROBE_GRACE_SECONDS)
+    finally:
+        await cancel_tasks(tasks)
+    versions = [node.head_version for node in report.nodes if node.head_version is not None]
+    if versions and report.head_version is None:
+        client.watermark.advance(max(versions))
+        report.head_version = client.watermark.read_version()
+
+
+def _add_local_nodes(report: StatusReport, federation: FederationDirectory) -> None:
+    for directory in federation.node_directories:
+        node = _get_node_report(report, directory.config.name)
+        if directory.certificate_path.exists():
+            node.certificate_expiry = get_expiry(directory)
+        if status := read_supervisor_status(directory):
+            node.supervisor = f"{status.state}: {status.reason}" if status.reason else status.state

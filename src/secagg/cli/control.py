@@ -1,0 +1,113 @@
+"""`secagg pause`, `secagg resume`, `secagg settings` and `secagg retry`."""
+
+from collections.abc import Mapping
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+from secagg.cli.authority import commit_and_report
+from secagg.cli.options import (
+    DEFAULT_TIMEOUT_SECONDS,
+    AllowStall,
+    AsJson,
+    ClientPath,
+    OperatorPath,
+    Timeout,
+    create_group,
+)
+from secagg.cli.output import print_json, print_line, print_table
+from secagg.cli.session import run_with_client
+from secagg.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from secagg.administration.client import ClusterClient
+
+settings_app = create_group("Show and change the settings and the privacy policy.")
+retry_app = create_group("Override the retry rule.")
+
+
+def _change_settings(directory: Path, values: Mapping[str, Any], timeout_seconds: float) -> None:
+    from secagg.administration.settings import apply_settings
+    from secagg.protocol.operations import ChangeSettings
+
+    async def send_change(client: "ClusterClient") -> None:
+        status = await client.get_status()
+        await client.send_command(ChangeSettings(apply_settings(status.settings, values)))
+
+    run_with_client(directory, timeout_seconds, send_change)
+
+
+def pause_training(directory: OperatorPath, timeout: Timeout = DEFAULT_TIMEOUT_SECONDS) -> None:
+    """Open no further attempt. An open attempt finishes."""
+    _change_settings(directory, {"paused": True}, timeout)
+    print_line("Training is paused. An attempt that is already open will finish.")
+
+
+def resume_training(directory: OperatorPath, timeout: Timeout = DEFAULT_TIMEOUT_SECONDS) -> None:
+    """Resume after `secagg pause`."""
+    _change_settings(directory, {"paused": False}, timeout)
+    print_line("Training is resumed.")
+
+
+@settings_app.command("show")
+def show_settings(
+    directory: ClientPath, as_json: AsJson = False, timeout: Timeout = DEFAULT_TIMEOUT_SECONDS
+) -> None:
+    """Print the settings and the policy of the next attempt."""
+    from secagg.administration.report import collect_settings
+    from secagg.administration.settings import format_value
+
+    async def read_settings(client: "ClusterClient") -> dict[str, Any]:
+        return collect_settings(await client.get_status(), client.directory.config.authority_key)
+
+    values = run_with_client(directory, timeout, read_settings)
+    if as_json:
+        print_json(values)
+    else:
+        print_table(("KEY", "VALUE"), ((key, format_value(value)) for key, value in values.items()))
+
+
+@settings_app.command("set")
+def set_settings(
+    directory: OperatorPath,
+    assignments: Annotated[list[str], typer.Argument(metavar="KEY=VALUE...")],
+    allow_stall: AllowStall = False,
+    timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Change settings from the next attempt on. Policy keys need the authority's directory."""
+    from secagg.administration.membership import change_policy
+    from secagg.administration.settings import (
+        parse_settings,
+        select_policy_values,
+        split_assignments,
+    )
+
+    values = parse_settings(split_assignments(assignments))
+    if "worker_count" in values:
+        raise ConfigurationError(
+            "worker_count belongs to one node; change it in its node.json and restart the node"
+        )
+    if policy_values := select_policy_values(values):
+        commit_and_report(
+            directory,
+            lambda authority, state: change_policy(
+                authority, state, policy_values, allow_stall=allow_stall
+            ),
+            timeout,
+        )
+    if values != policy_values:
+        _change_settings(directory, values, timeout)
+    print_line(f"Set {', '.join(values)} from the next attempt on.")
+
+
+@retry_app.command("allow")
+def allow_retry(directory: OperatorPath, timeout: Timeout = DEFAULT_TIMEOUT_SECONDS) -> None:
+    """Allow a survivor set that nearly equals one already revealed on this base version.
+
+    The difference of the two sums can expose the updates of the sites that are in only one set.
+    """
+    from secagg.protocol.operations import AllowRetry
+
+    run_with_client(directory, timeout, lambda client: client.send_command(AllowRetry()))
+    print_line("The retry rule is waived for the survivor sets revealed on this base version.")

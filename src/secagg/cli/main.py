@@ -1,0 +1,63 @@
+"""The `secagg` command.
+
+Command modules import the rest of the package inside their functions, so that one command does not
+pay for the imports of all others.
+"""
+
+import sys
+from typing import Annotated
+
+import typer
+
+from secagg.cli import authority, control, initialize, models, nodes, sites, status
+from secagg.cli.options import LogFormat, LogLevel, create_group
+from secagg.cli.output import print_error
+from secagg.errors import SecaggError
+from secagg.logs import configure_logging
+
+app = create_group("Replicated, dropout-tolerant secure aggregation for federated training.")
+app.command("init")(initialize.initialize_federation)
+app.command("status")(status.show_status)
+app.command("pause")(control.pause_training)
+app.command("resume")(control.resume_training)
+app.add_typer(nodes.cluster_app, name="cluster")
+app.add_typer(nodes.coordinator_app, name="coordinator")
+app.add_typer(nodes.aggregator_app, name="aggregator")
+app.add_typer(sites.app, name="site")
+app.add_typer(models.app, name="model")
+app.add_typer(control.settings_app, name="settings")
+app.add_typer(control.retry_app, name="retry")
+app.add_typer(authority.app, name="authority")
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version
+
+        print(f"secagg {version('secagg')}")
+        raise typer.Exit
+
+
+@app.callback()
+def apply_global_options(
+    log_format: LogFormat = None,
+    log_level: LogLevel = None,
+    version: Annotated[
+        bool,
+        typer.Option(
+            "--version", callback=_print_version, is_eager=True, help="Print the version."
+        ),
+    ] = False,
+) -> None:
+    configure_logging(log_format=log_format, log_level=log_level)
+
+
+def main() -> None:
+    try:
+        app(prog_name="secagg")
+    except SecaggError as error:
+        print_error(str(error))
+        sys.exit(1)
+    except OSError as error:
+        print_error(f"{error.filename}: {error.strerror}" if error.filename else str(error))
+        sys.exit(1)

@@ -1,0 +1,107 @@
+"""`secagg model`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from secagg.cli.options import DEFAULT_TIMEOUT_SECONDS, AsJson, ClientPath, Timeout, create_group
+from secagg.cli.output import format_time, print_json, print_line, print_table, show_progress
+from secagg.cli.session import run_with_client
+
+app = create_group("List, download and verify published versions.")
+
+
+@app.command("list")
+def list_versions(
+    directory: ClientPath,
+    as_json: AsJson = False,
+    start: Annotated[int, typer.Option(min=0, help="The first version to list.")] = 0,
+    timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """List the published versions in order."""
+    with show_progress("Reading versions") as report_progress:
+        versions = run_with_client(
+            directory, timeout, lambda client: client.list_versions(start, report_progress)
+        )
+    if as_json:
+        print_json(
+            [
+                {
+                    "version": version.manifest.version,
+                    "digest": version.manifest.model.digest.hex(),
+                    "manifest_digest": version.manifest_digest.hex(),
+                    "size_bytes": version.manifest.model.size,
+                    "survivors": version.survivor_ids,
+                    "error_bound": version.manifest.error_bound,
+                    "metrics": version.manifest.metrics,
+                    "published_at": version.manifest.published_at,
+                }
+                for version in versions
+            ]
+        )
+        return
+    print_table(
+        ("VERSION", "PUBLISHED", "SURVIVORS", "ERROR BOUND", "DIGEST", "METRICS"),
+        (
+            (
+                manifest.version,
+                format_time(manifest.published_at),
+                manifest.survivor_count,
+                f"{manifest.error_bound:.2g}",
+                manifest.model.digest.hex()[:16],
+                " ".join(f"{name}={value:.5g}" for name, value in manifest.metrics.items()),
+            )
+            for manifest in (version.manifest for version in versions)
+        ),
+    )
+
+
+@app.command("get")
+def download_model(
+    directory: ClientPath,
+    output: Annotated[Path, typer.Option(help="The safetensors file to write.")],
+    version: Annotated[int | None, typer.Option(min=0, help="Default: the newest.")] = None,
+    timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Download a version and verify its digest."""
+    with show_progress("Downloading") as report_progress:
+        manifest = run_with_client(
+            directory,
+            timeout,
+            lambda client: client.download_model(output, version, report_progress),
+        )
+    print_line(
+        f"Wrote version {manifest.version} to {output} (BLAKE3 {manifest.model.digest.hex()})."
+    )
+
+
+@app.command("verify")
+def verify_versions(
+    directory: ClientPath,
+    model_count: Annotated[
+        int | None,
+        typer.Option(
+            "--models", min=0, metavar="N", help="Download only the newest N models. Default: all."
+        ),
+    ] = None,
+    as_json: AsJson = False,
+    timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Verify the version chain, its survivor certificates and the digests of the models."""
+    from secagg.administration.verification import verify_chain
+
+    with show_progress("Verifying") as report_progress:
+        report = run_with_client(
+            directory, timeout, lambda client: verify_chain(client, model_count, report_progress)
+        )
+    if as_json:
+        print_json(report)
+        return
+    print_line(
+        f"Verified versions 0 to {report.head_version}: every link, "
+        f"{report.certificate_count} survivor certificate(s) and {report.model_count} model(s)."
+    )
+    print_line(
+        f"Head manifest digest, to compare with other members: {report.head_manifest_digest}"
+    )

@@ -1,0 +1,136 @@
+"""`secagg cluster`, `secagg coordinator` and `secagg aggregator`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from secagg.cli.enrollment import install_and_report, write_request
+from secagg.cli.options import (
+    CertificatePath,
+    Enroll,
+    FederationPath,
+    LogFormat,
+    LogLevel,
+    NodePath,
+    RequestOutput,
+    create_group,
+)
+from secagg.cli.output import print_line, quote_path
+from secagg.logs import configure_logging
+
+if TYPE_CHECKING:
+    from secagg.configuration import NodeDirectory
+
+cluster_app = create_group("Run all nodes of a federation on this machine.")
+coordinator_app = create_group("Run, enroll, replace or recover one node.")
+aggregator_app = create_group("Add nodes that ingest uploads and have no vote.")
+
+
+@cluster_app.command("up")
+def run_cluster(
+    directory: FederationPath, log_format: LogFormat = None, log_level: LogLevel = None
+) -> None:
+    """Run every node in DIRECTORY/coordinators until SIGINT or SIGTERM."""
+    import asyncio
+
+    from secagg.administration.launcher import run_local_nodes
+
+    configure_logging("cluster", log_format=log_format, log_level=log_level)
+    asyncio.run(run_local_nodes(directory))
+
+
+@coordinator_app.command("run")
+def run_coordinator(
+    directory: NodePath, log_format: LogFormat = None, log_level: LogLevel = None
+) -> None:
+    """Run one replica or aggregator until SIGINT or SIGTERM."""
+    from secagg.administration.launcher import validate_node
+    from secagg.configuration import NodeDirectory
+    from secagg.coordinator.node import run_node
+
+    node = NodeDirectory(directory.absolute())
+    configure_logging(node.config.name, log_format=log_format, log_level=log_level)
+    validate_node(node)
+    run_node(node)
+
+
+@coordinator_app.command("request")
+def request_certificate(directory: NodePath, output: RequestOutput = None) -> None:
+    """Create this node's key and a certificate request for the authority."""
+    from secagg.administration.enrollment import create_node_request
+    from secagg.configuration import NodeDirectory
+
+    node = NodeDirectory(directory)
+    write_request(node, create_node_request(node), output)
+
+
+@coordinator_app.command("install")
+def install_certificate(directory: NodePath, certificate: CertificatePath) -> None:
+    """Install a first or a renewed certificate. A running node needs no restart."""
+    from secagg.configuration import NodeDirectory
+
+    install_and_report(NodeDirectory(directory), certificate)
+
+
+@coordinator_app.command("replace")
+def replace_node(
+    directory: FederationPath,
+    name: Annotated[str, typer.Argument(help="The node whose machine or directory was lost.")],
+    output: Annotated[
+        Path | None, typer.Option(help="Default: DIRECTORY/coordinators/NAME.")
+    ] = None,
+    enroll: Enroll = False,
+) -> None:
+    """Create a new directory for a lost node, with the same name and address."""
+    from secagg.administration.nodes import recreate_node
+
+    _print_next_step(recreate_node(directory, name, output, enroll_by_request=enroll))
+
+
+@coordinator_app.command("recover")
+def recover_cluster(
+    directory: NodePath,
+    yes: Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")] = False,
+) -> None:
+    """Restart the cluster from this stopped replica's disk, after a majority of disks was lost."""
+    from secagg.cluster.guarded_disk import accept_local_state
+    from secagg.configuration import NodeDirectory
+
+    node = NodeDirectory(directory)
+    question = (
+        f"Every other replica will discard its log, and versions that {node.config.name} does not "
+        "hold will be lost. Continue?"
+    )
+    if not yes:
+        typer.confirm(question, abort=True, err=True)
+    accept_local_state(node)
+    print_line(f"Start {node.config.name}, then the other replicas. They will rejoin it.")
+
+
+@aggregator_app.command("add")
+def add_node(
+    directory: FederationPath,
+    name: Annotated[str | None, typer.Argument(help="Default: aggregator-N.")] = None,
+    host: Annotated[
+        str | None, typer.Option(metavar="HOST[:PORT]", help="Default: loopback.")
+    ] = None,
+    worker_count: Annotated[
+        int | None, typer.Option(min=1, max=256, help="Default: as on the replicas.")
+    ] = None,
+    enroll: Enroll = False,
+) -> None:
+    """Create an aggregator's directory. The node registers with the leader when it runs."""
+    from secagg.administration.nodes import add_aggregator
+
+    _print_next_step(
+        add_aggregator(
+            directory, name, host=host, worker_count=worker_count, enroll_by_request=enroll
+        )
+    )
+
+
+def _print_next_step(node: "NodeDirectory") -> None:
+    command = "run" if node.key_path.exists() else "request"
+    print_line(f"Created {node.path}. Next, on {node.config.address.host}:")
+    print_line(f"  secagg coordinator {command} {quote_path(node.path)}")

@@ -1,0 +1,76 @@
+"""Arguments and options that several commands share."""
+
+import math
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+DEFAULT_TIMEOUT_SECONDS = 15.0
+
+
+def create_group(description: str) -> typer.Typer:
+    # Typer's tracebacks can print local variables, which include keys.
+    return typer.Typer(
+        help=description,
+        no_args_is_help=True,
+        add_completion=False,
+        pretty_exceptions_enable=False,
+        rich_markup_mode=None,
+    )
+
+
+def _validate_timeout(seconds: float) -> float:
+    if not 0 < seconds < math.inf:
+        raise typer.BadParameter(f"timeout={seconds}, expected a positive number of seconds")
+    return seconds
+
+
+ClientPath = Annotated[
+    Path, typer.Argument(metavar="DIRECTORY", help="A federation, operator or site directory.")
+]
+OperatorPath = Annotated[
+    Path, typer.Argument(metavar="DIRECTORY", help="A federation or operator directory.")
+]
+FederationPath = Annotated[
+    Path, typer.Argument(metavar="DIRECTORY", help="The directory that `secagg init` created.")
+]
+NodePath = Annotated[Path, typer.Argument(metavar="NODE_DIRECTORY")]
+SitePath = Annotated[Path, typer.Argument(metavar="SITE_DIRECTORY")]
+CertificatePath = Annotated[
+    Path, typer.Argument(metavar="CERTIFICATE", help="The file that the authority sent.")
+]
+RequestOutput = Annotated[
+    Path | None,
+    typer.Option("--output", help="The request file. Default: NAME.csr in the directory."),
+]
+AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+Assignments = Annotated[
+    list[str] | None, typer.Option("--set", metavar="KEY=VALUE", help="A setting. Repeatable.")
+]
+Enroll = Annotated[
+    bool,
+    typer.Option("--enroll", help="Generate no site or node key here; each enrolls by request."),
+]
+Offline = Annotated[
+    bool,
+    typer.Option("--offline", help="Only sign and record; `secagg authority sync` sends it later."),
+]
+AllowStall = Annotated[
+    bool,
+    typer.Option("--allow-stall", help="Apply it even if the roster can no longer fill a sample."),
+]
+Timeout = Annotated[
+    float,
+    typer.Option(
+        "--timeout",
+        metavar="SECONDS",
+        envvar="SECAGG_TIMEOUT",
+        callback=_validate_timeout,
+        help="How long to retry while no replica can answer.",
+    ),
+]
+LogFormat = Annotated[str | None, typer.Option(metavar="text|json", help="Default: text.")]
+LogLevel = Annotated[
+    str | None, typer.Option(metavar="debug|info|warning|error", help="Default: info.")
+]

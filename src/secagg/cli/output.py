@@ -1,0 +1,76 @@
+"""Terminal output. Text from users or peers is never interpreted as markup or as an escape."""
+
+import contextlib
+import json
+import logging
+import os
+import shlex
+import sys
+from collections.abc import Iterable, Iterator, Sequence
+from datetime import UTC, datetime
+from pathlib import Path
+
+from secagg.administration.progress import ProgressCallback, ignore_progress
+from secagg.logs import escape_control_characters
+
+logger = logging.getLogger(__name__)
+
+
+def _escape_lines(text: str) -> str:
+    return "\n".join(map(escape_control_characters, text.split("\n")))
+
+
+def print_line(text: str = "") -> None:
+    print(escape_control_characters(text), flush=True)
+
+
+def print_notes(notes: Iterable[str]) -> None:
+    for note in notes:
+        print_line(f"Note: {note}")
+
+
+def print_error(message: str) -> None:
+    if os.environ.get("SECAGG_LOG_FORMAT") == "json":
+        logger.error("%s", message)
+    else:
+        print(f"error: {_escape_lines(message)}", file=sys.stderr)
+
+
+def print_json(value: object) -> None:
+    import msgspec
+
+    # msgspec writes NaN as null, and `json` escapes every non-ASCII character.
+    print(json.dumps(json.loads(msgspec.json.encode(value)), indent=2), flush=True)
+
+
+def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    """Print aligned columns. No cell is wrapped or shortened, so that digests can be copied."""
+    from rich.cells import cell_len, set_cell_size
+
+    lines = [[escape_control_characters(str(cell)) for cell in row] for row in (headers, *rows)]
+    widths = [max(map(cell_len, column)) for column in zip(*lines, strict=True)]
+    for line in lines:
+        print("  ".join(map(set_cell_size, line, widths)).rstrip(), flush=True)
+
+
+def format_time(unix_seconds: float) -> str:
+    return datetime.fromtimestamp(unix_seconds, UTC).strftime("%Y-%m-%d %H:%M:%S UTC")
+
+
+def quote_path(path: Path) -> str:
+    return shlex.quote(str(path))
+
+
+@contextlib.contextmanager
+def show_progress(description: str) -> Iterator[ProgressCallback]:
+    """Draw a progress bar on standard error, if that is a terminal."""
+    if not sys.stderr.isatty():
+        yield ignore_progress
+        return
+    from rich.console import Console
+    from rich.markup import escape
+    from rich.progress import Progress
+
+    with Progress(console=Console(stderr=True), transient=True) as progress:
+        task = progress.add_task(escape(description), total=None)
+        yield lambda completed, total: progress.update(task, completed=completed, total=total)
