@@ -23,6 +23,7 @@ _PREFIX_BYTES = 64
 @dataclass
 class _LogEnd:
     position: LogPosition | None = None
+    snapshot_position: LogPosition = (0, 0)
     term: int = 0
     vote: int = 0
     offset: int = 0
@@ -89,8 +90,8 @@ def _scan_segment(path: Path) -> _LogEnd:
                     end.position = (fields[2], fields[3])
                 elif record_type == _STATE_RECORD:
                     end.term, end.vote = fields[1], fields[2]
-                elif record_type == _SNAPSHOT_RECORD and end.position is not None:
-                    end.position = max(end.position, (fields[2], fields[1]))
+                elif record_type == _SNAPSHOT_RECORD:
+                    end.snapshot_position = (fields[2], fields[1])
             except (IndexError, KeyError):
                 break  # A torn write, which etcd truncates.
             end.offset, end.checksum = next_offset, checksum
@@ -107,13 +108,17 @@ def has_log(etcd_directory: Path) -> bool:
 
 def read_log_position(etcd_directory: Path) -> LogPosition | None:
     """Return None if the log is missing or has no readable entry."""
+    position = (0, 0)
     try:
         for path in reversed(_list_segments(etcd_directory)):
-            if position := _scan_segment(path).position:
-                return position
+            end = _scan_segment(path)
+            # A snapshot received from the leader is ahead of the entries that precede it.
+            position = max(position, end.snapshot_position, end.position or (0, 0))
+            if end.position is not None:
+                break
     except (OSError, ValueError):
-        pass
-    return None
+        return None
+    return None if position == (0, 0) else position
 
 
 def _update_crc32c(checksum: int, data: bytes) -> int:

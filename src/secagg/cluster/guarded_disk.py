@@ -112,6 +112,8 @@ class GuardedDisk:
         """Return `state` bound to the current files and address."""
         if self._read_file_identity() != state.file_identity:
             write_durably(self._anchor_path, os.urandom(16))
+            for path in (self.etcd_directory, *self.path.parents[:2]):
+                sync_directory(path)
         identity = self._read_file_identity() or (0, 0)
         return replace(state, is_new=False, peer_url=self._peer_url, file_identity=identity)
 

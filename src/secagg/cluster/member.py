@@ -23,9 +23,11 @@ from secagg.cluster.etcd_process import (
 )
 from secagg.cluster.etcd_wal import commit_whole_log, read_log_position
 from secagg.cluster.guarded_disk import GuardedDisk
+from secagg.cluster.local_store import open_local_store
 from secagg.cluster.maintenance import MAINTENANCE_INTERVAL_SECONDS, Maintenance
 from secagg.cluster.peers import PeerClient, serve_peers
 from secagg.cluster.processes import STABLE_RUN_SECONDS, RestartBackoff
+from secagg.cluster.scrub import wait_for_corruption
 from secagg.cluster.status import StatusWriter, SupervisorState
 from secagg.cluster.tasks import repeat_forever, retry_until_available, run_until_first_returns
 from secagg.cluster.witness import Witness
@@ -42,6 +44,8 @@ logger = logging.getLogger(__name__)
 
 START_POLL_SECONDS = 0.03
 PEER_POLL_SECONDS = 0.25
+BOOTSTRAP_STAGGER_SECONDS = 0.1
+"""A new etcd member queries its peers before it answers them, with a timeout of 1 s each."""
 WAIT_WARNING_SECONDS = 5.0
 MAX_FAILURE_COUNT = 2
 """After this many consecutive failures of etcd, its data counts as corrupt."""
@@ -142,7 +146,9 @@ class ReplicaMember:
         return await self._witness.count_voters()
 
     async def _collect_reports(self, *, with_log_position: bool = False) -> dict[str, Report]:
-        reports = await self._peers.fetch_reports(with_log_position=with_log_position)
+        # The slower request for logs goes only to the peers that have just answered.
+        names = self._witness.reachable_names if with_log_position else self._replica_names
+        reports = await self._peers.fetch_reports(names, with_log_position=with_log_position)
         self._witness.observe_reports(reports)
         return {**reports, self._config.name: await self._create_report(with_log_position)}
 
@@ -198,6 +204,7 @@ class ReplicaMember:
             return "; ".join([decision.reason, *refusals])
         if decision.action is Action.RESUME:
             return _Launch()
+        await asyncio.sleep(BOOTSTRAP_STAGGER_SECONDS * sorted(reports).index(name))
         await asyncio.to_thread(self._disk.discard_log)
         self._disk.condition = DiskCondition.PRESENT
         peer_urls = {replica.name: get_peer_url(replica) for replica in self._config.replicas}
@@ -296,15 +303,24 @@ class ReplicaMember:
         await retry_until_available(self._witness.verify_member, START_POLL_SECONDS)
         self._disk.condition = DiskCondition.PRESENT
         self._is_verified, self._is_rejoining = True, False
-        await run_until_first_returns(
+        return await run_until_first_returns(
+            self._watch_records(),
             self._run_children_with_majority(),
             repeat_forever(self._witness.record_active_names, START_POLL_SECONDS),
             repeat_forever(self._witness.record_progress, START_POLL_SECONDS),
             repeat_forever(Maintenance(self._gateway).run_step, MAINTENANCE_INTERVAL_SECONDS),
         )
-        return "the children ended"
 
-    async def _run_children_with_majority(self) -> None:
+    async def _watch_records(self) -> str:
+        store = open_local_store(self._directory)
+        try:
+            reason = await wait_for_corruption(store, self._gateways.values())
+        finally:
+            await store.close()
+        self._failure_count = MAX_FAILURE_COUNT
+        return reason
+
+    async def _run_children_with_majority(self) -> str:
         """After an override, a write must not be acknowledged before a majority can store it."""
         quorum_size = admission.get_quorum_size(len(self._replica_names))
         count_voters = self._witness.count_voters
@@ -314,3 +330,4 @@ class ReplicaMember:
             )
             await asyncio.sleep(PEER_POLL_SECONDS)
         await self._run_children()
+        return "the children ended"

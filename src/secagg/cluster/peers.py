@@ -75,11 +75,14 @@ class PeerClient:
         self._peers = {peer.name: peer for peer in config.replicas if peer.name != config.name}
         self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=ssl_context))
 
-    async def fetch_reports(self, *, with_log_position: bool = False) -> dict[str, Report]:
-        """Return the report of each reachable peer."""
+    async def fetch_reports(
+        self, names: Collection[str], *, with_log_position: bool = False
+    ) -> dict[str, Report]:
+        """Return the report of each reachable peer among `names`."""
+        names = self._peers.keys() & set(names)
         path = "report?log" if with_log_position else "report"
         timeout = LOG_REPORT_TIMEOUT_SECONDS if with_log_position else REPORT_TIMEOUT_SECONDS
-        reports = await self._request_all(self._peers, path, None, Report, timeout)
+        reports = await self._request_all(names, path, None, Report, timeout)
         return {name: report for name, report in reports.items() if report.name == name}
 
     async def request_barriers(self, names: Collection[str]) -> dict[str, BarrierReply]:

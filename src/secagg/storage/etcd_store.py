@@ -2,9 +2,11 @@
 
 import base64
 import ssl
+import zlib
 from collections.abc import Mapping, Sequence
 from typing import Any
 
+from secagg.errors import UnavailableError
 from secagg.storage.etcd_gateway import EtcdError, EtcdGateway, Reply
 from secagg.storage.store import Record, create_conflict_error, validate_transaction
 
@@ -16,21 +18,42 @@ MAX_PAGE_BYTES = 2 << 20
 FIRST_PAGE_SIZE = 16
 MAX_PAGE_SIZE = 1024
 _RESOURCE_EXHAUSTED = 8
+_VALUE_FORMAT = b"\x01"
+_VALUE_HEADER_BYTES = 5
+
+
+class CorruptRecordError(UnavailableError):
+    """A value does not match its checksum. etcd's database file has no checksums of its own."""
+
+    def __init__(self, encoded_key: bytes) -> None:
+        super().__init__(f"the stored value of key={encoded_key!r} does not match its checksum")
+        self.encoded_key = encoded_key
 
 
 def _encode_key(key: str) -> bytes:
     return KEY_PREFIX + key.encode()
 
 
-def _decode_records(reply: Reply) -> list[Record]:
-    return [
-        Record(
-            base64.b64decode(pair["key"]).removeprefix(KEY_PREFIX).decode(),
-            base64.b64decode(pair.get("value", "")),
-            int(pair["mod_revision"]),
+def _compute_value_header(encoded_key: bytes, value: bytes) -> bytes:
+    return _VALUE_FORMAT + zlib.crc32(value, zlib.crc32(encoded_key)).to_bytes(4)
+
+
+def _encode_put(key: str, value: bytes) -> dict[str, Any]:
+    header = _compute_value_header(_encode_key(key), value)
+    return {"request_put": {"key": _encode_key(key), "value": header + value}}
+
+
+def decode_records(reply: Reply) -> list[Record]:
+    records = []
+    for pair in reply.get("kvs", ()):
+        key, stored_value = base64.b64decode(pair["key"]), base64.b64decode(pair.get("value", ""))
+        value = stored_value[_VALUE_HEADER_BYTES:]
+        if stored_value[:_VALUE_HEADER_BYTES] != _compute_value_header(key, value):
+            raise CorruptRecordError(key)
+        records.append(
+            Record(key.removeprefix(KEY_PREFIX).decode(), value, int(pair["mod_revision"]))
         )
-        for pair in reply.get("kvs", ())
-    ]
+    return records
 
 
 class EtcdStore:
@@ -40,7 +63,7 @@ class EtcdStore:
         self._gateway = EtcdGateway(endpoint_url, ssl_context)
 
     async def get(self, key: str, *, linearizable: bool = True) -> Record | None:
-        records = _decode_records(await self._read_range({"key": _encode_key(key)}, linearizable))
+        records = decode_records(await self._read_range({"key": _encode_key(key)}, linearizable))
         return records[0] if records else None
 
     async def list_range(
@@ -58,7 +81,7 @@ class EtcdStore:
                     raise
                 page_size = max(1, request["limit"] // 4)
                 continue
-            page = _decode_records(reply)
+            page = decode_records(reply)
             records += page
             if not reply.get("more"):
                 break
@@ -89,7 +112,7 @@ class EtcdStore:
                 for key, revision in expected_revisions.items()
             ],
             "success": [
-                *({"request_put": {"key": _encode_key(key), "value": puts[key]}} for key in puts),
+                *(_encode_put(key, value) for key, value in puts.items()),
                 *({"request_delete_range": {"key": _encode_key(key)}} for key in deletes),
             ],
         }

@@ -1,0 +1,85 @@
+"""`EtcdStore` while the leader fails, and re-sending against a mock of the gateway."""
+
+import asyncio
+import signal
+import ssl
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer as MockServer
+
+from secagg.storage.etcd_store import EtcdStore
+from tests.support.replica_group import (
+    close_on_exit,
+    create_replicas,
+    sort_leader_first,
+    start_replicas,
+)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "pause"])
+def test_commit_forwarded_to_a_failed_leader_is_applied_once(tmp_path, signal_number):
+    with create_replicas(tmp_path) as replicas:
+        start_replicas(*replicas)
+        leader, follower, other = sort_leader_first(replicas)
+        follower.write_value("key", b"0")
+        leader.send_signal(signal_number)
+        follower.write_value("later", bytes(200_000))
+        reply = other.call_gateway(lambda g: g.call_with_resend("kv/range", {"key": b"data/later"}))
+        assert reply["kvs"][0]["version"] == "1"
+
+
+def commit_to_mock(handle_transaction, get_raft_term, expected_revisions):
+    """Return the revision and the number of copies that the mock received."""
+    copy_count = 0
+
+    async def handle_txn(_):
+        nonlocal copy_count
+        copy_count += 1
+        return web.json_response(await handle_transaction(copy_count))
+
+    async def handle_status(_):
+        return web.json_response({"leader": "1", "raftTerm": str(get_raft_term())})
+
+    async def run_commit():
+        application = web.Application()
+        application.router.add_post("/v3/kv/txn", handle_txn)
+        application.router.add_post("/v3/maintenance/status", handle_status)
+        async with MockServer(application, handler_cancellation=True) as server:
+            store = EtcdStore(str(server.make_url("")), ssl.create_default_context())
+            async with close_on_exit(store):
+                return await store.commit(expected_revisions, {"key": b""})
+
+    return asyncio.run(run_commit()), copy_count
+
+
+@pytest.fixture(autouse=True)
+def disable_timed_resend(request, monkeypatch):
+    if "tmp_path" not in request.fixturenames:
+        monkeypatch.setattr("secagg.storage.etcd_gateway.RESEND_INTERVAL_SECONDS", 600)
+        monkeypatch.setattr("secagg.storage.etcd_gateway.RETRY_PERIOD_SECONDS", 600)
+
+
+def test_hanging_commit_is_sent_again_in_a_new_term():
+    async def handle_transaction(copy_number):
+        if copy_number == 1:
+            await asyncio.Event().wait()
+        return {"header": {"revision": "7"}, "succeeded": True}
+
+    terms = iter([2, 2])
+    assert commit_to_mock(handle_transaction, lambda: next(terms, 3), {"key": 0}) == (7, 2)
+
+
+@pytest.mark.parametrize(
+    ("expected_revisions", "later_term"),
+    [({"key": 0}, 2), ({}, 3)],
+    ids=["slow_disk_in_one_term", "unconditional_put_in_a_new_term"],
+)
+def test_slow_commit_is_sent_once(expected_revisions, later_term):
+    async def handle_transaction(_):
+        await asyncio.sleep(1)
+        return {"header": {"revision": "7"}, "succeeded": True}
+
+    terms = iter([2])
+    result = commit_to_mock(handle_transaction, lambda: next(terms, later_term), expected_revisions)
+    assert result == (7, 1)
