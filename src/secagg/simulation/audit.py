@@ -1,0 +1,121 @@
+"""The audit of every published version, from the replicas' disks, after the cluster has stopped."""
+
+import asyncio
+import functools
+import os
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+
+from secagg.configuration import NodeDirectory
+from secagg.errors import SecaggError
+from secagg.protocol.descriptor import Descriptor
+from secagg.protocol.manifest import Evidence
+from secagg.protocol.wire import BlobRef, decode, list_positions, unpack_flags, unpack_indexes
+from secagg.simulation import history as events
+from secagg.simulation.channel import Channel, CompareVersion, VersionCompared, start_worker
+from secagg.simulation.history import History
+from secagg.simulation.oracle import TensorComparison
+from secagg.simulation.population import Population
+from secagg.simulation.process_groups import ProcessGroups
+from secagg.simulation.scenario import Scenario
+from secagg.storage.blobs import BlobStore
+
+_VALUES_PER_WORKER = 3 * 10**8
+
+
+def count_cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+async def audit_versions(
+    history: History, scenario: Scenario, nodes: Sequence[NodeDirectory], groups: ProcessGroups
+) -> None:
+    """Append each version's survivor set, lost blobs and accuracy to `history`."""
+    model_paths = _audit_blobs(history, [BlobStore(node.blob_directory) for node in nodes])
+    audits = [
+        audit
+        for audit in history.list_events(events.VersionAudited)
+        if audit.version in model_paths and audit.version - 1 in model_paths
+    ]
+    value_count = scenario.model.parameters * sum(len(audit.survivors) for audit in audits)
+    worker_count = min(count_cores(), 1 + value_count // _VALUES_PER_WORKER)
+    log_path = groups.temporary_directory / "oracle.log"
+    channels = [(await start_worker(groups, log_path))[0] for _ in range(worker_count)]
+    sample_counts = Population(scenario).sample_counts
+    magnitudes: dict[int, list[float]] = {}
+    for audit in audits:
+        for shard_index, channel in enumerate(channels):
+            channel.send_message(
+                CompareVersion(
+                    scenario,
+                    str(groups.temporary_directory),
+                    audit.version,
+                    str(model_paths[audit.version - 1]),
+                    str(model_paths[audit.version]),
+                    audit.survivors,
+                    shard_index,
+                    worker_count,
+                )
+            )
+        shards = await asyncio.gather(*(_receive_shard(item, log_path) for item in channels))
+        comparisons = [
+            functools.reduce(TensorComparison.merge, parts) for parts in zip(*shards, strict=True)
+        ]
+        weights = sample_counts[list(audit.survivors)].astype(np.float64)
+        magnitudes[audit.version] = [item.get_mean_magnitude(weights) for item in comparisons]
+        references = np.maximum(magnitudes[audit.version], magnitudes.get(audit.version - 1, 0.0))
+        history.append_event(summarize_accuracy(audit.version, comparisons, references.tolist()))
+    for channel in channels:
+        channel.close()
+
+
+def summarize_accuracy(
+    version: int, comparisons: Sequence[TensorComparison], magnitudes: Sequence[float]
+) -> events.AccuracyMeasured:
+    return events.AccuracyMeasured(
+        version,
+        max(comparison.max_abs_error for comparison in comparisons),
+        max(comparison.excess_error for comparison in comparisons),
+        max(map(TensorComparison.get_relative_error, comparisons, magnitudes)),
+    )
+
+
+async def _receive_shard(channel: Channel, log_path: Path) -> list[TensorComparison]:
+    message = await channel.receive_message()
+    if not isinstance(message, VersionCompared):
+        raise SecaggError(f"an oracle process failed:\n{log_path.read_text()[-2000:]}")
+    return message.comparisons
+
+
+def _audit_blobs(history: History, stores: Sequence[BlobStore]) -> dict[int, Path]:
+    """Return the path of an intact model file for each version."""
+    model_paths = {}
+    for version, manifest in sorted(history.get_manifests().items()):
+        for blob in manifest.blobs:
+            path = _find_intact_copy(stores, blob)
+            if path is None:
+                history.append_event(events.BlobLost(version, blob.digest))
+            elif blob == manifest.model:
+                model_paths[version] = path
+            elif blob == manifest.evidence:
+                history.append_event(_read_evidence(version, decode(path.read_bytes(), Evidence)))
+    return model_paths
+
+
+def _find_intact_copy(stores: Sequence[BlobStore], blob: BlobRef) -> Path | None:
+    for store in stores:
+        if store.read_blob(blob.attempt, blob.digest) is not None:
+            return store.get_path(blob.attempt, blob.digest)
+    return None
+
+
+def _read_evidence(version: int, evidence: Evidence) -> events.VersionAudited:
+    descriptor, statement = decode(evidence.descriptor, Descriptor), evidence.statement
+    sample = unpack_indexes(descriptor.sample)
+    positions = list_positions(unpack_flags(statement.survivors, len(sample)))
+    survivors = tuple(sample[position] for position in positions)
+    return events.VersionAudited(
+        version, descriptor.attempt, statement.descriptor_digest, survivors
+    )

@@ -1,0 +1,41 @@
+"""CPU time and resident memory of process groups."""
+
+import contextlib
+import os
+from collections.abc import Collection
+from dataclasses import dataclass
+
+import psutil
+
+
+@dataclass
+class ResourceUsage:
+    cpu_seconds: float = 0.0
+    rss_bytes: int = 0
+    """Pages that several processes map are counted once for each process."""
+
+
+def list_group_members(group_ids: Collection[int]) -> list[tuple[int, psutil.Process]]:
+    """Return the group ID and the handle of every member that has not exited."""
+    members = []
+    for process_id in psutil.pids():
+        with contextlib.suppress(ProcessLookupError, psutil.NoSuchProcess):
+            if (group_id := os.getpgid(process_id)) in group_ids:
+                process = psutil.Process(process_id)
+                # The main thread is a zombie before the other threads have released the files.
+                if process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:
+                    members.append((group_id, process))
+    return members
+
+
+def measure_groups(group_ids: Collection[int]) -> dict[int, ResourceUsage]:
+    """CPU time includes that of the exited children that a member has waited for."""
+    usages = {group_id: ResourceUsage() for group_id in group_ids}
+    for group_id, process in list_group_members(group_ids):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            times = process.cpu_times()
+            usages[group_id].cpu_seconds += (
+                times.user + times.system + times.children_user + times.children_system
+            )
+            usages[group_id].rss_bytes += process.memory_info().rss
+    return usages

@@ -1,0 +1,117 @@
+"""The worker processes that run a scenario's sites and shape their links."""
+
+import asyncio
+import math
+from collections.abc import Callable
+
+from secagg.administration.provisioning import Federation
+from secagg.errors import SecaggError
+from secagg.simulation.audit import count_cores
+from secagg.simulation.channel import (
+    Channel,
+    Message,
+    ProxiesStarted,
+    SitesConnected,
+    StartProxies,
+    StartSites,
+    StopSites,
+    start_worker,
+)
+from secagg.simulation.process_groups import ProcessGroups
+from secagg.simulation.scenario import Scenario
+
+_MAX_SITES_PER_PROCESS = 3000
+_HOSTS_PER_PROXY = 3
+
+
+def count_site_hosts(scenario: Scenario, sample_size: int) -> int:
+    """Leave a quarter of the cores to the coordinators; small scenarios need few processes."""
+    site_count = scenario.federation.sites
+    demand = max(site_count / 100, sample_size / 16, sample_size * scenario.model.parameters / 4e7)
+    host_count = min(math.ceil(demand), math.ceil(count_cores() * 3 / 4), site_count)
+    return max(host_count, math.ceil(site_count / _MAX_SITES_PER_PROCESS))
+
+
+class SiteFleet:
+    def __init__(self, groups: ProcessGroups, handle: Callable[[Channel, Message], None]) -> None:
+        self._groups, self._handle = groups, handle
+        self._hosts: list[Channel] = []
+        self._proxies: list[Channel] = []
+        self._host_tasks: list[asyncio.Task[None]] = []
+        self._connected_hosts = asyncio.Semaphore(0)
+        self._is_stopping = False
+        self.host_process_ids: list[int] = []
+
+    async def start_sites(
+        self,
+        scenario: Scenario,
+        federation: Federation,
+        tasks: asyncio.TaskGroup,
+        *,
+        shares_signatures: bool,
+    ) -> None:
+        """Return once every site has connected."""
+        host_count = count_site_hosts(scenario, federation.policy.sample_size)
+        proxy_ports = await self._start_proxies(scenario, federation, host_count, tasks)
+        directory = self._groups.temporary_directory
+        for index in range(host_count):
+            channel, process_id = await start_worker(self._groups, directory / "sites.log")
+            channel.send_message(
+                StartSites(
+                    scenario,
+                    str(directory),
+                    tuple(range(index, scenario.federation.sites, host_count)),
+                    federation.policy.parameters,
+                    proxy_ports[index % len(proxy_ports)],
+                    shares_signatures,
+                )
+            )
+            self._hosts.append(channel)
+            self.host_process_ids.append(process_id)
+            self._host_tasks.append(tasks.create_task(self._read_messages(channel, "site")))
+        for _ in self._hosts:
+            await self._connected_hosts.acquire()
+
+    def broadcast_message(self, message: Message) -> None:
+        for channel in self._hosts:
+            channel.send_message(message)
+
+    async def stop_sites(self) -> None:
+        """Return once all events of the sites have arrived."""
+        self._is_stopping = True
+        self.broadcast_message(StopSites())
+        await asyncio.wait(self._host_tasks)
+
+    def close_channels(self) -> None:
+        self._is_stopping = True
+        for channel in (*self._hosts, *self._proxies):
+            channel.close()
+
+    async def _start_proxies(
+        self, scenario: Scenario, federation: Federation, host_count: int, tasks: asyncio.TaskGroup
+    ) -> list[tuple[int, ...]]:
+        """Return the ports of each proxy process."""
+        if not scenario.links:
+            return [()]
+        target_ports = tuple(node.config.address.ports.site for node in federation.node_directories)
+        log_path = self._groups.temporary_directory / "proxies.log"
+        for _ in range(math.ceil(host_count / _HOSTS_PER_PROXY)):
+            channel, _ = await start_worker(self._groups, log_path)
+            channel.send_message(StartProxies(scenario, target_ports))
+            self._proxies.append(channel)
+        ports = []
+        for channel in self._proxies:
+            if not isinstance(message := await channel.receive_message(), ProxiesStarted):
+                raise SecaggError("a proxy process of the simulator did not start")
+            ports.append(message.ports)
+            tasks.create_task(self._read_messages(channel, "proxy"))
+        return ports
+
+    async def _read_messages(self, channel: Channel, role: str) -> None:
+        async for message in channel.iterate_messages():
+            if isinstance(message, SitesConnected):
+                self._connected_hosts.release()
+            else:
+                self._handle(channel, message)
+        if not self._is_stopping:
+            raise SecaggError(f"a {role} process of the simulator exited unexpectedly")

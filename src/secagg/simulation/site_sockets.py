@@ -1,0 +1,51 @@
+"""Tracking of a simulated site's sockets, so that it can vanish without sending a goodbye."""
+
+import asyncio
+import socket
+import weakref
+from typing import Any
+
+import uvloop
+
+
+class _TrackedSocket(socket.socket):
+    transport: asyncio.Transport | None = None
+
+
+class TrackingLoop(uvloop.Loop):
+    """Associates each tracked socket with its transport."""
+
+    async def create_connection(self, *arguments: Any, **options: Any) -> Any:
+        connection: Any = await super().create_connection(*arguments, **options)
+        if isinstance(endpoint := options.get("sock"), _TrackedSocket):
+            endpoint.transport = connection[0]
+        return connection
+
+
+class SiteSockets:
+    """The sockets of one site process lifetime. Requires a `TrackingLoop`."""
+
+    def __init__(self) -> None:
+        self._sockets: weakref.WeakSet[_TrackedSocket] = weakref.WeakSet()
+        self._duplicates: list[socket.socket] = []
+        self.is_severed = False
+
+    def create_socket(self, address_info: Any) -> socket.socket:
+        if self.is_severed:
+            raise ConnectionAbortedError("the simulated site has vanished")
+        endpoint = _TrackedSocket(*address_info[:3])
+        self._sockets.add(endpoint)
+        return endpoint
+
+    def sever_connections(self, *, is_silent: bool) -> None:
+        """Abort every transport. If `is_silent`, a duplicate descriptor suppresses the FIN."""
+        self.is_severed = True
+        for endpoint in list(self._sockets):
+            if is_silent and endpoint.fileno() >= 0:
+                self._duplicates.append(endpoint.dup())
+            if endpoint.transport:
+                endpoint.transport.abort()
+
+    def close_duplicates(self) -> None:
+        while self._duplicates:
+            self._duplicates.pop().close()
