@@ -143,7 +143,9 @@ class Director:
         ):
             if self._injector.is_majority_lost_permanently:
                 await asyncio.sleep(_OUTAGE_OBSERVATION_SECONDS)
-                self._record_event(events.RunFailed("a majority of the replicas is down for good"))
+                self._record_event(
+                    events.RunFailed("a majority of the replicas is down permanently")
+                )
                 return
             if time.time() - self._last_change_time > stall_seconds:
                 message = f"no attempt ended for {stall_seconds:.0f} s; last status: {reason}"

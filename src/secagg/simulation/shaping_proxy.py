@@ -17,7 +17,7 @@ from secagg.administration.ports import LOOPBACK_HOST
 from secagg.simulation.population import Stream, create_generator
 from secagg.simulation.scenario import Link
 
-_QUANTUM_SECONDS = 0.02
+_QUANTUM_SECONDS = 0.04
 _MIN_QUANTUM_BYTES = 512
 _MAX_QUANTUM_BYTES = 512 * 1024
 _MAX_TIMER_DELAY_SECONDS = 0.1
@@ -31,6 +31,13 @@ _REQUEST_PATTERN = re.compile(
 
 def format_proxy_url(port: int, site_index: int) -> str:
     return f"http://{site_index}:site@{LOOPBACK_HOST}:{port}"
+
+
+def limit_send_buffer(endpoint: socket.socket, link: Link) -> None:
+    """Size a site's buffer for its link. Autotuning on loopback would hold seconds of data."""
+    size = int(link.up_mbps * 1e6 / 8 * (link.rtt_ms / 1000 + 2 * _QUANTUM_SECONDS))
+    if size < _MAX_QUANTUM_BYTES:
+        endpoint.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, max(size, 8192))
 
 
 class Pacer:

@@ -8,7 +8,7 @@ from secagg.protocol import messages
 from secagg.protocol.manifest import Manifest, Statement
 from secagg.simulation import history as events
 from secagg.simulation.channel import Progress
-from secagg.simulation.scenario import Dropout, DropoutPhase, FaultPhase
+from secagg.simulation.scenario import Dropout, DropoutPhase, FaultPhase, Link
 from secagg.simulation.site_sockets import SiteSockets
 from secagg.site.observer import SiteObserver
 from secagg.transport.client import CHUNK_BYTES
@@ -56,9 +56,9 @@ class Host(Protocol):
 class SiteProbe(SiteObserver):
     """Observes one agent. A site that returns gets a new agent and a new probe."""
 
-    def __init__(self, host: Host, site: int) -> None:
+    def __init__(self, host: Host, site: int, link: Link | None) -> None:
         self._host, self._site = host, site
-        self.sockets = SiteSockets()
+        self.sockets = SiteSockets(link)
         self.vanished: asyncio.Future[tuple[int, Dropout]] = asyncio.Future()
         self._plan: RunPlan | None = None
         self._statement: Statement | None = None

@@ -7,6 +7,9 @@ from typing import Any
 
 import uvloop
 
+from secagg.simulation.scenario import Link
+from secagg.simulation.shaping_proxy import limit_send_buffer
+
 
 class _TrackedSocket(socket.socket):
     transport: asyncio.Transport | None = None
@@ -25,7 +28,8 @@ class TrackingLoop(uvloop.Loop):
 class SiteSockets:
     """The sockets of one site process lifetime. Requires a `TrackingLoop`."""
 
-    def __init__(self) -> None:
+    def __init__(self, link: Link | None = None) -> None:
+        self._link = link
         self._sockets: weakref.WeakSet[_TrackedSocket] = weakref.WeakSet()
         self._duplicates: list[socket.socket] = []
         self.is_severed = False
@@ -34,6 +38,8 @@ class SiteSockets:
         if self.is_severed:
             raise ConnectionAbortedError("the simulated site has vanished")
         endpoint = _TrackedSocket(*address_info[:3])
+        if self._link:
+            limit_send_buffer(endpoint, self._link)
         self._sockets.add(endpoint)
         return endpoint
 

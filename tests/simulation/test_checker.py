@@ -1,0 +1,172 @@
+"""Each test plants one violation in a correct history of two versions."""
+
+import pytest
+from msgspec.structs import replace
+
+from secagg.protocol.manifest import Manifest
+from secagg.protocol.operations import AbortReason, AttemptRecord
+from secagg.protocol.wire import BlobRef
+from secagg.simulation import history as events
+from secagg.simulation.checker import Limits, check_history
+
+LIMITS = Limits(replica_count=3, min_survivors=3, max_attempt_seconds=60)
+
+
+def get_digest(version):
+    return bytes([version]) * 32
+
+
+def create_record(attempt, **fields):
+    return AttemptRecord(
+        attempt=attempt,
+        base_version=attempt - 1,
+        opened_at=100.0 * attempt,
+        ended_at=100.0 * attempt + 10,
+        sampled_count=4,
+        survivor_count=3,
+        exclusions={},
+        modulus_bits=32,
+        mask_degree=3,
+        **fields,
+    )
+
+
+def create_round(version):
+    """Sites 0 to 2 survive and site 3 is dropped."""
+    run, digest, time = f"run-{version}".encode(), get_digest(version), 100.0 * version + 10
+    manifest = Manifest(
+        version=version,
+        previous_digest=get_digest(version - 1),
+        model=BlobRef(version, b"model", 1),
+        survivor_count=3,
+        error_bound=1e-6,
+        published_at=time - 1,
+    )
+    return [
+        events.AttemptPlanned(version, (0, 1, 2, 3), is_feasible=True),
+        *(events.UploadStarted(run, site) for site in range(4)),
+        *(events.UploadReceived(run, site, b"upload") for site in range(3)),
+        *(events.UploadCommitted(run, site) for site in range(3)),
+        *(events.SharesRevealed(run, site, b"\x0f", b"\x07") for site in range(3)),
+        *(events.BlobsListed(version, name, frozenset({b"model"})) for name in "ab"),
+        events.PublicationObserved(version),
+        events.VersionRead(0, version, digest, time=time),
+        events.ManifestSeen(digest, manifest),
+        events.AttemptEnded(create_record(version, version=version)),
+        events.VersionAudited(version, version, run, (0, 1, 2)),
+        events.AccuracyMeasured(version, 1e-7, 1e-8, 1e-6),
+    ]
+
+
+CORRECT = [*create_round(1), *create_round(2), events.ChainListed(tuple(map(get_digest, range(3))))]
+ABORT = events.AttemptEnded(create_record(3, abort_reason=AbortReason.TOO_FEW_SURVIVORS))
+
+
+def change_last(event_type, **fields):
+    index = max(index for index, event in enumerate(CORRECT) if isinstance(event, event_type))
+    return [*CORRECT[:index], replace(CORRECT[index], **fields), *CORRECT[index + 1 :]]
+
+
+def create_fault(replicas, start, stop, index=0):
+    return [
+        events.FaultInjected(index, tuple(replicas), 0.5, time=start),
+        events.FaultEnded(index, time=stop),
+    ]
+
+
+PLANTED = {
+    "double_count": (
+        change_last(events.AccuracyMeasured, max_abs_error=0.1, max_excess_error=0.1),
+        "P2: version 2 differs from the average",
+    ),
+    "survivor_count_mismatch": (
+        change_last(events.VersionAudited, survivors=(0, 1, 2, 3)),
+        "P2: version 2 counts 3 sites",
+    ),
+    "survivor_without_upload": (
+        change_last(events.VersionAudited, survivors=(0, 1, 9)),
+        "P2: version 2 lists sites=[9]",
+    ),
+    "accuracy_floor": (
+        change_last(events.AccuracyMeasured, max_relative_error=2e-4),
+        "P2: version 2 has max_relative_error",
+    ),
+    "both_share_kinds": (
+        change_last(events.SharesRevealed, survivors=b"\x0b"),
+        "P3: both share kinds of positions=[2, 3]",
+    ),
+    "mask_reuse": (
+        [*CORRECT, events.UploadReceived(b"run-2", 1, b"other")],
+        "P3: site 1 sent two vectors",
+    ),
+    "blob_reaches_majority_after_publication": (
+        [
+            *change_last(events.BlobsListed, digests=frozenset()),
+            events.BlobsListed(2, "b", frozenset({b"model"})),
+        ],
+        "P1: version 2 was published when blob",
+    ),
+    "version_gap": ([*create_round(1), *create_round(3)], "P1: version gap: version 2"),
+    "changed_version": ([*CORRECT, events.VersionRead(1, 2, b"fork")], "P1: version 2 changed"),
+    "lost_version": (
+        change_last(events.ChainListed, manifest_digests=(get_digest(0), get_digest(1))),
+        "P1: version 2 was published and later disappeared",
+    ),
+    "lost_blob": ([*CORRECT, events.BlobLost(1, b"model")], "P1: no replica holds blob"),
+    "below_threshold": (
+        change_last(events.VersionAudited, survivors=(0, 1)),
+        "P4: version 2 has survivor_count=2",
+    ),
+    "publication_without_majority": (
+        [*CORRECT, *create_fault("ab", 205, 220)],
+        "P4: version 2 was published without a majority",
+    ),
+    "late_publication": (
+        change_last(events.AttemptEnded, record=replace(create_record(2, version=2), ended_at=270)),
+        "P4: attempt 2 ended after 70.0 s",
+    ),
+    "backward_read": (
+        [*CORRECT, events.VersionRead(0, 1, get_digest(1))],
+        "P5: site 0 read version 1 after version 2",
+    ),
+    "lost_committed_upload": (
+        [*CORRECT, events.UploadCommitted(b"run-2", 3)],
+        "P6: version 2 lost the committed upload of site 3",
+    ),
+    "abort_under_minority_fault": (
+        [*CORRECT, *create_fault("a", 302, 304), ABORT],
+        "P6: attempt 3 aborted with too_few_survivors",
+    ),
+    "fault_not_injected": ([*CORRECT, events.RunFailed("faults[0]")], "run: faults[0]"),
+}
+ALLOWED = {
+    "correct": CORRECT,
+    "lagging_reader": [*CORRECT, events.VersionRead(1, 1, get_digest(1))],
+    "minority_fault": [*CORRECT, *create_fault("a", 205, 220)],
+    "abort_without_majority": [
+        *CORRECT,
+        *create_fault("a", 302, 306),
+        *create_fault("b", 303, 305, index=1),
+        ABORT,
+    ],
+    "abort_from_dropouts": [
+        *CORRECT,
+        *create_fault("a", 302, 304),
+        events.AttemptPlanned(3, (0, 1, 2, 3), is_feasible=False),
+        ABORT,
+    ],
+}
+
+
+@pytest.mark.parametrize("name", PLANTED)
+def test_planted_violation_is_reported(name):
+    history, expected_prefix = PLANTED[name]
+
+    violations = check_history(events.History(history), LIMITS)
+
+    assert any(violation.startswith(expected_prefix) for violation in violations), violations
+
+
+@pytest.mark.parametrize("name", ALLOWED)
+def test_allowed_history_has_no_violation(name):
+    assert check_history(events.History(ALLOWED[name]), LIMITS) == []

@@ -1,0 +1,100 @@
+"""The update sources and the oracle."""
+
+import functools
+
+import numpy as np
+import pytest
+from safetensors.numpy import save
+
+from secagg.protocol.model import Model
+from secagg.simulation.audit import summarize_accuracy
+from secagg.simulation.oracle import TensorComparison, compare_with_average
+from secagg.simulation.scenario import parse_scenario
+from secagg.simulation.update_sources import create_update_source
+
+SAMPLE_COUNTS = [1_000, 3_000, 6_000]
+SOURCES = ["synthetic", "forecaster"]
+
+
+def create_source(name, directory):
+    scenario = parse_scenario(
+        "versions = 2\nfederation = {sites = 3}\n"
+        f'model = {{parameters = 200_000, source = "{name}", scale_by_version = [1, 30]}}'
+    )
+    source = create_update_source(scenario, directory)
+    return source, Model(save(source.create_initial_model()))
+
+
+def read_update(model, update, start=0):
+    values = np.full(model.parameter_count, np.nan)
+    for segment in model.iterate_segments(start, model.parameter_count):
+        update.read_segment(
+            segment, values[segment.vector_offset :][: segment.stop - segment.start]
+        )
+    return values[start:]
+
+
+def measure_accuracy(name, directory, summed_sites, shard_count=1):
+    """Publish the average of `summed_sites`, and compare it with that of all three sites."""
+    source, model = create_source(name, directory)
+    updates = [source.create_update(model, 0, *item) for item in enumerate(SAMPLE_COUNTS)]
+    average = np.average(
+        [read_update(model, updates[site]) for site in summed_sites],
+        weights=[SAMPLE_COUNTS[site] for site in summed_sites],
+        axis=0,
+    )
+    published = model.allocate_successor()
+    for index, tensor in enumerate(model.tensors):
+        change = average[tensor.vector_offset :][: tensor.size]
+        published.get_values(index)[:] = model.get_values(index) + change
+    paths = (directory / "base", directory / "published")
+    paths[0].write_bytes(model.data)
+    paths[1].write_bytes(published.data)
+    shards = [
+        compare_with_average(*paths, updates, index, shard_count) for index in range(shard_count)
+    ]
+    comparisons = [functools.reduce(TensorComparison.merge, x) for x in zip(*shards, strict=True)]
+    magnitudes = [item.get_mean_magnitude(np.array(SAMPLE_COUNTS)) for item in comparisons]
+    declared = np.average([update.magnitudes for update in updates], 0, SAMPLE_COUNTS)
+    assert magnitudes == pytest.approx(declared, rel=1e-12)
+    return summarize_accuracy(1, comparisons, magnitudes)
+
+
+@pytest.mark.parametrize("name", SOURCES)
+def test_oracle_accepts_the_rounded_average(name, tmp_path):
+    accuracy = measure_accuracy(name, tmp_path, [0, 1, 2], shard_count=3)
+
+    assert 0 < accuracy.max_abs_error < 1e-6
+    assert accuracy.max_relative_error == 0
+
+
+@pytest.mark.parametrize("name", SOURCES)
+@pytest.mark.parametrize("summed_sites", [[0, 0, 1, 2], [1, 2]], ids=["double_count", "omission"])
+def test_oracle_detects_a_wrong_average(name, summed_sites, tmp_path):
+    accuracy = measure_accuracy(name, tmp_path, summed_sites)
+
+    assert accuracy.max_relative_error > 1e-2
+    assert accuracy.max_excess_error > 1e-4
+
+
+@pytest.mark.parametrize("name", SOURCES)
+def test_update_does_not_depend_on_segment_boundaries(name, tmp_path):
+    source, model = create_source(name, tmp_path)
+    update = source.create_update(model, 0, 1, 3_000)
+
+    assert np.array_equal(read_update(model, update)[70_001:], read_update(model, update, 70_001))
+
+
+def test_synthetic_updates_have_a_common_component_and_follow_scale_by_version(tmp_path):
+    source, model = create_source("synthetic", tmp_path)
+    tensor = max(model.tensors, key=lambda tensor: tensor.size)
+    first, other_site, next_version = (
+        read_update(model, source.create_update(model, version, site, 1))[tensor.vector_offset :][
+            : tensor.size
+        ]
+        for version, site in [(0, 0), (0, 1), (1, 0)]
+    )
+
+    assert np.corrcoef(first, other_site)[0, 1] == pytest.approx(0.5, abs=0.03)
+    assert np.corrcoef(first, next_version)[0, 1] == pytest.approx(0, abs=0.03)
+    assert next_version.std() / first.std() == pytest.approx(30, rel=0.03)

@@ -1,0 +1,148 @@
+"""`secagg simulate` on real clusters."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
+DROPOUT_PHASES = [
+    "before_keys",
+    "before_shares",
+    "before_upload",
+    "mid_upload",
+    "after_upload",
+    "before_reveal",
+]
+FAULT_PHASES = ["keys", "shares", "upload", "confirm", "reveal", "publish"]
+
+
+def format_tables(name, tables):
+    return "".join(
+        f"[[{name}]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items())
+        for table in tables
+    )
+
+
+def format_scenario(versions, replicas, *, dropouts=(), faults=(), extra="", model=""):
+    return (
+        f"versions = {versions}\n{extra}\n"
+        f"federation = {{sites = 40, sample_size = 20, replicas = {replicas}}}\n"
+        f"model = {{parameters = 200_000{model}}}\n"
+        "timing = {round_seconds = 120}\n"
+        + format_tables("dropouts", dropouts)
+        + format_tables("faults", faults)
+    )
+
+
+def simulate(tmp_path, text, *options, expected_exit_code=0):
+    scenario_path, report_path = tmp_path / "scenario.toml", tmp_path / "report.json"
+    scenario_path.write_text(text)
+    arguments = [scenario_path, "--report", report_path, "--logs", tmp_path / "logs", *options]
+    result = subprocess.run(
+        [sys.executable, "-m", "secagg", "simulate", *arguments], capture_output=True, text=True
+    )
+    assert result.returncode == expected_exit_code, result.stdout + result.stderr
+    return json.loads(report_path.read_text())
+
+
+def list_field(report, name):
+    return [attempt[name] for attempt in report["attempts"]]
+
+
+def test_unshaped_alliance(tmp_path):
+    report = simulate(tmp_path, (SCENARIO_DIRECTORY / "alliance-unshaped-small.toml").read_text())
+
+    assert list_field(report, "version") == [1, 2, 3]
+    assert list_field(report, "vanished_count") == [4, 6, 6]
+    assert list_field(report, "survivor_count") == [40, 36, 36]
+    assert list_field(report, "cut_off_count") == [0, 0, 0]
+    assert max(list_field(report, "max_relative_error")) <= 1e-5
+    assert report["attempts"][0]["download_bytes_per_site"] > 4 * 500_000
+    assert min(list_field(report, "upload_bytes_per_site")) > 4 * 500_000
+
+
+def test_shaped_alliance(tmp_path):
+    report = simulate(tmp_path, (SCENARIO_DIRECTORY / "alliance-small.toml").read_text())
+
+    assert list_field(report, "version") == [1, 2, 3, 4]
+    assert list_field(report, "cut_off_count")[1:] == [0, 0, 0]
+    assert len(report["faults"]) == 2
+
+
+def test_every_dropout_phase_and_mode(tmp_path):
+    modes = ["silent", "close", "restart"]
+    dropouts = [
+        {"phase": phase, "fraction": 0.05, "mode": mode, "attempts": [attempt]}
+        for attempt, mode in enumerate(modes, start=1)
+        for phase in DROPOUT_PHASES
+    ]
+    report = simulate(tmp_path, format_scenario(3, 1, dropouts=dropouts), "--no-shared-cache")
+
+    assert list_field(report, "version") == [1, 2, 3]
+    assert list_field(report, "vanished_count") == [6, 6, 6]
+    assert list_field(report, "survivor_count")[:2] == [16, 16]
+    assert list_field(report, "cut_off_count") == [0, 0, 0]
+
+
+@pytest.mark.parametrize(
+    ("action", "replicas"),
+    [("kill", 3), ("pause", 3), ("partition", 3), ("wipe", 5), ("rollback", 5)],
+)
+def test_minority_fault_aborts_nothing(tmp_path, action, replicas):
+    moments = [(2, "upload", "leader"), (3, "reveal", "follower")]
+    faults = [
+        {"attempt": attempt, "phase": phase, "action": action, "target": target}
+        | ({"duration_seconds": 0.5} if attempt == 2 else {})
+        for attempt, phase, target in moments
+    ]
+    dropouts = [{"phase": "mid_upload", "fraction": 0.15, "mode": "close"}]
+    report = simulate(tmp_path, format_scenario(3, replicas, dropouts=dropouts, faults=faults))
+
+    assert list_field(report, "version") == [1, 2, 3]
+    assert list_field(report, "survivor_count") == [17, 17, 17]
+
+
+def test_single_replica_resumes_after_a_kill_in_every_phase(tmp_path):
+    faults = [
+        {"attempt": 1, "phase": phase, "action": "kill", "target": "all", "duration_seconds": 0}
+        for phase in FAULT_PHASES
+    ]
+    report = simulate(tmp_path, format_scenario(1, 1, faults=faults))
+
+    assert list_field(report, "version") == [1]
+    assert [fault["index"] for fault in report["faults"]] == list(range(6))
+
+
+def test_too_many_dropouts_abort_and_the_round_is_retried(tmp_path):
+    dropouts = [{"phase": "before_upload", "fraction": 0.35, "mode": "close", "attempts": [1]}]
+    report = simulate(tmp_path, format_scenario(1, 1, dropouts=dropouts))
+
+    assert list_field(report, "outcome") == ["aborted", "published"]
+    assert list_field(report, "abort_reason") == ["too_few_survivors", None]
+    assert list_field(report, "cut_off_count") == [None, 0]
+
+
+def test_fault_that_is_never_injected_fails_the_run(tmp_path):
+    faults = [{"attempt": 2, "phase": "keys", "action": "kill", "target": "leader"}]
+    report = simulate(tmp_path, format_scenario(1, 1, faults=faults), expected_exit_code=1)
+
+    assert report["violations"] == ["run: faults[0] was never injected"]
+
+
+def test_permanent_loss_of_the_majority_publishes_nothing(tmp_path):
+    faults = [{"attempt": 2, "phase": "reveal", "action": "partition", "target": "majority"}]
+    report = simulate(tmp_path, format_scenario(2, 3, faults=faults), expected_exit_code=1)
+
+    assert (report["version_count"], report["unfinished_attempt"]) == (1, 2)
+    assert report["violations"] == ["run: a majority of the replicas is down permanently"]
+
+
+def test_forecaster_updates(tmp_path):
+    text = format_scenario(
+        2, 1, extra="records = {min = 500, max = 5_000}", model=', source = "forecaster"'
+    )
+
+    assert max(list_field(simulate(tmp_path, text), "max_relative_error")) <= 1e-5

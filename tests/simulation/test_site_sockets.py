@@ -1,0 +1,34 @@
+import asyncio
+import socket
+
+import pytest
+
+from secagg.simulation.site_sockets import SiteSockets, TrackingLoop
+
+
+@pytest.mark.parametrize("is_silent", [True, False])
+def test_severed_site_sends_no_data_and_a_fin_only_if_not_silent(is_silent):
+    sockets = SiteSockets()
+
+    async def connect_and_sever(address):
+        endpoint = sockets.create_socket((socket.AF_INET, socket.SOCK_STREAM, 0))
+        endpoint.connect(address)
+        transport, _ = await loop.create_connection(asyncio.Protocol, sock=endpoint)
+        sockets.sever_connections(is_silent=is_silent)
+        assert transport.is_closing()
+        await asyncio.sleep(0.05)
+
+    loop = TrackingLoop()
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        loop.run_until_complete(connect_and_sever(server.getsockname()))
+        loop.close()
+        with server.accept()[0] as peer:
+            if is_silent:
+                peer.settimeout(0.3)
+                with pytest.raises(TimeoutError):
+                    peer.recv(1)
+                sockets.close_duplicates()
+            peer.settimeout(30)
+            assert peer.recv(1) == b""
+    with pytest.raises(ConnectionAbortedError):
+        sockets.create_socket((socket.AF_INET, socket.SOCK_STREAM, 0))
