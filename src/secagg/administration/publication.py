@@ -14,11 +14,15 @@ from secagg.administration.directories import FederationDirectory
 from secagg.administration.membership import Decision
 from secagg.administration.settings import POLICY_KEYS
 from secagg.errors import ConfigurationError, SecaggError, UnavailableError
-from secagg.protocol.membership import verify_policy, verify_roster
+from secagg.protocol.membership import Roster, verify_policy, verify_roster
 from secagg.protocol.operations import ChangeMembership, ClusterStatus
 from secagg.protocol.wire import compute_digest
 
 Decide = Callable[[Authority, AuthorityState], Decision]
+_FORK_REMEDY = (
+    "this authority directory is an outdated copy that was changed with --offline. "
+    "Restore the backup again and run `secagg authority sync` before any other command"
+)
 
 
 def is_published(state: AuthorityState, status: ClusterStatus) -> bool:
@@ -70,8 +74,11 @@ async def _adopt_later_documents(
         policy.serial == state.policy.serial and policy != state.policy
     ):
         raise ConfigurationError(
-            "the cluster holds a different roster or policy with the same serial number, so a "
-            "second copy of the authority directory was used; continue with that copy"
+            f"the cluster has another roster or policy with the same serial number; {_FORK_REMEDY}"
+        )
+    if roster.serial < state.roster.serial and not _is_successor(state.roster, roster):
+        raise ConfigurationError(
+            f"the recorded roster undoes a change of the cluster's; {_FORK_REMEDY}"
         )
     if roster.serial > state.roster.serial:
         state = replace(state, signed_roster=signed_roster)
@@ -85,6 +92,15 @@ async def _adopt_later_documents(
         values = {**state.policy_values, **changed_values}
         state = replace(state, signed_policy=status.signed_policy, policy_values=values)
     return state
+
+
+def _is_successor(roster: Roster, earlier_roster: Roster) -> bool:
+    """Whether every site keeps its index and every revoked key stays revoked."""
+    return len(roster.sites) >= len(earlier_roster.sites) and all(
+        new.site_id == old.site_id
+        and not (old.is_revoked and not new.is_revoked and new.identity_key == old.identity_key)
+        for old, new in zip(earlier_roster.sites, roster.sites, strict=False)
+    )
 
 
 async def _send_documents(

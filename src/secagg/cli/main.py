@@ -4,12 +4,13 @@ Command modules import the rest of the package inside their functions, so that o
 pay for the imports of all others.
 """
 
+import io
 import sys
 from typing import Annotated
 
 import typer
 
-from secagg.cli import authority, control, initialize, models, nodes, sites, status
+from secagg.cli import authority, control, initialize, models, nodes, simulate, sites, status
 from secagg.cli.options import LogFormat, LogLevel, create_group
 from secagg.cli.output import print_error
 from secagg.errors import SecaggError
@@ -18,6 +19,7 @@ from secagg.logs import configure_logging
 app = create_group("Replicated, dropout-tolerant secure aggregation for federated training.")
 app.command("init")(initialize.initialize_federation)
 app.command("status")(status.show_status)
+app.command("simulate")(simulate.simulate_scenario)
 app.command("pause")(control.pause_training)
 app.command("resume")(control.resume_training)
 app.add_typer(nodes.cluster_app, name="cluster")
@@ -53,6 +55,8 @@ def apply_global_options(
 
 
 def main() -> None:
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")
     try:
         app(prog_name="secagg")
     except SecaggError as error:

@@ -1,0 +1,122 @@
+import asyncio
+import random
+
+import pytest
+
+from secagg.administration.client import ClusterClient
+from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
+from secagg.protocol.operations import AllowRetry
+from tests.support.federations import create_small_federation
+from tests.support.mock_replica import MockReplica, serve_replicas
+
+MODEL = random.Random(1).randbytes(300_000)
+
+
+@pytest.fixture
+def federation(tmp_path, monkeypatch):
+    monkeypatch.setattr("secagg.administration.provisioning.require_etcd", lambda: None)
+    return create_small_federation(tmp_path / "federation", replica_count=3)
+
+
+@pytest.fixture
+def replicas(federation):
+    replicas = [MockReplica(node) for node in federation.node_directories]
+    for replica in replicas:
+        replica.publish_version(MODEL)
+    return replicas
+
+
+def run_operation(federation, replicas, operation, timeout_seconds=30):
+    async def serve_and_run():
+        async with (
+            serve_replicas(replicas),
+            ClusterClient(federation.path, timeout_seconds=timeout_seconds) as client,
+        ):
+            return await operation(client)
+
+    return asyncio.run(serve_and_run())
+
+
+def test_node_directory_is_refused(federation):
+    with pytest.raises(ConfigurationError, match="is a node directory"):
+        ClusterClient(federation.node_directories[0].path)
+
+
+def test_head_is_the_highest_of_all_replicas(federation, replicas, monkeypatch):
+    monkeypatch.setattr("secagg.administration.client.HEAD_GRACE_SECONDS", 30)
+    replicas[2].publish_version(b"second")
+    manifests = run_operation(federation, replicas, ClusterClient.list_manifests)
+    assert [item.data for item in manifests] == replicas[2].manifests
+
+
+@pytest.mark.parametrize("first_read", [ClusterClient.get_head, ClusterClient.get_status])
+@pytest.mark.parametrize("second_read", [ClusterClient.get_head, ClusterClient.get_status])
+def test_version_never_goes_backward(federation, replicas, first_read, second_read):
+    replicas[2].publish_version(b"second")
+    run_operation(federation, replicas[2:], first_read)
+    with pytest.raises(UnavailableError, match=r"at version 1, but .* records version 2"):
+        run_operation(federation, replicas[:2], second_read, timeout_seconds=2)
+
+
+@pytest.mark.parametrize("later_version_count", [0, 2])
+def test_changed_version_is_reported_as_fork(federation, replicas, later_version_count):
+    replicas[0].publish_version(b"second")
+    for model in [b"other"] + [b"later"] * later_version_count:
+        replicas[1].publish_version(model)
+    run_operation(federation, replicas[:1], ClusterClient.get_head)
+    with pytest.raises(ProtocolError, match=r"version 2 differs .* forked"):
+        run_operation(federation, replicas[1:2], ClusterClient.get_head)
+
+
+def test_broken_link_is_refused(federation, replicas):
+    replicas[0].publish_version(b"second")
+    replicas[0].manifests[1] = replicas[0].manifests[0]
+    with pytest.raises(ProtocolError, match="does not follow"):
+        run_operation(federation, replicas[:1], ClusterClient.list_manifests)
+
+
+def test_paused_and_dead_replicas_are_bypassed(federation, replicas, tmp_path):
+    replicas[0].is_paused = True
+
+    async def download_and_send(client):
+        await client.send_command(AllowRetry())
+        await client.download_model(tmp_path / "model")
+
+    run_operation(federation, [replicas[0], replicas[2]], download_and_send)
+    assert (tmp_path / "model").read_bytes() == MODEL
+    assert [replica.commands for replica in replicas] == [[], [], [AllowRetry()]]
+
+
+def test_download_resumes_on_another_replica(federation, replicas, tmp_path):
+    for replica in replicas:
+        replica.max_response_bytes = 120_000
+    run_operation(federation, replicas, lambda client: client.download_model(tmp_path / "model"))
+    assert (tmp_path / "model").read_bytes() == MODEL
+    starts = [start for replica in replicas for start in replica.range_starts]
+    assert starts.count(0) == 1 and len(starts) >= 3
+
+
+@pytest.mark.parametrize(
+    "corrupt_model", [MODEL[::-1], MODEL + b"x", MODEL[:-1]], ids=["wrong", "long", "short"]
+)
+def test_corrupt_copy_is_replaced_by_intact_one(federation, replicas, tmp_path, corrupt_model):
+    replicas[0].models[1] = replicas[1].models[1] = corrupt_model
+    run_operation(federation, replicas, lambda client: client.download_model(tmp_path / "model"))
+    assert (tmp_path / "model").read_bytes() == MODEL
+
+
+def test_failed_download_keeps_existing_output(federation, replicas, tmp_path):
+    for replica in replicas:
+        replica.models[1] = MODEL[::-1]
+    (tmp_path / "model").write_bytes(b"old")
+    with pytest.raises(ProtocolError, match="no replica served"):
+        run_operation(
+            federation, replicas, lambda client: client.download_model(tmp_path / "model")
+        )
+    assert (tmp_path / "model").read_bytes() == b"old"
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["federation", "model"]
+
+
+def test_unpublished_version_is_refused(federation, replicas):
+    with pytest.raises(ConfigurationError, match="version=2 is not published: expected 0 to 1"):
+        run_operation(federation, replicas, lambda client: client.get_manifest(2))

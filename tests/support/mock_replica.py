@@ -1,0 +1,98 @@
+"""The read and command API of a replica, served from memory over the real TLS contexts."""
+
+import asyncio
+import contextlib
+
+from aiohttp import web
+
+from secagg.configuration import Genesis
+from secagg.identity.tls import create_site_server_context
+from secagg.protocol import wire
+from secagg.protocol.manifest import Manifest
+from secagg.protocol.operations import ClusterStatus, OperatorCommand
+
+
+class MockReplica:
+    def __init__(self, node):
+        self.node = node
+        genesis = wire.decode(node.genesis_path.read_bytes(), Genesis)
+        self.settings = genesis.settings
+        self.signed_policy, self.signed_roster = genesis.signed_policy, genesis.signed_roster
+        self.manifests, self.models = [genesis.manifest], {}
+        self.commands, self.range_starts = [], []
+        self.is_paused, self.accepts_commands, self.max_response_bytes = False, True, None
+
+    def publish_version(self, model):
+        version = len(self.manifests)
+        manifest = Manifest(
+            version=version,
+            previous_digest=wire.compute_digest(self.manifests[-1]),
+            model=wire.create_blob_ref(version, model),
+        )
+        self.manifests.append(wire.encode(manifest))
+        self.models[version] = model
+
+    async def handle_request(self, request):
+        if self.is_paused:
+            await asyncio.Event().wait()
+        match request.path.split("/")[2:]:
+            case ["head"]:
+                return web.Response(body=self.manifests[-1])
+            case ["status"]:
+                return web.Response(body=wire.encode(self._create_status()))
+            case ["rosters", _]:
+                return web.Response(body=self.signed_roster)
+            case ["versions"]:
+                start, limit = int(request.query["start"]), int(request.query["limit"])
+                return web.Response(body=wire.encode(self.manifests[start : start + limit]))
+            case ["versions", version, "model"] if int(version) in self.models:
+                return await self._send_model(request, self.models[int(version)])
+            case ["commands"] if self.accepts_commands:
+                command = wire.decode(await request.read(), OperatorCommand)
+                self.commands.append(command)
+                for name in ("signed_roster", "signed_policy"):
+                    setattr(self, name, getattr(command, name, None) or getattr(self, name))
+                return web.Response()
+        return web.json_response({"code": "unavailable", "message": "mock outage"}, status=503)
+
+    async def _send_model(self, request, model):
+        data = model[request.http_range]
+        if len(data) > 1:
+            self.range_starts.append(request.http_range.start)
+        response = web.StreamResponse(status=206, headers={"Content-Length": str(len(data))})
+        await response.prepare(request)
+        await response.write(data[: self.max_response_bytes])
+        if self.max_response_bytes and len(data) > self.max_response_bytes:
+            await asyncio.sleep(0.2)
+            request.transport.abort()
+        return response
+
+    def _create_status(self):
+        return ClusterStatus(
+            time=0.0,
+            leader=self.node.config.name,
+            epoch=1,
+            head_version=len(self.manifests) - 1,
+            settings=self.settings,
+            signed_policy=self.signed_policy,
+            roster_digest=wire.compute_digest(self.signed_roster),
+            connected_site_count=0,
+            nodes=(),
+            attempt=None,
+            waiting_reason=None,
+            last_attempt=None,
+        )
+
+
+@contextlib.asynccontextmanager
+async def serve_replicas(replicas):
+    async with contextlib.AsyncExitStack() as stack:
+        for replica in replicas:
+            server = web.Server(replica.handle_request, handler_cancellation=True)
+            runner = web.ServerRunner(server, shutdown_timeout=0.01)
+            await runner.setup()
+            stack.push_async_callback(runner.cleanup)
+            port = replica.node.config.listen_ports.site
+            context = create_site_server_context(replica.node)
+            await web.TCPSite(runner, "127.0.0.1", port, ssl_context=context).start()
+        yield
