@@ -1,5 +1,6 @@
 """Lost, corrupt and rolled-back disks, on real etcd members."""
 
+import asyncio
 import time
 
 import pytest
@@ -128,6 +129,23 @@ def test_damaged_replica_rejoins_under_a_new_member_id(replicas, loss):
         assert victim.read_value("key") == b"original value"
     assert victim.get_member_id() != member_id
     assert_all_are_voters(replicas, {"key": b"original value"})
+
+
+def test_wiped_replica_rejoins_from_a_snapshot(replicas):
+    """The leader keeps 5,000 entries, so a longer history reaches the learner as a snapshot."""
+
+    async def write_keys(store):
+        for _ in range(110):
+            await asyncio.gather(*(store.commit({}, {f"key{i}": b"1"}) for i in range(50)))
+
+    start_replicas(*replicas)
+    replicas[0].call_store(write_keys)
+    replicas[0].kill()
+    replicas[0].wipe_disk()
+    start_replicas(replicas[0])
+    kill_replicas(*replicas)
+    start_replicas(*replicas)
+    assert_all_are_voters(replicas, {"key49": b"1"})
 
 
 def test_data_directory_replaced_under_a_running_supervisor_is_not_used(replicas):

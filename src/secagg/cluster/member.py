@@ -249,6 +249,7 @@ class ReplicaMember:
         """Run etcd, restarting it while its disk is known to be current. Return why it stopped."""
         backoff = RestartBackoff()
         flags = launch.flags
+        is_new_learner = bool(launch.learner_id)
         while True:
             command = build_etcd_command(
                 self._directory,
@@ -259,8 +260,11 @@ class ReplicaMember:
             start_time = time.monotonic()
             async with start_etcd(command, self._disk.path / "etcd.log") as process:
                 exit_code = await run_until_first_returns(
-                    process.wait_for_exit(), self._election_timeout.wait_for_change()
+                    process.wait_for_exit(), self._wait_for_restart_cause(is_new_learner)
                 )
+            is_new_learner = False
+            if exit_code is None and self._is_rejoining:
+                continue  # The flags of a learner are ignored once it has a log.
             if time.monotonic() - start_time > STABLE_RUN_SECONDS:
                 self._failure_count = 0
             reason = self._classify_exit(process, exit_code)
@@ -273,6 +277,13 @@ class ReplicaMember:
             logger.warning("restarting etcd: %s", reason)
             flags = ()
             await backoff.wait_before_restart()
+
+    async def _wait_for_restart_cause(self, is_new_learner: bool) -> None:
+        causes = [self._election_timeout.wait_for_change()]
+        if is_new_learner:
+            etcd_directory = self._disk.etcd_directory
+            causes.append(membership.wait_for_lost_announcement(self._gateway, etcd_directory))
+        await run_until_first_returns(*causes)
 
     def _classify_exit(self, process: EtcdProcess, exit_code: int | None) -> str:
         if exit_code is None:

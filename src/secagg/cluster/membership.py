@@ -1,7 +1,9 @@
 """Changes to etcd's member list, made through the gateway of a voter."""
 
 import asyncio
+import contextlib
 from collections.abc import Mapping
+from pathlib import Path
 
 import msgspec
 
@@ -11,6 +13,7 @@ from secagg.errors import UnavailableError
 from secagg.storage.etcd_gateway import EtcdError, EtcdGateway, Reply
 
 PROMOTION_RETRY_SECONDS = 0.05
+ANNOUNCEMENT_TIMEOUT_SECONDS = 0.3
 
 
 class Member(msgspec.Struct, frozen=True):
@@ -56,6 +59,21 @@ async def add_as_learner(gateway: EtcdGateway, config: NodeConfig) -> tuple[int,
         for member in _decode_members(reply)
     }
     return learner_id, format_join_flags(peer_urls, "existing")
+
+
+async def wait_for_lost_announcement(gateway: EtcdGateway, etcd_directory: Path) -> None:
+    """Return if a new learner has installed a snapshot and still does not serve.
+
+    etcd serves once it has applied its own announcement. If that entry arrives inside the
+    snapshot, etcd waits for a 6 s timeout before it announces again. A restart is quicker.
+    """
+    snapshots = etcd_directory / "member" / "snap"
+    while not any(snapshots.glob("*.snap")) or any(snapshots.glob("*.snap.db")):
+        await asyncio.sleep(PROMOTION_RETRY_SECONDS)
+    await asyncio.sleep(ANNOUNCEMENT_TIMEOUT_SECONDS)
+    with contextlib.suppress(UnavailableError):
+        await gateway.get_status(ANNOUNCEMENT_TIMEOUT_SECONDS)
+        await asyncio.Event().wait()
 
 
 async def promote_learner(gateway: EtcdGateway, learner_id: int) -> None:
