@@ -23,3 +23,7 @@ Placeholder entries were rejected, because each consumer of the roster would nee
 
 **`sample_size` is fixed at `init`.** Deriving it again would let a series of revocations shrink the sample, and
 with it the privacy floor, without anyone asking for that.
+
+**Sites are created on one thread.** Writing 4,000 site directories took 3.4 and 6.0 s on one thread, 8.9 and
+9.1 s on two and 11 and 18 s on eight (two runs each, on a loaded 32-core machine). Threads raised the system time
+from 1 to 4 s to as much as 28 s. A whole `create_federation` of 24,000 sites took 18 s.

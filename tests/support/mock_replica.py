@@ -37,7 +37,7 @@ class MockReplica:
             await asyncio.Event().wait()
         match request.path.split("/")[2:]:
             case ["head"]:
-                return web.Response(body=self.manifests[-1])
+                return web.Response(body=wire.encode(self.manifests[-1]))
             case ["status"]:
                 return web.Response(body=wire.encode(self._create_status()))
             case ["rosters", _]:

@@ -111,7 +111,7 @@ class ClusterClient:
 
     async def get_replica_head(self, endpoint: Endpoint) -> EncodedManifest:
         """Return what one replica knows, which may be older than what was reported before."""
-        return EncodedManifest(await self._get_from(endpoint, "/v1/head"))
+        return EncodedManifest(wire.decode(await self._get_from(endpoint, "/v1/head"), bytes))
 
     async def get_head(self) -> EncodedManifest:
         """Return the newest manifest, never an older one than before. Works without a quorum."""

@@ -5,6 +5,7 @@ pay for the imports of all others.
 """
 
 import io
+import os
 import sys
 from typing import Annotated
 
@@ -42,6 +43,7 @@ def _print_version(is_requested: bool) -> None:
 
 @app.callback()
 def apply_global_options(
+    context: typer.Context,
     log_format: LogFormat = None,
     log_level: LogLevel = None,
     version: Annotated[
@@ -52,6 +54,9 @@ def apply_global_options(
     ] = False,
 ) -> None:
     configure_logging(log_format=log_format, log_level=log_level)
+    if context.invoked_subcommand not in ("site", "demo"):
+        # Only trainers use BLAS. Its idle threads would spin on every core when NumPy is imported.
+        os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 
 def main() -> None:
