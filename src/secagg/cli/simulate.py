@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import signal
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -39,6 +40,7 @@ def simulate_scenario(
         raise ConfigurationError(
             f"report={report_path} is invalid: expected a file in a writable directory"
         )
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Unwinds, so that logs are saved.
     report = asyncio.run(
         run_simulation(
             scenario,

@@ -41,6 +41,13 @@ class UploadStarted(Event, frozen=True):
     site: int
 
 
+class UploadEnding(Event, frozen=True):
+    """The site is about to send its last chunk. The commit can overtake `UploadReceived`."""
+
+    run: bytes
+    site: int
+
+
 class UploadReceived(Event, frozen=True):
     run: bytes
     site: int

@@ -38,6 +38,7 @@ from secagg.site.verification import VerificationCache
 logger = logging.getLogger(__name__)
 
 RESTART_SECONDS = 2.0
+_FINAL_READER_COUNT = 4
 _START_INTERVAL_SECONDS = 0.005
 """Spaces the first TLS handshakes of a process's sites."""
 
@@ -150,12 +151,13 @@ class SiteHost:
             socket_factory=probe.sockets.create_socket,
             verification_cache=self._verification_cache,
         )
-        agent_task = asyncio.create_task(agent.run())
-        await asyncio.wait([agent_task, probe.vanished], return_when=asyncio.FIRST_COMPLETED)
-        agent_task.cancel()
+        # Unsampled sites verify no version, so a few are told to read the last one.
+        is_reader = site in self._task.site_indexes[:_FINAL_READER_COUNT]
+        agent_task = asyncio.create_task(agent.run(self._scenario.versions if is_reader else None))
+        probe.vanished.add_done_callback(lambda _: agent_task.cancel())
         with contextlib.suppress(asyncio.CancelledError):
             await agent_task
-        attempt, dropout = probe.vanished.result()
+        attempt, dropout = await probe.vanished
         probe.flush_transfers()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(RESTART_SECONDS if dropout.mode == "restart" else None):

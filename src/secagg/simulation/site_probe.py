@@ -114,11 +114,13 @@ class SiteProbe(SiteObserver):
         if not self._is_current(run):
             return
         self._vanish_at("before_upload")
-        if offset >= size // 2 or offset + CHUNK_BYTES >= size:
+        if offset >= size // 2 or offset >= max(1, size - CHUNK_BYTES):  # At most the last chunk.
             self._vanish_at("mid_upload")
         await self._block_if_vanished()
         if not self._upload_size:
             self._host.record_event(events.UploadStarted(run, self._site))
+        if offset + CHUNK_BYTES >= size:
+            self._host.record_event(events.UploadEnding(run, self._site))
         self._upload_size, self._upload_offset = size, offset
         if offset not in self._permitted_range:
             stop = min(offset + max(CHUNK_BYTES, size // _PERMITS_PER_UPLOAD), size)
