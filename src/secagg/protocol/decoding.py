@@ -157,5 +157,6 @@ def _round_integer_means(means: NDArray[np.float64], base: NDArray[Any]) -> NDAr
     room_below = unsigned_base - np.uint64(minimum % 2**64)
     room = np.where(changes < 0, room_below, np.uint64(maximum - minimum) - room_below)
     distances = np.minimum(np.abs(changes), np.nextafter(2.0**64, 0)).astype(np.uint64)
-    signed_distances = np.minimum(distances, room).view(np.int64)
-    return np.where(changes < 0, -signed_distances, signed_distances)
+    signed_distances: NDArray[np.int64] = np.minimum(distances, room).view(np.int64)
+    np.negative(signed_distances, out=signed_distances, where=changes < 0)
+    return signed_distances

@@ -7,7 +7,6 @@ the one addition and the casts are correctly rounded on every IEEE 754 processor
 
 import math
 
-import ml_dtypes
 import numpy as np
 import zstandard
 from numpy.typing import NDArray
@@ -70,7 +69,7 @@ def apply_block(
         else:
             values = part * steps[index]
             values += base_values
-            limit = float(ml_dtypes.finfo(tensor.dtype).max)
+            limit = float(tensor.float_limits.max)
             np.clip(values, -limit, limit, out=values)
             is_half = tensor.dtype.itemsize == 2
             np.copyto(output, values.astype(np.float32) if is_half else values, casting="unsafe")

@@ -54,6 +54,11 @@ class RunContext:
         self.sample = unpack_indexes(self.descriptor.sample)
         if not self.descriptor.federation_id == policy.federation_id == roster.federation_id:
             raise ProtocolError("descriptor, policy and roster belong to different federations")
+        if (
+            self.descriptor.base_version == 0
+            and self.descriptor.base_digest != policy.genesis_digest
+        ):
+            raise ProtocolError("version 0 is not the initial model that the authority signed")
         self.sites = _validate_sample(self.sample, policy, roster)
         self.position_by_index = {index: position for position, index in enumerate(self.sample)}
         self.parameters = policy.parameters

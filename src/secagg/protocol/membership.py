@@ -5,11 +5,9 @@ from typing import Literal
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from secagg.protocol.parameters import Parameters, compute_parameters
+from secagg.protocol.parameters import Parameters, ThreatModel, compute_parameters
 from secagg.protocol.signatures import sign_payload, verify_signature
 from secagg.protocol.wire import Count, Digest, Document, decode, encode
-
-ThreatModel = Literal["malicious", "semi_honest"]
 
 
 class RosterEntry(Document, frozen=True, array_like=True):

@@ -143,7 +143,7 @@ class RevealAnswer(Message, frozen=True):
 
 
 class Withdrawal(Message, frozen=True):
-    """The site will not upload in this run. After a training failure it still serves as a member."""
+    """The site will not upload in this run. After a training failure it stays a member."""
 
     run: Digest
     reason: WithdrawalReason
@@ -153,3 +153,12 @@ Request = KeysRequest | SharesRequest | MemberKeys | UploadRequest | ConfirmRequ
 Answer = KeysAnswer | SharesAnswer | Confirmation | RevealAnswer | Withdrawal
 NodeMessage = Status | Endpoints | Request
 SiteMessage = Report | Answer
+
+MAX_PROBE_BYTES = 2**20
+
+
+class UploadProgress(Document, frozen=True):
+    """The answer to `POST /v1/uploads/RUN`."""
+
+    offset: Count
+    is_complete: bool

@@ -51,6 +51,11 @@ class Tensor:
     def is_integer(self) -> bool:
         return self.dtype.kind in "iub"
 
+    @property
+    def float_limits(self) -> np.finfo[Any]:
+        limits: np.finfo[Any] = ml_dtypes.finfo(self.dtype)  # type: ignore[no-untyped-call]
+        return limits
+
 
 @dataclass(frozen=True)
 class Segment:

@@ -9,7 +9,6 @@ import statistics
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-import ml_dtypes
 import numpy as np
 
 from secagg.protocol.encoding import MAX_STEP, MIN_STEP, MIN_WIDTH_BITS, Encoding
@@ -204,6 +203,6 @@ def plan_rounding(
 
 
 def _get_ulp(tensor: Tensor, value: float) -> float:
-    limits = ml_dtypes.finfo(tensor.dtype)
+    limits = tensor.float_limits
     exponent = math.frexp(value)[1] - 1 if value else limits.minexp
     return float(np.ldexp(1.0, max(exponent, limits.minexp) - limits.nmant))

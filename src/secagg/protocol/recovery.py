@@ -52,7 +52,7 @@ def restore_secrets(
 
     def is_correct(row: int, secret: bytes) -> bool:
         kind = ShareKind.SELF_MASK if survivors[participants[row]] else ShareKind.MASK_KEY
-        return compute_commitment(kind, secret) == commitments[row].tobytes()
+        return compute_commitment(kind, secret) == bytes(commitments[row])
 
     secrets = combine_shares(members[:threshold], shares[:threshold])
     wrong_rows = [row for row, secret in enumerate(secrets) if not is_correct(row, secret)]

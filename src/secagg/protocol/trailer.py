@@ -9,7 +9,6 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from fractions import Fraction
 
-import ml_dtypes
 import numpy as np
 from blake3 import blake3
 
@@ -43,7 +42,7 @@ def _get_magnitude_format(tensor: Tensor) -> tuple[int, int]:
     if tensor.is_integer:
         fraction_bits, integer_bits = 0, 65
     else:
-        limits = ml_dtypes.finfo(tensor.dtype)
+        limits = tensor.float_limits
         fraction_bits, integer_bits = limits.nmant - limits.minexp, limits.maxexp + 1
     return fraction_bits, math.ceil((fraction_bits + integer_bits) / 8) + _COUNT_BYTES
 

@@ -95,4 +95,4 @@ def pack_indexes(indexes: Iterable[int]) -> bytes:
 def unpack_indexes(data: bytes) -> list[int]:
     if len(data) % 4:
         raise ProtocolError(f"index array has {len(data)} bytes, expected a multiple of 4")
-    return cast(list[int], np.frombuffer(data, dtype="<u4").tolist())
+    return np.frombuffer(data, dtype="<u4").tolist()

@@ -1,16 +1,19 @@
 """Immutable files named by their digest: `ATTEMPT/DIGEST` under one directory.
 
 Invariant: a file gets its name only after its bytes are fsynced, and is read only after its digest
-was verified. Every process of a node opens the same directory. All methods block.
+was verified. Every process of a node opens the same directory.
 """
 
+import asyncio
+import contextlib
+import fcntl
 import logging
 import mmap
 import os
 import shutil
 import tempfile
 import time
-from collections.abc import Collection
+from collections.abc import AsyncIterator, Collection
 from pathlib import Path
 from types import TracebackType
 from typing import Self
@@ -19,7 +22,7 @@ from blake3 import blake3
 
 from secagg.errors import ProtocolError
 from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, create_blob_ref
-from secagg.storage.files import TEMPORARY_SUFFIX, sync_directory
+from secagg.storage.files import TEMPORARY_SUFFIX, sync_directory, write_durably
 
 logger = logging.getLogger(__name__)
 
@@ -63,12 +66,8 @@ class BlobWriter:
         self._file.flush()
         os.fsync(self._file.fileno())
         os.replace(self._temporary_path, self._path)
-        _sync_name(self._path)
-
-
-def _sync_name(path: Path) -> None:
-    sync_directory(path.parent)
-    sync_directory(path.parent.parent)
+        sync_directory(self._path.parent)
+        sync_directory(self._path.parent.parent)
 
 
 class BlobStore:
@@ -91,17 +90,35 @@ class BlobStore:
 
     def write_blob(self, attempt: int, data: BytesLike) -> BlobRef:
         blob = create_blob_ref(attempt, data)
-        with self.create_writer(blob) as writer:
-            writer.write(data)
-            writer.commit()
+        self.write_known_blob(blob, data)
         return blob
 
-    def sync_blob(self, blob: BlobRef) -> None:
-        """Make the name durable; the process that renamed the file may not have done so yet."""
-        _sync_name(self.get_path(blob.attempt, blob.digest))
+    def write_known_blob(self, blob: BlobRef, data: BytesLike) -> None:
+        """`blob` must have been computed from `data`."""
+        path = self.get_path(blob.attempt, blob.digest)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        write_durably(path, data)
+        sync_directory(self.directory)
+
+    @contextlib.asynccontextmanager
+    async def lock_blob(self, blob: BlobRef) -> AsyncIterator[None]:
+        """Exclude the other processes of this node. The lock ends with its holder."""
+        path = self.get_path(blob.attempt, blob.digest).with_suffix(".lock")
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with path.open("wb") as file:
+            while True:
+                try:
+                    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    break
+                except BlockingIOError:
+                    await asyncio.sleep(0.005)
+            try:
+                yield
+            finally:
+                path.unlink(missing_ok=True)
 
     def read_blob(self, attempt: int, digest: bytes) -> memoryview | None:
-        """Return the verified bytes, or None if the blob is missing. A corrupt file is set aside."""
+        """Return the verified bytes, or None if missing. A corrupt file is set aside."""
         path = self.get_path(attempt, digest)
         try:
             status = path.stat()

@@ -1,0 +1,197 @@
+"""Adds this node's complete uploads to a running sum, and commits checkpoints of it.
+
+Invariant: the sum holds exactly the uploads of `_members`. An upload's file is kept until a
+committed checkpoint holds it, so that it can be subtracted if another node committed it first.
+"""
+
+import asyncio
+import logging
+import secrets
+import time
+from typing import NoReturn
+
+from aiohttp import web
+
+from secagg.cluster.tasks import retry_until_available, run_until_first_returns
+from secagg.concurrency import wait_for_event
+from secagg.coordinator.link_messages import CheckpointResult
+from secagg.coordinator.services import NodeServices
+from secagg.errors import UnavailableError
+from secagg.protocol.shares import encode_share_table
+from secagg.protocol.state import Checkpoint, Phase, ShareTableRef
+from secagg.protocol.summation import PartialSum
+from secagg.protocol.view import RunView
+from secagg.protocol.wire import create_blob_ref, decode, encode, pack_positions
+from secagg.storage.blobs import map_file
+
+logger = logging.getLogger(__name__)
+
+_POLL_SECONDS = 0.25
+_MIN_CHECKPOINT_SECONDS = 0.1
+_CHECKPOINT_BYTES_PER_SECOND = 8e6
+"""Checkpoints are spaced so that they replicate no more than this, unless the leader hurries."""
+_MAX_UNCOMMITTED_BYTES_FACTOR = 32
+_MIN_UNCOMMITTED_BYTES = 2**30
+
+
+class Accumulator:
+    def __init__(self, services: NodeServices) -> None:
+        self._services = services
+        self._should_scan = asyncio.Event()
+
+    async def handle_wake_up(self, request: web.Request) -> web.Response:
+        self._should_scan.set()
+        return web.Response()
+
+    def _get_open_run(self) -> RunView | None:
+        run = view.run if (view := self._services.follower.view) else None
+        return run if run and run.run.phase is Phase.UPLOAD else None
+
+    async def run(self) -> NoReturn:
+        follower, staging = self._services.follower, self._services.staging
+        while True:
+            await follower.changed.wait_until(self._get_open_run)
+            if (run := self._get_open_run()) is None:
+                continue
+            sequence_number = run.context.descriptor.sequence_number
+            await asyncio.to_thread(staging.delete_runs_before, sequence_number)
+            await self._accumulate_run(run)
+            await asyncio.to_thread(staging.delete_runs_before, sequence_number + 1)
+
+    async def _accumulate_run(self, run: RunView) -> None:
+        running_sum = _RunningSum(self._services, run)
+
+        async def follow_run() -> None:
+            while (current := self._get_open_run()) and current.step == run.step:
+                running_sum.run = current
+                self._should_scan.set()
+                await self._services.follower.changed.wait()
+
+        async def accumulate() -> None:
+            # Files from before this process may have lost pages in a power failure.
+            await asyncio.to_thread(running_sum.delete_damaged_uploads)
+            while True:
+                await wait_for_event(self._should_scan, min(_POLL_SECONDS, running_sum.get_delay()))
+                self._should_scan.clear()
+                await asyncio.to_thread(running_sum.add_staged_uploads)
+                if running_sum.get_delay() <= 0:
+                    await running_sum.commit_checkpoint()
+
+        await run_until_first_returns(follow_run(), accumulate())
+
+
+class _RunningSum:
+    def __init__(self, services: NodeServices, run: RunView) -> None:
+        self.run, self._services, self._format = run, services, run.upload_format
+        self._sum = PartialSum(self._format, services.compute_pool.map)
+        self._source = f"{services.config.name}/{secrets.token_hex(8)}"
+        self._sequence_number = 0
+        self._members: set[int] = set()
+        self._foreign_members: set[int] = set()
+        self._uncommitted: dict[int, memoryview] = {}
+        self._uncommitted_since = 0.0
+        self._committed: Checkpoint | None = None
+
+    def delete_damaged_uploads(self) -> None:
+        staging = self._services.staging
+        for position, is_complete in staging.list_uploads(self.run).items():
+            upload = staging.get_upload(self.run, position)
+            if is_complete and not self._format.is_upload_intact(
+                position, map_file(upload.complete_path)
+            ):
+                upload.delete()
+
+    def add_staged_uploads(self) -> None:
+        staging, run = self._services.staging, self.run
+        uploads = {}
+        for position, is_complete in staging.list_uploads(run).items():
+            if position in self._uncommitted:
+                continue
+            upload = staging.get_upload(run, position)
+            if (
+                run.committed[position]
+                or position in self._members
+                or position in self._foreign_members
+            ):
+                upload.delete()
+            elif is_complete:
+                data = map_file(upload.complete_path)
+                if len(data) == self._format.get_upload_size(position):
+                    uploads[position] = data
+                else:
+                    upload.delete()
+        if uploads:
+            self._sum.add_uploads(uploads)
+            if not self._uncommitted:
+                self._uncommitted_since = time.monotonic()
+            self._members |= uploads.keys()
+            self._uncommitted |= uploads
+
+    def get_delay(self) -> float:
+        """Return the seconds until the next checkpoint is due."""
+        if not self._uncommitted:
+            return float("inf")
+        hints, size = self._services.follower.hints, len(self._sum.data)
+        max_size = max(_MAX_UNCOMMITTED_BYTES_FACTOR * size, _MIN_UNCOMMITTED_BYTES)
+        is_hurried = hints.should_flush and hints.run == self.run.run.digest
+        if is_hurried or len(self._uncommitted) * size >= max_size:
+            return 0.0
+        interval_seconds = min(
+            max(size / _CHECKPOINT_BYTES_PER_SECOND, _MIN_CHECKPOINT_SECONDS),
+            self.run.attempt.settings.silence_seconds / 2,
+        )
+        return self._uncommitted_since + interval_seconds - time.monotonic()
+
+    async def commit_checkpoint(self) -> None:
+        checkpoint = await retry_until_available(self._replicate_checkpoint, 0.1)
+        # After a timeout the same checkpoint is sent again until the leader gives a verdict.
+        result = await retry_until_available(lambda: self._send_checkpoint(checkpoint), 0.02)
+        if not result.duplicates:
+            self._committed, self._uncommitted = checkpoint, {}
+        else:
+            duplicates = {item: self._uncommitted.pop(item) for item in result.duplicates}
+            logger.info("subtracting %d uploads that another node committed", len(duplicates))
+            await asyncio.to_thread(self._sum.add_uploads, duplicates, subtract=True)
+            self._members -= duplicates.keys()
+            self._foreign_members |= duplicates.keys()
+
+    async def _replicate_checkpoint(self) -> Checkpoint:
+        attempt, size, blobs = self.run.attempt.number, self.run.context.size, self._services.blobs
+        positions = sorted(self._uncommitted)
+        table = encode_share_table(
+            [self._format.split_upload(item, self._uncommitted[item])[2] for item in positions]
+        )
+        table_blob = create_blob_ref(attempt, table)
+        sum_blob = await asyncio.to_thread(create_blob_ref, attempt, self._sum.data)
+        await asyncio.gather(
+            blobs.store_on_majority(table_blob, table, everywhere=True),
+            blobs.store_on_majority(sum_blob, self._sum.data, everywhere=False),
+        )
+        self._sequence_number += 1
+        return Checkpoint(
+            source=self._source,
+            sequence_number=self._sequence_number,
+            run=self.run.run.digest,
+            members=pack_positions(self._members, size),
+            partial_sum=sum_blob,
+            self_mask_shares=(
+                *(self._committed.self_mask_shares if self._committed else ()),
+                ShareTableRef(pack_positions(positions, size), table_blob),
+            ),
+        )
+
+    async def _send_checkpoint(self, checkpoint: Checkpoint) -> CheckpointResult:
+        follower = self._services.follower
+        await follower.changed.wait_until(lambda: follower.has_leader)
+        epoch = follower.epoch
+
+        async def fail_on_new_leader() -> bytes:
+            await follower.changed.wait_until(lambda: follower.epoch != epoch)
+            raise UnavailableError("the leader changed")
+
+        request = self._services.peers.client.request(
+            follower.get_leader_endpoint(), "POST", "/v1/checkpoints", body=encode(checkpoint)
+        )
+        return decode(
+            await run_until_first_returns(request, fail_on_new_leader()), CheckpointResult
+        )

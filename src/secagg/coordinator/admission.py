@@ -1,0 +1,115 @@
+"""Who may use the site port, and the limits that keep one client from holding up the others.
+
+Limits apply to each client in each worker process.
+"""
+
+import asyncio
+import time
+from dataclasses import dataclass, field
+from typing import cast
+
+from aiohttp import web
+from aiohttp.typedefs import Handler, Middleware
+
+from secagg.coordinator.follower import Follower
+from secagg.coordinator.http import HANDLER_OPTIONS
+from secagg.errors import ProtocolError, UnavailableError
+from secagg.identity.certificates import ClientIdentity, read_client_identity
+from secagg.protocol.membership import Roster
+from secagg.transport.errors import ErrorCode, RequestError
+
+MAX_CONNECTIONS_PER_CLIENT = 16
+MAX_REQUESTS_PER_SECOND = 200.0
+MAX_REQUEST_BURST = 2000.0
+
+
+@dataclass
+class ClientQuota:
+    """A token bucket for requests and control messages, and the open connections."""
+
+    transports: list[asyncio.Transport] = field(default_factory=list)
+    tokens: float = MAX_REQUEST_BURST
+    refilled_at: float = field(default_factory=time.monotonic)
+
+    def consume_token(self) -> None:
+        now = time.monotonic()
+        refill = (now - self.refilled_at) * MAX_REQUESTS_PER_SECOND
+        self.tokens, self.refilled_at = min(self.tokens + refill, MAX_REQUEST_BURST), now
+        if self.tokens < 1:
+            raise RequestError(
+                ErrorCode.BUSY, f"rate exceeds {MAX_REQUESTS_PER_SECOND:g} requests a second"
+            )
+        self.tokens -= 1
+
+
+class ClientConnection(web.RequestHandler):
+    """Reads the client's identity once, after the TLS handshake."""
+
+    identity: ClientIdentity
+    quota: ClientQuota
+
+    def __init__(self, server: web.Server, quotas: dict[ClientIdentity, ClientQuota]) -> None:
+        super().__init__(server, loop=asyncio.get_running_loop(), **HANDLER_OPTIONS)
+        self._quotas = quotas
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        try:
+            certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
+            self.identity = read_client_identity(certificate)
+        except ProtocolError:
+            self.force_close()
+            return
+        self.quota = self._quotas.setdefault(self.identity, ClientQuota())
+        transports = [item for item in self.quota.transports if not item.is_closing()]
+        # The oldest goes, because a site whose link failed cannot close its old connections.
+        if len(transports) >= MAX_CONNECTIONS_PER_CLIENT:
+            transports.pop(0).abort()
+        self.quota.transports = [*transports, cast(asyncio.Transport, transport)]
+
+
+def get_connection(request: web.Request) -> ClientConnection:
+    return cast(ClientConnection, request.protocol)
+
+
+def find_site_index(roster: Roster, identity: ClientIdentity) -> int | None:
+    index = roster.index_by_site_id.get(identity.name)
+    if identity.role != "site" or index is None:
+        return None
+    entry = roster.sites[index]
+    return index if entry.identity_key == identity.public_key and not entry.is_revoked else None
+
+
+class Admission:
+    def __init__(self, follower: Follower) -> None:
+        self._follower = follower
+        self._quotas: dict[ClientIdentity, ClientQuota] = {}
+
+    def create_protocol(self, server: web.Server) -> ClientConnection:
+        return ClientConnection(server, self._quotas)
+
+    def get_site_index(self, request: web.Request) -> int:
+        view = self._follower.view
+        if view is None:
+            raise UnavailableError("this node has not reached a leader yet")
+        identity = get_connection(request).identity
+        index = find_site_index(view.roster, identity)
+        if index is not None:
+            return index
+        if not self._follower.has_leader:
+            raise UnavailableError("this node's roster may be out of date")
+        raise RequestError(
+            ErrorCode.FORBIDDEN,
+            f"{identity.role} {identity.name} with this key is not an enrolled site",
+        )
+
+    def create_middleware(self) -> Middleware:
+        @web.middleware
+        async def admit_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+            connection = get_connection(request)
+            connection.quota.consume_token()
+            if connection.identity.role != "operator":
+                self.get_site_index(request)
+            return await handler(request)
+
+        return admit_request

@@ -1,0 +1,65 @@
+"""Reads of published versions, rosters and attempt records, through any replica's store."""
+
+from secagg.coordinator.follower import Follower
+from secagg.coordinator.peers import Peers
+from secagg.errors import UnavailableError
+from secagg.protocol.manifest import Manifest
+from secagg.protocol.state import get_roster_key, get_version_key
+from secagg.protocol.wire import BlobRef, decode
+from secagg.transport.errors import ErrorCode, RequestError
+
+_TIMEOUT_SECONDS = 3.0
+
+
+class Catalog:
+    """These records never change, so a stale replica can only omit the newest ones."""
+
+    def __init__(self, peers: Peers, follower: Follower) -> None:
+        self._peers, self._follower = peers, follower
+
+    async def list_records(self, start_key: str, end_key: str, limit: int) -> list[bytes]:
+        """Ask further replicas only while the answer is empty or missing."""
+        params: dict[str, str | int] = {"start": start_key, "end": end_key, "limit": limit}
+        errors, has_answer = [], False
+        for replica in self._peers.list_replicas():
+            if has_answer and replica not in self._peers.connected_nodes:
+                continue
+            try:
+                body = await self._peers.client.request(
+                    self._peers.get_core_endpoint(replica),
+                    "GET",
+                    "/v1/records",
+                    params=params,
+                    timeout_seconds=_TIMEOUT_SECONDS,
+                )
+            except UnavailableError as error:
+                errors.append(str(error))
+                continue
+            has_answer = True
+            if records := decode(body, list[bytes]):
+                return records
+        if has_answer:
+            return []
+        raise UnavailableError("; ".join(errors))
+
+    async def list_manifests(self, start: int, limit: int) -> list[bytes]:
+        state = self._follower.state
+        if state is not None and limit == 1 and start == state.head_manifest.version:
+            return [state.head]
+        return await self.list_records(
+            get_version_key(start), get_version_key(start + limit), limit
+        )
+
+    async def get_manifest(self, version: int) -> Manifest:
+        if not (manifests := await self.list_manifests(version, 1)):
+            raise RequestError(ErrorCode.NOT_FOUND, f"version {version} is not published")
+        return decode(manifests[0], Manifest)
+
+    async def get_roster_blob(self, digest: bytes) -> BlobRef:
+        state = self._follower.state
+        if state is not None and state.roster.digest == digest:
+            return state.roster
+        key = get_roster_key(digest)
+        if not (records := await self.list_records(key, key + "0", 1)):
+            raise RequestError(ErrorCode.NOT_FOUND, f"no roster has digest {digest.hex()}")
+        return decode(records[0], BlobRef)

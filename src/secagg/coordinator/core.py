@@ -1,0 +1,31 @@
+"""The core process: the node's running sum and blob upkeep, and on a replica the round driver."""
+
+from aiohttp import web
+
+from secagg.cluster.local_store import open_local_store
+from secagg.cluster.tasks import run_until_first_returns
+from secagg.coordinator.accumulator import Accumulator
+from secagg.coordinator.http import start_server
+from secagg.coordinator.leadership import Leadership
+from secagg.coordinator.services import NodeServices
+from secagg.coordinator.upkeep import BlobUpkeep
+
+
+async def run_core(services: NodeServices) -> None:
+    config, accumulator = services.config, Accumulator(services)
+    routes = [web.post("/v1/staged", accumulator.handle_wake_up)]
+    leadership = (
+        Leadership(services, open_local_store(services.directory)) if config.is_replica else None
+    )
+    await start_server(
+        routes + (leadership.list_routes() if leadership else []),
+        config.listen_host,
+        config.listen_ports.core,
+        services.peer_server_context,
+    )
+    await run_until_first_returns(
+        *services.list_loops(),
+        accumulator.run(),
+        BlobUpkeep(services).run(),
+        *([leadership.run()] if leadership else []),
+    )

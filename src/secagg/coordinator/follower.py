@@ -1,0 +1,195 @@
+"""A process's links to the replicas, and its view of the newest committed state."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import NoReturn
+
+import aiohttp
+
+from secagg.cluster.tasks import repeat_forever, run_until_first_returns
+from secagg.concurrency import Notifier
+from secagg.configuration import NodeAddress
+from secagg.coordinator.clock import ClusterClock
+from secagg.coordinator.link_messages import (
+    LINK_PATH,
+    MAX_LINK_MESSAGE_BYTES,
+    MAX_MISSED_TICKS,
+    STANDBY_TICKS,
+    EventBatch,
+    Hello,
+    Hints,
+    LeaderUpdate,
+    SiteEvent,
+    get_tick_seconds,
+)
+from secagg.coordinator.peers import Peers
+from secagg.coordinator.replication import BlobReplicator
+from secagg.errors import UnavailableError
+from secagg.protocol.messages import Endpoint
+from secagg.protocol.state import ClusterState
+from secagg.protocol.view import StateView
+from secagg.protocol.wire import decode, encode
+from secagg.transport.client import translate_network_errors
+from secagg.transport.websocket import Watchdog
+
+logger = logging.getLogger(__name__)
+
+_RECONNECT_SECONDS = 0.1
+
+
+@dataclass(eq=False)
+class _Link:
+    replica: NodeAddress
+    websocket: aiohttp.ClientWebSocketResponse
+    events: list[SiteEvent] = field(default_factory=list)
+    should_send: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class Follower:
+    def __init__(self, peers: Peers, blobs: BlobReplicator, *, is_worker: bool) -> None:
+        self.view: StateView | None = None
+        self.state: ClusterState | None = None
+        """May be newer than `view`, whose blobs take time to fetch."""
+        self.hints = Hints()
+        self.clock = ClusterClock()
+        self.epoch = 0
+        self.changed = Notifier()
+        self.on_attached: Callable[[], None] = lambda: None
+        """Called when a leader link is new. The leader then knows nothing of this process."""
+        self._peers, self._blobs = peers, blobs
+        self._hello = Hello(peers.config.address, is_worker)
+        self._leader_link: _Link | None = None
+        self._leader_lost_at = float("-inf")
+
+    @property
+    def has_leader(self) -> bool:
+        return self._leader_link is not None
+
+    @property
+    def tick_seconds(self) -> float:
+        return get_tick_seconds(self.state.current_settings if self.state else None)
+
+    @property
+    def is_ready(self) -> bool:
+        """False once a leader has been missing for longer than a failover takes."""
+        if self.view is None:
+            return False
+        grace_seconds = max(2.0, self.view.state.current_settings.silence_seconds / 2)
+        return self.has_leader or time.monotonic() < self._leader_lost_at + grace_seconds
+
+    def get_leader_endpoint(self) -> Endpoint:
+        if self._leader_link is None:
+            raise UnavailableError("no leader is reachable; a majority of replicas must be up")
+        return self._peers.get_core_endpoint(self._leader_link.replica)
+
+    def send_event(self, event: SiteEvent, *, is_urgent: bool = True) -> None:
+        """Without a leader the event is dropped; `on_attached` makes up for that."""
+        if (link := self._leader_link) is not None:
+            link.events.append(event)
+            if is_urgent:
+                link.should_send.set()
+
+    async def run(self) -> NoReturn:
+        await run_until_first_returns(
+            repeat_forever(self._load_next_view, 0.0),
+            *(self._keep_link(replica) for replica in self._peers.config.replicas),
+        )
+        raise AssertionError
+
+    async def _load_next_view(self) -> None:
+        await self.changed.wait_until(
+            lambda: self.state is not (self.view.state if self.view else None)
+        )
+        if (state := self.state) is None:
+            return
+        try:
+            self.view = await self._blobs.load_view(state, self.view)
+        except UnavailableError as error:
+            logger.warning("cannot load the cluster state yet: %s", error)
+            await self.changed.wait(1.0)
+        self.changed.notify()
+
+    async def _keep_link(self, replica: NodeAddress) -> NoReturn:
+        failure_count = 0
+        while True:
+            endpoint = self._peers.get_core_endpoint(replica)
+            try:
+                websocket = await self._peers.client.connect_websocket(
+                    endpoint, LINK_PATH, timeout_seconds=3, max_message_bytes=MAX_LINK_MESSAGE_BYTES
+                )
+                failure_count = 0
+                with translate_network_errors(endpoint):
+                    await self._use_link(_Link(replica, websocket))
+            except UnavailableError as error:
+                logger.debug("link failed: %s", error)
+            failure_count += 1
+            await asyncio.sleep(_RECONNECT_SECONDS * (1 if failure_count < 50 else 5))
+
+    async def _use_link(self, link: _Link) -> None:
+        watchdog = Watchdog(link.replica.name)
+
+        async def receive_updates() -> None:
+            async for frame in link.websocket:
+                if frame.type is not aiohttp.WSMsgType.BINARY:
+                    return
+                watchdog.reset()
+                self._apply_update(link, decode(frame.data, LeaderUpdate))
+
+        async def send_batches() -> None:
+            await link.websocket.send_bytes(encode(self._hello))
+            while True:
+                await link.should_send.wait()
+                link.should_send.clear()
+                events, link.events = link.events, []
+                await link.websocket.send_bytes(encode(EventBatch(self.epoch, events)))
+
+        def get_max_missed_ticks() -> int:
+            return MAX_MISSED_TICKS * (1 if link is self._leader_link else STANDBY_TICKS)
+
+        try:
+            await run_until_first_returns(
+                receive_updates(),
+                send_batches(),
+                watchdog.run(lambda: self.tick_seconds, get_max_missed_ticks),
+            )
+        finally:
+            self._detach(link)
+            await link.websocket.close()
+
+    def _apply_update(self, link: _Link, update: LeaderUpdate) -> None:
+        link.should_send.set()
+        if update.state is not None:
+            self._adopt_state(decode(update.state, ClusterState))
+        if update.epoch == 0 or update.epoch < self.epoch:
+            self._detach(link)
+            return
+        if self._hello.is_worker or link.replica.name != self._peers.config.name:
+            self.clock.follow_leader(update.epoch, update.time)
+        is_new = link is not self._leader_link or update.epoch != self.epoch
+        if is_new:
+            self._leader_link, self.epoch, link.events = link, update.epoch, []
+            self._peers.leader_name = link.replica.name
+            self.on_attached()
+        if update.hints is not None:
+            self.hints, self._peers.connected_nodes = update.hints, update.hints.nodes
+        if is_new or update.hints is not None:
+            self.changed.notify()
+
+    def _adopt_state(self, state: ClusterState) -> None:
+        """Every sender passes on only committed states, so the latest is always safe to use."""
+        if self.state is None or state.sequence_number > self.state.sequence_number:
+            self.state = state
+            self.changed.notify()
+
+    def _detach(self, link: _Link) -> None:
+        if link is self._leader_link:
+            self._leader_link = self._peers.leader_name = None
+            self._leader_lost_at = time.monotonic()
+            # Until a new leader says otherwise, the lost one is the last peer worth asking.
+            self._peers.connected_nodes = [
+                node for node in self._peers.connected_nodes if node.name != link.replica.name
+            ]
+            self.changed.notify()

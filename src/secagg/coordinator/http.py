@@ -1,0 +1,139 @@
+"""The HTTP server of every port: error responses, parameter parsing and ranged bodies."""
+
+import asyncio
+import logging
+import ssl
+from collections.abc import Callable, Iterable
+from typing import Any
+
+import aiohttp
+from aiohttp import web
+from aiohttp.typedefs import Handler, Middleware
+
+from secagg.errors import ConfigurationError, SecaggError, UnavailableError
+from secagg.protocol.wire import DIGEST_BYTES, BytesLike, encode
+from secagg.transport.client import CHUNK_BYTES, iterate_chunks, read_limited
+from secagg.transport.errors import HTTP_STATUS_BY_CODE, ErrorCode, RequestError
+
+logger = logging.getLogger(__name__)
+
+HANDLER_OPTIONS: dict[str, Any] = {
+    "access_log": None,
+    "auto_decompress": False,
+    "keepalive_timeout": 75.0,
+    "lingering_time": 1.0,
+    "read_bufsize": CHUNK_BYTES,
+}
+_BODY_TIMEOUT_SECONDS = 60.0
+
+
+@web.middleware
+async def _render_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except RequestError as error:
+        code, message = error.code, error.message
+    except (UnavailableError, TimeoutError, ConnectionError, aiohttp.ClientError) as error:
+        code, message = ErrorCode.UNAVAILABLE, str(error) or type(error).__name__
+    except OSError as error:
+        logger.error("disk error in %s %s: %s", request.method, request.path, error)
+        code, message = ErrorCode.UNAVAILABLE, f"disk error: {error.strerror}"
+    except SecaggError as error:
+        code, message = ErrorCode.BAD_REQUEST, str(error)
+    if request.writer.output_size and request.transport is not None:
+        request.transport.abort()  # The response has begun, so only a broken stream can signal it.
+    return web.json_response({"code": code, "message": message}, status=HTTP_STATUS_BY_CODE[code])
+
+
+async def start_server(
+    routes: Iterable[web.AbstractRouteDef],
+    host: str,
+    port: int,
+    ssl_context: ssl.SSLContext,
+    *,
+    middlewares: Iterable[Middleware] = (),
+    create_protocol: Callable[[web.Server], asyncio.Protocol] = lambda server: server(),
+) -> None:
+    """Serve until the process ends. All workers of a node listen on the same ports."""
+    application = web.Application(middlewares=[_render_errors, *middlewares])
+    application.add_routes(routes)
+    runner = web.AppRunner(application, handler_cancellation=True, **HANDLER_OPTIONS)
+    await runner.setup()
+    if (server := runner.server) is None:
+        raise AssertionError
+    try:
+        await asyncio.get_running_loop().create_server(
+            lambda: create_protocol(server),
+            host,
+            port,
+            ssl=ssl_context,
+            reuse_port=True,
+            backlog=4096,
+            ssl_handshake_timeout=30.0,
+            ssl_shutdown_timeout=5.0,
+        )
+    except OSError as error:
+        raise ConfigurationError(f"cannot listen on {host}:{port}: {error.strerror}") from None
+
+
+def parse_integer(
+    request: web.Request, name: str, *, default: int | None = None, maximum: int = 10**12 - 2000
+) -> int:
+    text = request.match_info.get(name) or request.query.get(name)
+    if text is None and default is not None:
+        return default
+    if (
+        text is None
+        or not (text.isascii() and text.isdigit() and len(text) < 20)
+        or int(text) > maximum
+    ):
+        raise RequestError(ErrorCode.BAD_REQUEST, f"{name} must be an integer from 0 to {maximum}")
+    return int(text)
+
+
+def parse_digest(request: web.Request, name: str) -> bytes:
+    try:
+        digest = bytes.fromhex(request.match_info[name])
+    except ValueError:
+        digest = b""
+    if len(digest) != DIGEST_BYTES:
+        raise RequestError(ErrorCode.BAD_REQUEST, f"{name} must be {DIGEST_BYTES} bytes in hex")
+    return digest
+
+
+def get_content_length(request: web.Request, max_bytes: int) -> int:
+    length = request.content_length if request.body_exists else 0
+    if length is None or length > max_bytes:
+        raise RequestError(
+            ErrorCode.TOO_LARGE, f"Content-Length={length}, expected at most {max_bytes}"
+        )
+    return length
+
+
+async def read_body(request: web.Request, max_bytes: int) -> bytes:
+    async with asyncio.timeout(_BODY_TIMEOUT_SECONDS):
+        return await read_limited(request.content, get_content_length(request, max_bytes))
+
+
+def create_response(document: object) -> web.Response:
+    return web.Response(body=encode(document))
+
+
+async def send_bytes(request: web.Request, data: BytesLike) -> web.StreamResponse:
+    """Stream `data`, or the part that a Range header selects."""
+    try:
+        start, stop, _ = request.http_range.indices(len(data))
+    except ValueError as error:
+        raise RequestError(ErrorCode.BAD_REQUEST, f"invalid Range header: {error}") from None
+    response = web.StreamResponse()
+    if "Range" in request.headers:
+        if start >= stop:
+            raise web.HTTPRequestRangeNotSatisfiable
+        response.set_status(206)
+        response.headers["Content-Range"] = f"bytes {start}-{stop - 1}/{len(data)}"
+    response.content_length = stop - start
+    await response.prepare(request)
+    async for chunk in iterate_chunks(memoryview(data)[start:stop]):
+        await response.write(chunk)
+        await asyncio.sleep(0)  # A fast reader never blocks the write; let control messages pass.
+    return response

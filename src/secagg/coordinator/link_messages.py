@@ -1,0 +1,65 @@
+"""Messages between a replica's core and every process of every node.
+
+Each process keeps one link to each replica, so a new leader is heard without any discovery.
+"""
+
+from secagg.configuration import NodeAddress
+from secagg.protocol.messages import SiteMessage
+from secagg.protocol.presence import Departure
+from secagg.protocol.settings import Settings
+from secagg.protocol.wire import Document
+
+LINK_PATH = "/v1/link"
+MAX_LINK_MESSAGE_BYTES = 2**30
+MAX_MISSED_TICKS = 5
+STANDBY_TICKS = 3
+"""A replica that does not lead sends one update in this many ticks."""
+
+
+def get_tick_seconds(settings: Settings | None) -> float:
+    """The interval of the leader's heartbeat."""
+    return min(settings.silence_seconds / 8, 0.5) if settings else 0.5
+
+
+class Hello(Document, frozen=True):
+    address: NodeAddress
+    is_worker: bool
+
+
+class Hints(Document, frozen=True, kw_only=True):
+    """The leader's volatile decisions. None of them affects safety."""
+
+    run: bytes = b""
+    should_flush: bool = False
+    cut_off: frozenset[int] = frozenset()
+    nodes: tuple[NodeAddress, ...] = ()
+
+
+class LeaderUpdate(Document, frozen=True, kw_only=True):
+    """`epoch` is 0 from a replica that does not lead. Unchanged parts are omitted."""
+
+    epoch: int = 0
+    time: float = 0.0
+    state: bytes | None = None
+    hints: Hints | None = None
+
+
+class SiteEvent(Document, frozen=True, array_like=True):
+    """A message or a departure of the site at roster index `index`; with neither, its arrival."""
+
+    index: int
+    message: SiteMessage | None = None
+    departure: Departure | None = None
+
+
+class EventBatch(Document, frozen=True):
+    """An empty batch is a heartbeat."""
+
+    epoch: int
+    events: list[SiteEvent]
+
+
+class CheckpointResult(Document, frozen=True):
+    """The checkpoint is committed unless it has `duplicates`."""
+
+    duplicates: tuple[int, ...] = ()

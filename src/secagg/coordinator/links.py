@@ -1,0 +1,128 @@
+"""The replica's end of the links: it broadcasts updates and passes site events to the leader."""
+
+import asyncio
+import contextlib
+import secrets
+from dataclasses import dataclass, field
+
+from aiohttp import WSMsgType, web
+
+from secagg.configuration import NodeAddress
+from secagg.coordinator.clock import ClusterClock
+from secagg.coordinator.link_messages import (
+    MAX_LINK_MESSAGE_BYTES,
+    MAX_MISSED_TICKS,
+    STANDBY_TICKS,
+    EventBatch,
+    Hello,
+    Hints,
+    LeaderUpdate,
+    SiteEvent,
+)
+from secagg.errors import UnavailableError
+from secagg.protocol.wire import decode, encode
+from secagg.transport.websocket import Watchdog
+
+
+@dataclass(eq=False)
+class Link:
+    hello: Hello
+    request: web.Request
+    watchdog: Watchdog
+    name: str = field(default_factory=lambda: secrets.token_hex(8))
+    should_send: asyncio.Event = field(default_factory=asyncio.Event)
+    events: list[SiteEvent] = field(default_factory=list)
+    """Received in the current epoch, and not yet taken by the driver."""
+
+
+class LinkHub:
+    def __init__(self, clock: ClusterClock) -> None:
+        self.links: list[Link] = []
+        self.closed_links: list[Link] = []
+        self.has_news = asyncio.Event()
+        self._clock = clock
+        self._epoch, self._tick_count = 0, 0
+        self._state: bytes | None = None
+        self._hints = Hints()
+
+    def list_nodes(self) -> tuple[NodeAddress, ...]:
+        """Return the nodes that have both a core and a worker."""
+        cores = {link.hello.address for link in self.links if not link.hello.is_worker}
+        workers = {link.hello.address for link in self.links if link.hello.is_worker}
+        return tuple(sorted(cores & workers, key=lambda node: node.name))
+
+    def set_epoch(self, epoch: int) -> None:
+        """0 announces that this replica does not lead."""
+        self._epoch, self._hints = epoch, Hints(nodes=self.list_nodes())
+        self.closed_links.clear()
+        for link in self.links:
+            link.events.clear()
+            link.watchdog.reset()
+        self._wake_senders()
+
+    def set_state(self, encoded_state: bytes) -> None:
+        if encoded_state != self._state:
+            self._state = encoded_state
+            self._wake_senders()
+
+    def set_hints(self, hints: Hints) -> None:
+        if hints != self._hints:
+            self._hints = hints
+            self._wake_senders()
+
+    def _wake_senders(self) -> None:
+        for link in self.links:
+            link.should_send.set()
+
+    def tick(self) -> None:
+        self._tick_count += 1
+        if self._epoch or self._tick_count % STANDBY_TICKS == 0:
+            self._wake_senders()
+            for link in self.links:
+                try:
+                    # Twice the followers' limit: dropping a busy worker would unsettle its sites.
+                    link.watchdog.tick(2 * MAX_MISSED_TICKS)
+                except UnavailableError:
+                    if link.request.transport is not None:
+                        link.request.transport.abort()
+
+    async def handle_link(self, request: web.Request) -> web.StreamResponse:
+        websocket = web.WebSocketResponse(max_msg_size=MAX_LINK_MESSAGE_BYTES, compress=False)
+        await websocket.prepare(request)
+        frame = await websocket.receive(timeout=30)
+        if frame.type is not WSMsgType.BINARY:
+            return websocket
+        hello = decode(frame.data, Hello)
+        link = Link(hello, request, Watchdog(hello.address.name))
+        self.links.append(link)
+        self.has_news.set()
+        sender = asyncio.create_task(self._send_updates(link, websocket))
+        try:
+            while (frame := await websocket.receive()).type is WSMsgType.BINARY:
+                link.watchdog.reset()
+                batch = decode(frame.data, EventBatch)
+                if batch.events and batch.epoch == self._epoch:
+                    link.events += batch.events
+                    self.has_news.set()
+        finally:
+            sender.cancel()
+            self.links.remove(link)
+            if self._epoch:
+                self.closed_links.append(link)
+                self.has_news.set()
+        return websocket
+
+    async def _send_updates(self, link: Link, websocket: web.WebSocketResponse) -> None:
+        state, hints = None, None
+        with contextlib.suppress(ConnectionError):
+            while True:
+                link.should_send.clear()
+                update = LeaderUpdate(
+                    epoch=self._epoch,
+                    time=self._clock.get_time(),
+                    state=None if self._state is state else self._state,
+                    hints=None if self._hints is hints else self._hints,
+                )
+                state, hints = self._state, self._hints
+                await websocket.send_bytes(encode(update))
+                await link.should_send.wait()

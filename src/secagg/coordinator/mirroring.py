@@ -1,0 +1,215 @@
+"""Copies of slow uploads on a second node, so that a lost node does not cut off their sites."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import time
+from collections.abc import Callable, Iterator
+
+import aiohttp
+from aiohttp import web
+
+from secagg.configuration import NodeAddress
+from secagg.coordinator.follower import Follower
+from secagg.coordinator.http import (
+    create_response,
+    get_content_length,
+    parse_digest,
+    parse_integer,
+)
+from secagg.coordinator.services import NodeServices
+from secagg.coordinator.staging import StagedUpload
+from secagg.errors import SecaggError, UnavailableError
+from secagg.protocol.state import Phase
+from secagg.protocol.view import RunView
+from secagg.protocol.wire import decode
+from secagg.transport.errors import ErrorCode, RequestError
+
+logger = logging.getLogger(__name__)
+
+_PIECE_BYTES = 4 * 2**20
+_MIRRORED_FRACTION = 0.1
+"""An upload that takes more than this fraction of the time that is left is mirrored."""
+_VIEW_LAG_SECONDS = 1.0
+
+
+def _find_open_run(follower: Follower, run_digest: bytes) -> RunView | None:
+    run = follower.view.run if follower.view else None
+    return run if run and run.step == (run_digest, Phase.UPLOAD) else None
+
+
+async def get_open_run(follower: Follower, run_digest: bytes) -> RunView:
+    """Return the run if it accepts uploads. This process may lag the one that invited the site."""
+
+    def is_early() -> bool:
+        run = follower.view.run if follower.view else None
+        return run is None or run.step in ((run_digest, Phase.KEYS), (run_digest, Phase.SHARES))
+
+    await follower.changed.wait_until(lambda: not is_early(), _VIEW_LAG_SECONDS)
+    if (run := _find_open_run(follower, run_digest)) is None:
+        raise RequestError(ErrorCode.UPLOAD_CLOSED, "the run does not accept uploads")
+    return run
+
+
+async def write_stream(
+    follower: Follower,
+    run: RunView,
+    upload: StagedUpload,
+    offset: int,
+    stream: aiohttp.StreamReader,
+    on_chunk: Callable[[bytes], None] = lambda chunk: None,
+) -> None:
+    stall_seconds = 2 * run.attempt.settings.silence_seconds
+    loop, descriptor = asyncio.get_running_loop(), upload.open_partial()
+    try:
+        if os.fstat(descriptor).st_size < offset:
+            raise RequestError(
+                ErrorCode.WRONG_OFFSET, f"offset={offset} is beyond the staged bytes"
+            )
+        checked_at = loop.time()
+        async with asyncio.timeout(stall_seconds) as timeout:
+            async for chunk, _ in stream.iter_chunks():
+                on_chunk(chunk)
+                remaining = memoryview(chunk)
+                while remaining:
+                    written_size = os.pwrite(descriptor, remaining, offset)
+                    remaining, offset = remaining[written_size:], offset + written_size
+                if (now := loop.time()) > checked_at + 0.25:
+                    checked_at = now
+                    timeout.reschedule(now + stall_seconds)
+                    if _find_open_run(follower, run.run.digest) is None:
+                        raise RequestError(ErrorCode.UPLOAD_CLOSED, "the upload phase has closed")
+    finally:
+        os.close(descriptor)
+
+
+class Mirroring:
+    def __init__(self, services: NodeServices) -> None:
+        self._services, self._peers, self._follower = services, services.peers, services.follower
+        self._tasks: dict[tuple[bytes, int], asyncio.Task[None]] = {}
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.put("/v1/mirrors/{run}/{position}", self.receive_piece),
+            web.get("/v1/mirrors/{run}/{position}", self.send_piece),
+            web.get("/v1/mirrors/{run}/{position}/size", self.send_size),
+        ]
+
+    async def _parse_upload(self, request: web.Request) -> tuple[RunView, int, StagedUpload]:
+        run = await get_open_run(self._follower, parse_digest(request, "run"))
+        position = parse_integer(request, "position", maximum=run.context.size - 1)
+        return run, position, self._services.staging.get_upload(run, position)
+
+    async def receive_piece(self, request: web.Request) -> web.Response:
+        """Answers with the staged size, from which the sender continues."""
+        run, position, upload = await self._parse_upload(request)
+        offset = parse_integer(request, "offset")
+        get_content_length(request, run.upload_format.get_upload_size(position) - offset)
+        is_needed = not (run.committed[position] or upload.complete_path.exists())
+        if is_needed and offset <= (upload.get_size() or 0):
+            await write_stream(self._follower, run, upload, offset, request.content)
+        return create_response(upload.get_size() or 0)
+
+    async def send_piece(self, request: web.Request) -> web.Response:
+        _, _, upload = await self._parse_upload(request)
+        return web.Response(body=upload.read_range(parse_integer(request, "offset"), _PIECE_BYTES))
+
+    async def send_size(self, request: web.Request) -> web.Response:
+        _, _, upload = await self._parse_upload(request)
+        return create_response(upload.get_size() or 0)
+
+    @contextlib.contextmanager
+    def watch_upload(self, run: RunView, position: int) -> Iterator[None]:
+        """Mirror the upload if it proves slow. The copy goes on after the site's last byte."""
+        key = (run.run.digest, position)
+        if (previous := self._tasks.get(key)) is not None:
+            previous.cancel()
+        has_ended = asyncio.Event()
+        task = self._tasks[key] = asyncio.create_task(self._mirror(run, position, has_ended))
+        task.add_done_callback(lambda _: self._tasks.get(key) is task and self._tasks.pop(key))
+        try:
+            yield
+        finally:
+            has_ended.set()
+
+    async def _mirror(self, run: RunView, position: int, has_ended: asyncio.Event) -> None:
+        upload = self._services.staging.get_upload(run, position)
+        size, settings = run.upload_format.get_upload_size(position), run.attempt.settings
+        started_at, initial_size = time.monotonic(), upload.get_size() or 0
+        is_slow, is_last_pass, mirrored_size = False, False, 0
+        while not is_last_pass:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(has_ended.wait(), settings.heartbeat_seconds)
+            is_last_pass, staged_size = has_ended.is_set(), upload.get_size() or 0
+            elapsed_seconds = time.monotonic() - started_at
+            repeat_seconds = elapsed_seconds * size / max(1, staged_size - initial_size)
+            seconds_left = run.attempt.upload_deadline - self._follower.clock.get_time()
+            is_slow |= elapsed_seconds >= settings.heartbeat_seconds and (
+                repeat_seconds > _MIRRORED_FRACTION * seconds_left
+            )
+            # After a change of target, the first answer says where the new one's copy ends.
+            while (
+                is_slow
+                and mirrored_size < staged_size
+                and (nodes := self._peers.list_other_nodes())
+            ):
+                try:
+                    piece = upload.read_range(mirrored_size, _PIECE_BYTES)
+                    answer = await self._request(
+                        nodes[0], run, position, "PUT", "", mirrored_size, piece
+                    )
+                except SecaggError as error:
+                    logger.debug("cannot mirror an upload: %s", error)
+                    break
+                previous_size, mirrored_size = mirrored_size, decode(answer, int)
+                if mirrored_size == previous_size:
+                    break
+
+    async def recover_upload(self, run: RunView, position: int) -> None:
+        """Copy the longest prefix that another node holds, so that the site need not repeat it."""
+        upload = self._services.staging.get_upload(run, position)
+
+        async def get_size(node: NodeAddress) -> tuple[int, NodeAddress]:
+            try:
+                async with asyncio.timeout(run.attempt.settings.heartbeat_seconds):
+                    return decode(
+                        await self._request(node, run, position, "GET", "/size"), int
+                    ), node
+            except (SecaggError, TimeoutError):
+                return 0, node
+
+        sizes = await asyncio.gather(*map(get_size, self._peers.list_other_nodes()))
+        for size, node in sorted(sizes, key=lambda item: -item[0]):
+            with contextlib.suppress(SecaggError):
+                while (offset := upload.get_size() or 0) < size:
+                    piece = await self._request(node, run, position, "GET", "", offset)
+                    if not piece:
+                        break
+                    with open(upload.open_partial(), "r+b") as file:
+                        if file.seek(0, os.SEEK_END) >= offset:
+                            file.seek(offset)
+                            file.write(piece)
+
+    async def _request(
+        self,
+        node: NodeAddress,
+        run: RunView,
+        position: int,
+        method: str,
+        suffix: str,
+        offset: int = 0,
+        body: bytes | None = None,
+    ) -> bytes:
+        timeout_seconds = run.attempt.settings.silence_seconds / 2
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                return await self._peers.client.request(
+                    self._peers.get_worker_endpoint(node),
+                    method,
+                    f"/v1/mirrors/{run.run.digest.hex()}/{position}{suffix}",
+                    params={"offset": offset},
+                    body=body,
+                )
+        except TimeoutError:
+            raise UnavailableError(f"{node.name} did not answer in {timeout_seconds} s") from None

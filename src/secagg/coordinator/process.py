@@ -1,0 +1,48 @@
+"""A node's child processes: `python -m secagg.coordinator.process ROLE DIRECTORY`."""
+
+import asyncio
+import gc
+import logging
+import resource
+import signal
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import uvloop
+
+from secagg.configuration import NodeDirectory
+from secagg.coordinator.core import run_core
+from secagg.coordinator.services import NodeServices
+from secagg.coordinator.worker import run_worker
+from secagg.errors import SecaggError
+from secagg.logs import configure_logging
+
+logger = logging.getLogger("secagg.coordinator")
+
+
+async def run_process(role: str, directory: NodeDirectory) -> None:
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(32))
+    services = NodeServices(directory, is_worker=role == "worker")
+    await (run_worker if role == "worker" else run_core)(services)
+
+
+def main() -> None:
+    role, directory = sys.argv[1], NodeDirectory(Path(sys.argv[2]))
+    # The design is crash-only: a signal ends the process at once, like any other failure.
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    configure_logging(f"{directory.config.name} {role}")
+    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core dump would hold revealed shares.
+    gc.freeze()
+    gc.set_threshold(20_000)
+    try:
+        uvloop.run(run_process(role, directory))
+    except SecaggError as error:
+        logger.error("%s", error)
+        sys.exit(1)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,156 @@
+"""Blobs across nodes: stored on a majority of replicas, and fetched from any that has them."""
+
+import asyncio
+import logging
+from collections.abc import Coroutine, Iterator
+from typing import Any
+
+import aiohttp
+
+from secagg.configuration import NodeAddress
+from secagg.coordinator.peers import Peers
+from secagg.errors import SecaggError, UnavailableError
+from secagg.protocol.state import ClusterState
+from secagg.protocol.view import StateView, list_required_blobs
+from secagg.protocol.wire import BlobRef, BytesLike
+from secagg.storage.blobs import BlobStore
+
+logger = logging.getLogger(__name__)
+
+_HEDGE_SECONDS = 0.5
+_HEDGE_BYTES_PER_SECOND = 100e6
+_STALL_SECONDS = 30.0
+
+
+def get_blob_path(attempt: int, digest: bytes) -> str:
+    return f"/v1/blobs/{attempt}/{digest.hex()}"
+
+
+class BlobReplicator:
+    def __init__(self, local: BlobStore, peers: Peers) -> None:
+        self.local, self._peers = local, peers
+        self._loads: dict[bytes, asyncio.Task[memoryview]] = {}
+        self._background_tasks: set[asyncio.Task[None]] = set()
+
+    async def load_view(self, state: ClusterState, previous: StateView | None) -> StateView:
+        known = previous.blobs if previous else {}
+        required = list_required_blobs(state)
+        blobs = {blob.digest: known[blob.digest] for blob in required if blob.digest in known}
+        missing = [blob for blob in required if blob.digest not in blobs]
+        for blob, data in zip(missing, await asyncio.gather(*map(self.load, missing)), strict=True):
+            blobs[blob.digest] = data
+        return StateView(state, blobs, self._peers.config.authority_key, previous)
+
+    async def load(self, blob: BlobRef) -> memoryview:
+        """Return verified bytes, after repairing the local copy if it is missing or corrupt."""
+        if (task := self._loads.get(blob.digest)) is None:
+            task = self._loads[blob.digest] = asyncio.create_task(self._load(blob))
+            task.add_done_callback(lambda _: self._loads.pop(blob.digest))
+            task.add_done_callback(_consume_exception)
+        return await asyncio.shield(task)
+
+    async def _load(self, blob: BlobRef) -> memoryview:
+        data = await asyncio.to_thread(self.local.read_blob, blob.attempt, blob.digest)
+        if data is None:
+            # One process fetches while the others, which want the same blob, wait for the file.
+            async with self.local.lock_blob(blob):
+                if not self.local.has_blob(blob):
+                    name = self._peers.config.name
+                    sources = [node for node in self._peers.list_replicas() if node.name != name]
+                    await self._run_hedged(blob, (self._fetch(node, blob) for node in sources), 1)
+            data = await asyncio.to_thread(self.local.read_blob, blob.attempt, blob.digest)
+        if data is None:
+            raise UnavailableError(f"blob {blob.digest.hex()} was deleted")
+        return data
+
+    async def _fetch(self, node: NodeAddress, blob: BlobRef) -> None:
+        async with self._peers.client.open_response(
+            self._peers.get_worker_endpoint(node),
+            "GET",
+            get_blob_path(blob.attempt, blob.digest),
+            timeout_seconds=_STALL_SECONDS,
+        ) as response:
+            await self.receive(blob, response.content)
+
+    async def receive(self, blob: BlobRef, stream: aiohttp.StreamReader) -> None:
+        """Return only after the blob is durable on the local disk."""
+        with self.local.create_writer(blob) as writer:
+            async with asyncio.timeout(_STALL_SECONDS) as timeout:
+                async for chunk, _ in stream.iter_chunks():
+                    writer.write(chunk)
+                    timeout.reschedule(asyncio.get_running_loop().time() + _STALL_SECONDS)
+            await asyncio.to_thread(writer.commit)
+
+    async def store_on_majority(self, blob: BlobRef, data: BytesLike, *, everywhere: bool) -> None:
+        """Return once a majority of replicas has fsynced `data`.
+
+        With `everywhere`, copies to the rest continue afterwards, so `data` must never change.
+        """
+        replicas = self._peers.list_replicas()
+        copies = (self._store(replica, blob, data) for replica in replicas)
+        await self._run_hedged(blob, copies, len(replicas) // 2 + 1, run_all=everywhere)
+
+    async def _store(self, replica: NodeAddress, blob: BlobRef, data: BytesLike) -> None:
+        if replica.name == self._peers.config.name:
+            await asyncio.to_thread(self.local.write_known_blob, blob, data)
+            return
+        async with asyncio.timeout(_STALL_SECONDS + blob.size / 1e6):
+            await self._peers.client.request(
+                self._peers.get_worker_endpoint(replica),
+                "PUT",
+                get_blob_path(blob.attempt, blob.digest),
+                body=data,
+                timeout_seconds=_STALL_SECONDS,
+            )
+
+    async def _run_hedged(
+        self,
+        blob: BlobRef,
+        operations: Iterator[Coroutine[Any, Any, None]],
+        required_count: int,
+        *,
+        run_all: bool = False,
+    ) -> None:
+        """Start the next operation whenever one fails or the running ones are slow."""
+        running: set[asyncio.Task[None]] = set()
+        errors: list[str] = []
+        hedge_seconds = _HEDGE_SECONDS + blob.size / _HEDGE_BYTES_PER_SECOND
+
+        def start_next() -> bool:
+            if (operation := next(operations, None)) is not None:
+                running.add(task := asyncio.create_task(operation))
+                task.add_done_callback(_consume_exception)
+            return operation is not None
+
+        try:
+            while required_count > 0:
+                while (run_all or len(running) < required_count) and start_next():
+                    pass
+                if len(running) < required_count:
+                    raise UnavailableError(
+                        f"too few replicas for blob {blob.digest.hex()[:16]}: {'; '.join(errors)}"
+                    )
+                done, _ = await asyncio.wait(
+                    running, timeout=hedge_seconds, return_when=asyncio.FIRST_COMPLETED
+                )
+                if not done:
+                    start_next()
+                running -= done
+                for task in done:
+                    try:
+                        task.result()
+                        required_count -= 1
+                    except (SecaggError, OSError, aiohttp.ClientError) as error:
+                        errors.append(str(error) or type(error).__name__)
+        finally:
+            for task in running:
+                if run_all and required_count <= 0:
+                    self._background_tasks.add(task)
+                    task.add_done_callback(self._background_tasks.discard)
+                else:
+                    task.cancel()
+
+
+def _consume_exception(task: asyncio.Task[Any]) -> None:
+    if not task.cancelled() and (error := task.exception()):
+        logger.debug("blob transfer failed: %s", error)

@@ -1,0 +1,37 @@
+"""What every process of a node has: its view of the leader, its blobs and its peers."""
+
+from collections.abc import Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from secagg.configuration import NodeDirectory
+from secagg.coordinator.catalog import Catalog
+from secagg.coordinator.follower import Follower
+from secagg.coordinator.node import get_core_count
+from secagg.coordinator.peers import Peers
+from secagg.coordinator.replication import BlobReplicator
+from secagg.coordinator.staging import Staging
+from secagg.identity.tls import (
+    create_peer_client_context,
+    create_peer_server_context,
+    reload_certificates_forever,
+)
+from secagg.storage.blobs import BlobStore
+from secagg.transport.client import HttpClient
+
+
+class NodeServices:
+    def __init__(self, directory: NodeDirectory, *, is_worker: bool) -> None:
+        self.directory, self.config = directory, directory.config
+        self.peer_server_context = create_peer_server_context(directory)
+        self.peers = Peers(self.config, HttpClient(create_peer_client_context(directory)))
+        self.blobs = BlobReplicator(BlobStore(directory.blob_directory), self.peers)
+        self.follower = Follower(self.peers, self.blobs, is_worker=is_worker)
+        self.catalog = Catalog(self.peers, self.follower)
+        self.staging = Staging(directory.staging_directory)
+        self.compute_pool = ThreadPoolExecutor(get_core_count())
+        """For loops over the vector, which release the GIL."""
+
+    def list_loops(self) -> list[Coroutine[Any, Any, Any]]:
+        contexts = (self.peer_server_context, self.peers.client.ssl_context)
+        return [self.follower.run(), reload_certificates_forever(self.directory, contexts)]

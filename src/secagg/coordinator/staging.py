@@ -1,0 +1,82 @@
+"""Uploads on disk until their checkpoint commits: `RUN_SEQUENCE_NUMBER/POSITION.part|.done`.
+
+A site sends the same bytes at an offset every time, so concurrent writers of one file, such as a
+stale connection, a mirror and a resumed upload, cannot conflict. Nothing here is fsynced: a `.done`
+file passed its digest check, which a restarted core repeats.
+"""
+
+import os
+import shutil
+from dataclasses import dataclass
+from pathlib import Path
+
+from secagg.protocol.view import RunView
+
+
+@dataclass(frozen=True)
+class StagedUpload:
+    partial_path: Path
+    complete_path: Path
+
+    def get_size(self) -> int | None:
+        """Return None if the upload has no file."""
+        # The complete file is tried again in case a rename happened in between.
+        for path in (self.complete_path, self.partial_path, self.complete_path):
+            try:
+                return path.stat().st_size
+            except FileNotFoundError:
+                continue
+        return None
+
+    def open_partial(self) -> int:
+        self.partial_path.parent.mkdir(parents=True, exist_ok=True)
+        return os.open(self.partial_path, os.O_RDWR | os.O_CREAT, 0o600)
+
+    def read_range(self, offset: int, size: int) -> bytes:
+        for path in (self.partial_path, self.complete_path):
+            try:
+                with path.open("rb", buffering=0) as file:
+                    return os.pread(file.fileno(), size, offset)
+            except FileNotFoundError:
+                continue
+        return b""
+
+    def delete(self) -> None:
+        self.partial_path.unlink(missing_ok=True)
+        self.complete_path.unlink(missing_ok=True)
+
+
+class Staging:
+    def __init__(self, directory: Path) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        self._directory = directory
+
+    def _get_run_directory(self, run: RunView) -> Path:
+        return self._directory / str(run.context.descriptor.sequence_number)
+
+    def get_upload(self, run: RunView, position: int) -> StagedUpload:
+        directory = self._get_run_directory(run)
+        return StagedUpload(directory / f"{position}.part", directory / f"{position}.done")
+
+    def list_uploads(self, run: RunView) -> dict[int, bool]:
+        """Return whether each staged position is complete."""
+        try:
+            names = sorted(os.listdir(self._get_run_directory(run)), reverse=True)
+        except FileNotFoundError:
+            return {}
+        return {int(name[:-5]): name.endswith(".done") for name in names}
+
+    def has_room(self, run: RunView, upload_size: int, disk_fraction: float) -> bool:
+        """Whether all staged uploads and one more fit in `disk_fraction` of the usable space."""
+        positions = self.list_uploads(run)
+        reserved_size = (len(positions) + 1) * upload_size
+        free_size = shutil.disk_usage(self._directory).free
+        if reserved_size <= disk_fraction * free_size:
+            return True
+        staged_size = sum(self.get_upload(run, item).get_size() or 0 for item in positions)
+        return reserved_size <= (disk_fraction if positions else 1) * (free_size + staged_size)
+
+    def delete_runs_before(self, sequence_number: int) -> None:
+        for path in self._directory.iterdir():
+            if int(path.name) < sequence_number:
+                shutil.rmtree(path, ignore_errors=True)

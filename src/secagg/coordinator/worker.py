@@ -1,0 +1,80 @@
+"""A worker process: it terminates TLS for sites on the site port and for nodes on the peer port."""
+
+import asyncio
+
+from aiohttp import web
+
+from secagg.cluster.tasks import run_until_first_returns
+from secagg.coordinator.admission import Admission
+from secagg.coordinator.http import (
+    get_content_length,
+    parse_digest,
+    parse_integer,
+    send_bytes,
+    start_server,
+)
+from secagg.coordinator.mirroring import Mirroring
+from secagg.coordinator.queries import QueryHandlers
+from secagg.coordinator.replication import BlobReplicator
+from secagg.coordinator.services import NodeServices
+from secagg.coordinator.sessions import SessionHub
+from secagg.coordinator.unmasking import list_unmasking_routes
+from secagg.coordinator.uploads import UploadHandlers
+from secagg.identity.tls import create_site_server_context, reload_certificates_forever
+from secagg.protocol.wire import BlobRef
+from secagg.transport.errors import ErrorCode, RequestError
+
+
+def _list_blob_routes(blobs: BlobReplicator) -> list[web.RouteDef]:
+    async def send_blob(request: web.Request) -> web.StreamResponse:
+        attempt, digest = parse_integer(request, "attempt"), parse_digest(request, "digest")
+        data = await asyncio.to_thread(blobs.local.read_blob, attempt, digest)
+        if data is None:
+            raise RequestError(ErrorCode.NOT_FOUND, f"this node has no blob {digest.hex()}")
+        return await send_bytes(request, data)
+
+    async def receive_blob(request: web.Request) -> web.Response:
+        attempt, digest = parse_integer(request, "attempt"), parse_digest(request, "digest")
+        blob = BlobRef(attempt, digest, get_content_length(request, 2**62))
+        # Holding the lock keeps the other processes from fetching what is already arriving.
+        async with blobs.local.lock_blob(blob):
+            await blobs.receive(blob, request.content)
+        return web.Response()
+
+    path = "/v1/blobs/{attempt}/{digest}"
+    return [web.get(path, send_blob), web.put(path, receive_blob)]
+
+
+async def run_worker(services: NodeServices) -> None:
+    config = services.config
+    admission, mirroring = Admission(services.follower), Mirroring(services)
+    hub = SessionHub(services.follower, admission)
+    site_context = create_site_server_context(services.directory)
+    await start_server(
+        [
+            *_list_blob_routes(services.blobs),
+            *mirroring.list_routes(),
+            *list_unmasking_routes(services),
+        ],
+        config.listen_host,
+        config.listen_ports.peer,
+        services.peer_server_context,
+    )
+    await start_server(
+        [
+            web.get("/v1/session", hub.handle_session),
+            *UploadHandlers(services, admission, mirroring).list_routes(),
+            *QueryHandlers(services).list_routes(),
+        ],
+        config.listen_host,
+        config.listen_ports.site,
+        site_context,
+        middlewares=[admission.create_middleware()],
+        create_protocol=admission.create_protocol,
+    )
+    await run_until_first_returns(
+        *services.list_loops(),
+        hub.push_changes_forever(),
+        hub.expire_sessions_forever(),
+        reload_certificates_forever(services.directory, [site_context]),
+    )

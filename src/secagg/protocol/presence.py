@@ -1,0 +1,91 @@
+"""The leader's knowledge of which sites are connected, and how long to wait for the others.
+
+Sites are identified by roster index. A link is one worker's connection to the leader.
+"""
+
+from collections.abc import Collection
+from enum import StrEnum
+
+from secagg.protocol.messages import Report
+
+_EMPTY_REPORT = Report()
+
+
+class Departure(StrEnum):
+    STOPPED = "stopped"
+    SILENT = "silent"
+    BROKEN = "broken"
+    LINK_LOST = "link_lost"
+
+
+# In units of `Settings.silence_seconds`. A site that stopped has lost its keys. A silent one has
+# already had one unit to reconnect. After a lost link, the site may still have to notice the loss.
+_GRACE_BY_DEPARTURE = {
+    Departure.STOPPED: 0.0,
+    Departure.SILENT: 0.5,
+    Departure.BROKEN: 1.0,
+    Departure.LINK_LOST: 2.0,
+}
+
+
+class Presence:
+    def __init__(self, silence_seconds: float, now: float, *, is_takeover: bool) -> None:
+        self.silence_seconds = silence_seconds
+        self.last_arrival_at = now
+        self._links_by_site: dict[int, set[str]] = {}
+        self._sites_by_link: dict[str, set[int]] = {}
+        self._reports: dict[int, Report] = {}
+        self._departed_at: dict[int, float] = {}
+        self._awaited_until: dict[int, float] = {}
+        # A new leader has not heard of any site yet.
+        grace = _GRACE_BY_DEPARTURE[Departure.LINK_LOST] if is_takeover else 0.0
+        self._unknown_awaited_until = now + grace * silence_seconds
+
+    @property
+    def connected(self) -> Collection[int]:
+        return self._links_by_site.keys()
+
+    def count_sites(self, link: str) -> int:
+        return len(self._sites_by_link.get(link, ()))
+
+    def connect_site(self, link: str, index: int, now: float) -> None:
+        if index not in self._links_by_site and index not in self._departed_at:
+            self.last_arrival_at = now
+        self._links_by_site.setdefault(index, set()).add(link)
+        self._sites_by_link.setdefault(link, set()).add(index)
+
+    def disconnect_site(self, link: str, index: int, departure: Departure, now: float) -> None:
+        if index not in self._sites_by_link.get(link, ()):
+            return
+        self._sites_by_link[link].remove(index)
+        self._links_by_site[index].remove(link)
+        if not self._links_by_site[index]:
+            del self._links_by_site[index]
+            self._departed_at[index] = now
+            self._awaited_until[index] = now + _GRACE_BY_DEPARTURE[departure] * self.silence_seconds
+
+    def disconnect_link(self, link: str, now: float) -> None:
+        for index in list(self._sites_by_link.get(link, ())):
+            self.disconnect_site(link, index, Departure.LINK_LOST, now)
+        self._sites_by_link.pop(link, None)
+
+    def await_returning_sites(self, departed_since: float, now: float) -> None:
+        """Give sites that left during the last attempt a moment to return for the new one."""
+        for index, departed_at in self._departed_at.items():
+            if departed_at >= departed_since:
+                until = max(self._awaited_until[index], now + self.silence_seconds)
+                self._awaited_until[index] = until
+
+    def is_awaited(self, index: int, now: float) -> bool:
+        return index in self._links_by_site or now < self._awaited_until.get(
+            index, self._unknown_awaited_until
+        )
+
+    def has_departed_since(self, index: int, time: float) -> bool:
+        return self._departed_at.get(index, float("-inf")) >= time
+
+    def set_report(self, index: int, report: Report) -> None:
+        self._reports[index] = report
+
+    def get_report(self, index: int) -> Report:
+        return self._reports.get(index, _EMPTY_REPORT)

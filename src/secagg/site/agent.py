@@ -1,0 +1,130 @@
+"""A running site: it follows the head version, and takes part in the runs that sample it."""
+
+import asyncio
+import functools
+import logging
+
+from secagg.cluster.tasks import run_until_first_returns
+from secagg.configuration import ClientDirectory
+from secagg.errors import ProtocolError
+from secagg.protocol.messages import Report
+from secagg.site.connection import Connection, create_socket
+from secagg.site.downloads import Downloader
+from secagg.site.guard import Guard, open_guard
+from secagg.site.model_cache import DiskModelCache, ModelCache
+from secagg.site.observer import SiteObserver
+from secagg.site.runs import RunHandler
+from secagg.site.training import UpdateProducer
+from secagg.site.update_source import UpdateSource
+from secagg.site.uploads import Uploader
+from secagg.site.verification import VerificationCache
+from secagg.site.versions import VersionTracker
+from secagg.transport.client import NodeClient, SocketFactory
+from secagg.transport.errors import RequestError
+
+logger = logging.getLogger(__name__)
+
+
+class SiteAgent:
+    def __init__(
+        self,
+        directory: ClientDirectory,
+        produce_update: UpdateProducer,
+        *,
+        models: ModelCache | None = None,
+        observer: SiteObserver | None = None,
+        proxy: str | None = None,
+        socket_factory: SocketFactory | None = None,
+        verification_cache: VerificationCache | None = None,
+    ) -> None:
+        self._directory, self._produce_update, self._models = directory, produce_update, models
+        self._observer = observer or SiteObserver()
+        self._proxy, self._socket_factory = proxy, socket_factory
+        self._verification_cache = verification_cache or VerificationCache()
+
+    async def run(self, until_version: int | None = None) -> None:
+        socket_factory = functools.partial(create_socket, socket_factory=self._socket_factory)
+        with open_guard(self._directory.data_directory) as guard:
+            async with NodeClient(
+                self._directory, proxy=self._proxy, socket_factory=socket_factory
+            ) as client:
+                self._assemble(client, guard)
+                await run_until_first_returns(
+                    self._connection.run(),
+                    self._runs.run(),
+                    self._uploader.probe_when_sampled(),
+                    self._follow_head(until_version),
+                )
+
+    def _assemble(self, client: NodeClient, guard: Guard) -> None:
+        directory, observer = self._directory, self._observer
+        config, data_directory = directory.config, directory.data_directory
+        models = self._models or DiskModelCache(data_directory / "model")
+        self._connection = connection = Connection(
+            config.name, client, guard, observer, self._build_report
+        )
+        self._versions = VersionTracker(
+            config,
+            data_directory / "roster.bin",
+            connection,
+            guard,
+            self._verification_cache,
+            observer,
+        )
+        self._downloader = Downloader(
+            connection, models, observer, lambda: self._runs.is_model_needed
+        )
+        self._uploader = Uploader(connection, observer)
+        updates = UpdateSource(
+            config.name, connection, self._downloader, models, self._produce_update
+        )
+        self._runs = RunHandler(
+            directory, connection, guard, self._versions, updates, self._uploader, observer
+        )
+
+    def _build_report(self) -> Report:
+        status = self._connection.status
+        return Report(
+            run=status.run if status else None,
+            target_version=self._downloader.target_version,
+            download_bytes_left=self._downloader.bytes_left,
+            upload_bytes_left=self._runs.upload_bytes_left,
+            download_rate=self._downloader.meter.rate,
+            upload_rate=self._uploader.meter.rate,
+        )
+
+    async def _follow_head(self, until_version: int | None) -> None:
+        """Return once `until_version` is verified. An idle site fetches nothing."""
+        connection = self._connection
+
+        def get_goal() -> tuple[int, bytes] | None:
+            if (status := connection.status) is None:
+                return None
+            is_final = until_version is not None and status.head_version >= until_version
+            is_wanted = is_final or status.is_in_next_sample or self._runs.is_model_needed
+            return (status.head_version, status.head_digest) if is_wanted else None
+
+        async def reach_goal(version: int, digest: bytes) -> bool:
+            while True:
+                try:
+                    manifests = await self._versions.verify_version(version, digest)
+                    if until_version is not None and version >= until_version:
+                        return True
+                    await self._downloader.fetch_version(manifests)
+                    await asyncio.Event().wait()
+                except (ProtocolError, RequestError, OSError) as error:
+                    logger.error("cannot accept version %d: %s", version, error)
+                    if not isinstance(error, OSError):
+                        connection.move_to_next_node()
+                    await asyncio.sleep(connection.heartbeat_seconds)
+
+        async def wait_for_other_goal(goal: tuple[int, bytes] | None) -> bool:
+            await connection.changed.wait_until(lambda: get_goal() != goal)
+            return False
+
+        while True:
+            goal = get_goal()
+            if await run_until_first_returns(
+                wait_for_other_goal(goal), *([reach_goal(*goal)] if goal else [])
+            ):
+                return

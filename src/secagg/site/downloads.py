@@ -1,0 +1,115 @@
+"""Brings the site's model to the head version with the fewest bytes, resuming on any node."""
+
+import functools
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from secagg.concurrency import run_in_thread_to_completion
+from secagg.errors import ProtocolError
+from secagg.protocol.manifest import Manifest
+from secagg.protocol.messages import Endpoint
+from secagg.protocol.pacing import MIN_PACED_BYTES, PREFETCH_FRACTION, get_transfer_seconds
+from secagg.protocol.wire import BlobRef
+from secagg.site.connection import Connection
+from secagg.site.model_cache import ModelCache
+from secagg.site.observer import SiteObserver
+from secagg.site.rates import RateMeter
+
+_FIRST_PREFETCH_FRACTION = 1 / 128
+
+
+@dataclass(frozen=True)
+class _Step:
+    manifest: Manifest
+    blob: BlobRef
+
+    @property
+    def is_delta(self) -> bool:
+        return self.blob is self.manifest.delta
+
+
+class Downloader:
+    def __init__(
+        self,
+        connection: Connection,
+        models: ModelCache,
+        observer: SiteObserver,
+        is_model_needed: Callable[[], bool],
+    ) -> None:
+        self.meter = RateMeter()
+        self.target_version, self.bytes_left = 0, 0
+        self.held_digest: bytes | None = None
+        self._connection, self._models, self._observer = connection, models, observer
+        self._is_model_needed = is_model_needed
+
+    async def fetch_version(self, manifests: Sequence[Manifest]) -> None:
+        """Hold the last of `manifests`, which are consecutive and verified."""
+        held = await run_in_thread_to_completion(self._models.get_held_version)
+        self.held_digest = held[1] if held else None
+        steps = min(self._list_plans(manifests), key=self._count_missing_bytes)
+        self.target_version, self.bytes_left = (
+            manifests[-1].version,
+            self._count_missing_bytes(steps),
+        )
+        if self.meter.rate:
+            await self._connection.send_report()
+        for step in steps:
+            while (offset := self._models.get_downloaded_size(step.blob)) < step.blob.size:
+                await self._connection.changed.wait_until(
+                    lambda: self._is_model_needed() or self._should_prefetch(manifests[-1])
+                )
+                stop = step.blob.size
+                if not self._is_model_needed():
+                    # Pieces double, so that a fast link proves itself early and stops prefetching.
+                    piece_size = max(MIN_PACED_BYTES, int(stop * _FIRST_PREFETCH_FRACTION), offset)
+                    stop = min(stop, offset + piece_size)
+                await self._connection.call(functools.partial(self._download, step, stop))
+            install = self._models.install_delta if step.is_delta else self._models.install_model
+            self.held_digest = None
+            await run_in_thread_to_completion(functools.partial(install, step.manifest))
+            self.held_digest = step.manifest.model.digest
+        self._connection.changed.notify()
+
+    def _list_plans(self, manifests: Sequence[Manifest]) -> list[list[_Step]]:
+        plans, deltas = [], list[_Step]()
+        for manifest in reversed(manifests):
+            is_held = manifest.model.digest == self.held_digest
+            plans.append(deltas if is_held else [_Step(manifest, manifest.model), *deltas])
+            if manifest.delta is None:
+                break
+            deltas = [_Step(manifest, manifest.delta), *deltas]
+        return plans
+
+    def _count_missing_bytes(self, steps: Sequence[_Step]) -> int:
+        return sum(
+            max(0, step.blob.size - self._models.get_downloaded_size(step.blob)) for step in steps
+        )
+
+    def _should_prefetch(self, manifest: Manifest) -> bool:
+        """On a fast link, fetching the next version whole costs less than this one and a delta."""
+        status, size = self._connection.status, manifest.model.size
+        if status is None or size < MIN_PACED_BYTES:
+            return False
+        seconds = get_transfer_seconds(size, self.meter.rate)
+        return self.meter.rate == 0 or seconds > PREFETCH_FRACTION * status.round_seconds
+
+    async def _download(self, step: _Step, stop: int, endpoint: Endpoint) -> None:
+        offset = self._models.get_downloaded_size(step.blob)
+        if offset >= stop:
+            return
+        self.meter.start_transfer()
+        async with self._connection.client.open_response(
+            endpoint,
+            "GET",
+            f"/v1/versions/{step.manifest.version}/{'delta' if step.is_delta else 'model'}",
+            headers={"Range": f"bytes={offset}-{stop - 1}"},
+            timeout_seconds=max(10.0, 10 * self._connection.heartbeat_seconds),
+        ) as response:
+            if response.status != 206 or response.content_length != stop - offset:
+                raise ProtocolError(f"{endpoint.name} did not answer with the requested range")
+            async for chunk, _ in response.content.iter_chunks():
+                self._models.append_download(step.blob, chunk)
+                self.bytes_left = max(0, self.bytes_left - len(chunk))
+                self.meter.add_bytes(len(chunk))
+                self._observer.on_transferred(downloaded_bytes=len(chunk))
+        self.meter.finish_transfer()

@@ -1,0 +1,93 @@
+"""What a site must remember across restarts, so that a coordinator cannot make it repeat itself.
+
+Each method returns only after the new state is durable.
+"""
+
+import asyncio
+import contextlib
+import fcntl
+from collections.abc import Iterator
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from secagg.concurrency import run_in_thread_to_completion
+from secagg.errors import ConfigurationError, ProtocolError
+from secagg.protocol.descriptor import RunContext
+from secagg.protocol.manifest import Statement
+from secagg.protocol.wire import Document, decode, encode
+from secagg.storage.files import sync_directory, write_durably
+
+
+class GuardState(Document, frozen=True, kw_only=True):
+    policy_serial: int = 0
+    roster_serial: int = 0
+    run_sequence_number: int = -1
+    """The latest run for which this site created keys."""
+    statement: Statement | None = None
+    """The statement that this site accepted in that run."""
+    version: int = 0
+    version_digest: bytes | None = None
+    """The manifest digest of the highest verified version; None before version 1."""
+
+
+class Guard:
+    def __init__(self, path: Path) -> None:
+        self._path, self._lock = path, asyncio.Lock()
+        try:
+            self.state = decode(path.read_bytes(), GuardState) if path.exists() else GuardState()
+        except ProtocolError as error:
+            raise ConfigurationError(
+                f"cannot read {path}: {error}. Stop this site until the current attempt has "
+                "ended, then delete the file"
+            ) from None
+
+    async def _store(self, **changes: object) -> None:
+        async with self._lock:
+            state = replace(self.state, **changes)
+            if state != self.state:
+                await run_in_thread_to_completion(lambda: write_durably(self._path, encode(state)))
+                self.state = state
+
+    async def join_run(self, context: RunContext) -> None:
+        state, descriptor = self.state, context.descriptor
+        for name, value, minimum in (
+            ("policy serial", context.policy.serial, state.policy_serial),
+            ("roster serial", context.roster.serial, state.roster_serial),
+            ("base version", descriptor.base_version, state.version),
+            ("run sequence number", descriptor.sequence_number, state.run_sequence_number + 1),
+        ):
+            if value < minimum:
+                raise ProtocolError(f"{name} is {value}, expected at least {minimum}")
+        await self._store(
+            policy_serial=context.policy.serial,
+            roster_serial=context.roster.serial,
+            run_sequence_number=descriptor.sequence_number,
+            statement=None,
+        )
+
+    async def store_statement(self, statement: Statement) -> None:
+        await self._store(statement=statement)
+
+    async def store_version(self, version: int, digest: bytes) -> None:
+        if version > self.state.version:
+            await self._store(version=version, version_digest=digest)
+
+
+@contextlib.contextmanager
+def open_guard(data_directory: Path) -> Iterator[Guard]:
+    """Lock the directory: two processes of one site could post two sets of keys for one run."""
+    if not data_directory.exists():
+        data_directory.mkdir(mode=0o700, exist_ok=True)
+        sync_directory(data_directory.parent)
+    with (data_directory / "lock").open("wb") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise ConfigurationError(
+                f"another process already runs the site in {data_directory.parent}; stop it first"
+            ) from None
+        try:
+            yield Guard(data_directory / "guard.bin")
+        finally:
+            fcntl.flock(file, fcntl.LOCK_UN)  # A process forked by the trainer shares the lock.

@@ -1,0 +1,259 @@
+"""Answers the coordinator's requests: guard state and audit log first, then the network."""
+
+import asyncio
+import logging
+from dataclasses import dataclass
+from typing import NoReturn
+
+from secagg.cluster.tasks import run_until_first_returns
+from secagg.configuration import ClientDirectory
+from secagg.errors import ProtocolError, SecaggError
+from secagg.identity.certificates import load_identity_key
+from secagg.protocol.descriptor import Descriptor, RunContext, RunKind
+from secagg.protocol.membership import verify_policy
+from secagg.protocol.messages import (
+    Answer,
+    ConfirmRequest,
+    KeysRequest,
+    MemberKeys,
+    Request,
+    RevealRequest,
+    SharesRequest,
+    UploadRequest,
+    UploadState,
+    Withdrawal,
+    WithdrawalReason,
+)
+from secagg.protocol.pacing import get_transfer_seconds
+from secagg.protocol.participant import Participant
+from secagg.protocol.wire import compute_digest, decode
+from secagg.site.audit import AuditLog
+from secagg.site.connection import Connection
+from secagg.site.guard import Guard
+from secagg.site.observer import SiteObserver
+from secagg.site.update_source import TrainingResult, UpdateSource
+from secagg.site.uploads import Uploader, UploadTransfer
+from secagg.site.versions import VersionTracker
+
+logger = logging.getLogger(__name__)
+
+_MAX_PROBE_WAIT_FRACTION = 0.05
+"""Of `round_seconds`: how long the shares wait for the measurement of the uplink."""
+
+
+@dataclass
+class _Run:
+    participant: Participant
+    training: asyncio.Task[TrainingResult]
+    upload_task: asyncio.Task[None] | None = None
+    transfer: UploadTransfer | None = None
+    withdrawal: Withdrawal | None = None
+    has_revealed: bool = False
+
+    @property
+    def digest(self) -> bytes:
+        return self.participant.context.digest
+
+
+class RunHandler:
+    def __init__(
+        self,
+        directory: ClientDirectory,
+        connection: Connection,
+        guard: Guard,
+        versions: VersionTracker,
+        updates: UpdateSource,
+        uploader: Uploader,
+        observer: SiteObserver,
+    ) -> None:
+        self._config, self._identity_key = directory.config, load_identity_key(directory)
+        self._audit_log = AuditLog(directory.data_directory / "audit.jsonl")
+        self._connection, self._guard, self._versions = connection, guard, versions
+        self._updates, self._uploader, self._observer = updates, uploader, observer
+        self._run: _Run | None = None
+
+    def _get_current_run(self) -> _Run | None:
+        status = self._connection.status
+        return self._run if self._run and status and status.run == self._run.digest else None
+
+    @property
+    def is_model_needed(self) -> bool:
+        status, run = self._connection.status, self._get_current_run()
+        if status is None or status.run is None:
+            return False
+        # A site that is too late for the calibration still uploads in the main run.
+        is_main = run is not None and run.participant.context.descriptor.kind is RunKind.MAIN
+        return not (is_main and status.upload_state is UploadState.CLOSED)
+
+    @property
+    def upload_bytes_left(self) -> int | None:
+        run = self._get_current_run()
+        return run.transfer.bytes_left if run and run.transfer else None
+
+    async def run(self) -> NoReturn:
+        try:
+            await run_until_first_returns(self._answer_requests(), self._release_old_updates())
+            raise AssertionError
+        finally:
+            self._leave_run()
+            self._updates.discard_update()
+
+    def _leave_run(self) -> None:
+        if self._run is not None and self._run.upload_task is not None:
+            self._run.upload_task.cancel()
+        self._run = None
+
+    async def _release_old_updates(self) -> NoReturn:
+        while True:
+            await self._connection.changed.wait()
+            if (status := self._connection.status) is not None:
+                run = self._run
+                if run and run.participant.context.descriptor.base_version < status.head_version:
+                    self._leave_run()
+                self._updates.discard_update(before_version=status.head_version)
+
+    async def _answer_requests(self) -> NoReturn:
+        while True:
+            request = await self._connection.requests.get()
+            digest = (
+                compute_digest(request.descriptor)
+                if isinstance(request, KeysRequest)
+                else request.run
+            )
+            try:
+                answer = await self._answer(request, digest)
+            except (SecaggError, OSError) as error:
+                logger.error(
+                    "site %s refuses %s: %s", self._config.name, type(request).__name__, error
+                )
+                answer = Withdrawal(digest, WithdrawalReason.REFUSED_REQUEST)
+            if answer is not None:
+                await self._connection.send(answer)
+
+    async def _answer(self, request: Request, digest: bytes) -> Answer | None:
+        run = self._run if self._run and self._run.digest == digest else None
+        if isinstance(request, KeysRequest):
+            run = run or await self._join_run(request)
+        if run is None:
+            # The keys lived only in memory, so a restarted site sits the run out.
+            return Withdrawal(digest, WithdrawalReason.RESTARTED)
+        participant = run.participant
+        match request:
+            case KeysRequest():
+                return participant.answer_keys()
+            case SharesRequest():
+                answer = await asyncio.to_thread(participant.answer_shares, request)
+                await self._wait_for_upload_rate(run)
+                return answer
+            case UploadRequest():
+                await asyncio.to_thread(participant.accept_upload_request, request)
+                run.upload_task = run.upload_task or asyncio.create_task(self._upload(run, request))
+                return run.withdrawal
+            case MemberKeys():
+                await asyncio.to_thread(participant.accept_member_keys, request)
+                return None
+            case ConfirmRequest():
+                confirmation = participant.answer_confirm(request)
+                await self._store_statement(request)
+                return confirmation
+            case RevealRequest():
+                reveal = await asyncio.to_thread(participant.answer_reveal, request)
+                await self._store_statement(request)
+                if not run.has_revealed:
+                    self._audit_log.record(
+                        "reveal", participant.context, survivors=request.statement.survivors
+                    )
+                    run.has_revealed = True
+                return reveal
+
+    async def _store_statement(self, request: ConfirmRequest | RevealRequest) -> None:
+        if self._run is not None and self._guard.state.statement != request.statement:
+            await self._guard.store_statement(request.statement)
+            self._audit_log.record(
+                "confirm",
+                self._run.participant.context,
+                participants=request.statement.participants,
+                survivors=request.statement.survivors,
+            )
+
+    async def _join_run(self, request: KeysRequest) -> _Run | None:
+        descriptor = decode(request.descriptor, Descriptor)
+        if descriptor.sequence_number == self._guard.state.run_sequence_number:
+            return None
+        if descriptor.federation_id != self._config.federation_id:
+            raise ProtocolError("descriptor belongs to another federation")
+        if descriptor.policy_digest != compute_digest(request.signed_policy):
+            raise ProtocolError("policy does not match the descriptor")
+        policy = verify_policy(self._config.authority_key, request.signed_policy)
+        roster = await self._versions.get_roster(descriptor.roster_digest)
+        context = RunContext(request.descriptor, policy, roster)
+        position = context.position_by_index.get(roster.index_by_site_id.get(self._config.name, -1))
+        public_key = self._identity_key.public_key().public_bytes_raw()
+        if position is None or context.sites[position].identity_key != public_key:
+            raise ProtocolError("the sample does not hold this site with its identity key")
+        manifests = await self._versions.verify_version(
+            descriptor.base_version, descriptor.base_digest
+        )
+        await self._guard.join_run(context)
+        self._leave_run()
+        self._audit_log.record(
+            "keys", context, sample=descriptor.sample, base_digest=descriptor.base_digest.hex()
+        )
+        upload_seconds = get_transfer_seconds(manifests[-1].model.size, self._uploader.meter.rate)
+        training = self._updates.start_training(
+            manifests[-1], descriptor.attempt, request.seconds_left - upload_seconds
+        )
+        self._run = _Run(
+            Participant(context, position, self._identity_key, self._versions.verify), training
+        )
+        return self._run
+
+    async def _wait_for_upload_rate(self, run: _Run) -> None:
+        """The leader fixes the upload widths when the shares of a main run are in."""
+        status = self._connection.status
+        if status is not None and run.participant.context.descriptor.kind is RunKind.MAIN:
+            await self._uploader.wait_for_rate(_MAX_PROBE_WAIT_FRACTION * status.round_seconds)
+            await self._connection.send_report()
+
+    async def _upload(self, run: _Run, request: UploadRequest) -> None:
+        connection = self._connection
+
+        def is_wanted() -> bool:
+            status = connection.status
+            return (
+                status is not None
+                and status.run == run.digest
+                and status.upload_state is UploadState.PENDING
+            )
+
+        async def send_when_trained() -> WithdrawalReason:
+            if (result := await asyncio.shield(run.training)) is None:
+                return WithdrawalReason.TRAINING_FAILED
+            try:
+                upload = run.participant.create_upload(*result)
+                self._audit_log.record(
+                    "upload",
+                    run.participant.context,
+                    participants=request.participants,
+                    encoding_digest=compute_digest(request.encoding).hex(),
+                )
+                run.transfer = UploadTransfer(
+                    connection, self._observer, self._uploader.meter, run.digest, upload
+                )
+            except (SecaggError, OSError) as error:
+                logger.error("site %s refuses the upload: %s", self._config.name, error)
+                return WithdrawalReason.REFUSED_REQUEST
+            try:
+                # A new leader may withdraw a cut-off; the transfer then resumes.
+                while True:
+                    await connection.changed.wait_until(is_wanted)
+                    await run_until_first_returns(
+                        run.transfer.send_until_cancelled(),
+                        connection.changed.wait_until(lambda: not is_wanted()),
+                    )
+            except SecaggError as error:
+                logger.error("site %s stops its upload: %s", self._config.name, error)
+                return WithdrawalReason.TRAINING_FAILED
+
+        run.withdrawal = Withdrawal(run.digest, await send_when_trained())
+        await connection.send(run.withdrawal)

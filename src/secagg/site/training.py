@@ -1,0 +1,159 @@
+"""The user's trainer: how it is called, and how its result becomes an update."""
+
+import asyncio
+import concurrent.futures
+import math
+import operator
+import threading
+from collections.abc import Awaitable, Callable, Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from secagg.errors import SecaggError
+from secagg.protocol.model import DTYPES, Model, Segment, Tensor, split_range
+from secagg.protocol.update import MAX_SAMPLE_COUNT, Update
+
+_TILE_VALUES = 2**16
+
+
+@dataclass(frozen=True)
+class TrainContext:
+    site_id: str
+    version: int
+    """The base version: the number of the model that the trainer receives."""
+    deadline: float
+    """Unix time by which the trainer must return for the upload to arrive in time."""
+
+
+@dataclass(frozen=True, repr=False)
+class TrainResult:
+    model: Mapping[str, NDArray[Any]]
+    """The whole trained model. Do not modify the arrays until the trainer is called again."""
+    sample_count: int
+    metrics: Mapping[str, float] = field(default_factory=dict)
+    """Those named in the setting `metrics` are averaged under the masks."""
+
+
+Trainer = Callable[[dict[str, NDArray[Any]], TrainContext], TrainResult]
+UpdateProducer = Callable[[Model, TrainContext], Awaitable[Update]]
+
+
+class InvalidResultError(SecaggError):
+    """The trainer's result cannot enter the sum. The message never holds a trained value."""
+
+
+class TrainedUpdate:
+    def __init__(self, base: Model, result: TrainResult) -> None:
+        if not isinstance(result, TrainResult) or not isinstance(result.model, Mapping):
+            raise InvalidResultError(
+                f"trainer returned {type(result).__name__}, expected a TrainResult whose model "
+                "maps tensor names to arrays"
+            )
+        names = {tensor.name for tensor in base.tensors}
+        if result.model.keys() != names:
+            raise InvalidResultError(
+                f"trained model lacks tensors {sorted(names - result.model.keys())[:5]} and has "
+                f"unknown tensors {sorted(map(str, result.model.keys() - names))[:5]}"
+            )
+        self.sample_count = _validate_sample_count(result.sample_count)
+        self.metrics = _select_numeric_metrics(result.metrics or {})
+        self._base = base
+        self._values = [_flatten_tensor(item, result.model[item.name]) for item in base.tensors]
+        self.magnitudes = [self._measure_magnitude(index) for index in range(len(base.tensors))]
+
+    def read_segment(self, segment: Segment, output: NDArray[np.float64]) -> None:
+        trained = self._values[segment.tensor_index][segment.start : segment.stop]
+        base = self._base.get_values(segment.tensor_index)[segment.start : segment.stop]
+        if base.dtype.kind in "iu" and base.dtype.itemsize == 8:
+            # float64 cannot hold every 64-bit integer, so the difference is taken first.
+            distances = (np.maximum(trained, base) - np.minimum(trained, base)).view(np.uint64)
+            np.multiply(distances, np.where(trained < base, -1.0, 1.0), out=output)
+        else:
+            np.subtract(trained, base, out=output, dtype=np.float64)
+
+    def _measure_magnitude(self, index: int) -> float:
+        tensor, magnitude = self._base.tensors[index], 0.0
+        buffer = np.empty(min(tensor.size, _TILE_VALUES), dtype=np.float64)
+        for start, stop in split_range(tensor.size, _TILE_VALUES):
+            values = buffer[: stop - start]
+            with np.errstate(over="ignore", invalid="ignore"):
+                self.read_segment(Segment(index, start, stop, tensor.vector_offset + start), values)
+            largest, smallest = float(values.max()), float(values.min())
+            if not (math.isfinite(largest) and math.isfinite(smallest)):
+                raise InvalidResultError(f"tensor {tensor.name!r} holds NaN or infinity")
+            magnitude = max(magnitude, largest, -smallest)
+        return magnitude
+
+
+def _validate_sample_count(value: Any) -> int:
+    try:
+        count = (
+            int(value) if isinstance(value, float) and value.is_integer() else operator.index(value)
+        )
+    except TypeError:
+        count = 0
+    if not 1 <= count <= MAX_SAMPLE_COUNT:
+        raise InvalidResultError(f"sample_count must be an integer from 1 to {MAX_SAMPLE_COUNT}")
+    return count
+
+
+def _select_numeric_metrics(metrics: Mapping[str, Any]) -> dict[str, float]:
+    try:
+        return {name: float(value) for name, value in metrics.items()}
+    except (TypeError, ValueError, AttributeError):
+        raise InvalidResultError("metrics must map names to numbers") from None
+
+
+def _flatten_tensor(tensor: Tensor, trained: Any) -> NDArray[Any]:
+    values = np.asarray(trained)
+    if values.shape != tensor.shape:
+        raise InvalidResultError(
+            f"tensor {tensor.name!r} has shape {values.shape}, expected {tensor.shape}"
+        )
+    if values.dtype.newbyteorder("=") not in DTYPES.values():
+        raise InvalidResultError(
+            f"tensor {tensor.name!r} has dtype {values.dtype}, expected {tensor.dtype}"
+        )
+    if values.dtype != tensor.dtype:
+        # NumPy promotes silently, so another dtype is accepted where the model's can hold it.
+        with np.errstate(over="ignore", invalid="ignore"):
+            converted = values.astype(tensor.dtype)
+        if tensor.is_integer and not np.array_equal(converted, values):
+            raise InvalidResultError(
+                f"tensor {tensor.name!r} has values that are not {tensor.dtype}"
+            )
+        values = converted
+    return values.reshape(-1)
+
+
+class TrainerRunner:
+    """Runs the trainer in a daemon thread, one call at a time, so the site stays responsive."""
+
+    def __init__(self, trainer: Trainer) -> None:
+        self._trainer = trainer
+        self._lock = threading.Lock()
+
+    async def produce_update(self, model: Model, context: TrainContext) -> Update:
+        future: concurrent.futures.Future[Update] = concurrent.futures.Future()
+
+        def train() -> None:
+            with self._lock:
+                if not future.set_running_or_notify_cancel():
+                    return
+                try:
+                    future.set_result(
+                        TrainedUpdate(model, self._trainer(model.copy_arrays(), context))
+                    )
+                except InvalidResultError as error:
+                    future.set_exception(error)
+                except BaseException as error:
+                    # The wrapper also keeps SystemExit and StopIteration out of the event loop.
+                    wrapper = RuntimeError(f"trainer raised {type(error).__name__}")
+                    wrapper.__cause__ = error
+                    future.set_exception(wrapper)
+
+        threading.Thread(target=train, name="secagg-trainer", daemon=True).start()
+        return await asyncio.wrap_future(future)

@@ -1,0 +1,72 @@
+"""Trains once for each base version: a calibration, its main run and a retry share the update."""
+
+import asyncio
+import logging
+import time
+
+from secagg.errors import SecaggError
+from secagg.protocol.manifest import Manifest
+from secagg.protocol.model import Model
+from secagg.protocol.update import Update
+from secagg.site.connection import Connection
+from secagg.site.downloads import Downloader
+from secagg.site.model_cache import ModelCache
+from secagg.site.training import TrainContext, UpdateProducer
+
+logger = logging.getLogger(__name__)
+
+TrainingResult = tuple[Model, Update] | None
+"""None after a failure, which is logged."""
+
+
+class UpdateSource:
+    def __init__(
+        self,
+        site_id: str,
+        connection: Connection,
+        downloader: Downloader,
+        models: ModelCache,
+        produce_update: UpdateProducer,
+    ) -> None:
+        self._site_id, self._connection, self._downloader = site_id, connection, downloader
+        self._models, self._produce_update = models, produce_update
+        self._task: asyncio.Task[TrainingResult] | None = None
+        self._version, self._attempt, self._deadline = -1, 0, 0.0
+
+    def start_training(
+        self, base: Manifest, attempt: int, seconds_left: float
+    ) -> asyncio.Task[TrainingResult]:
+        task, self._deadline = self._task, time.time() + seconds_left
+        has_failed = task is not None and task.done() and task.result() is None
+        if (
+            task is None
+            or base.version != self._version
+            or (has_failed and attempt != self._attempt)
+        ):
+            self.discard_update()
+            task = asyncio.create_task(self._train(base))
+        self._task, self._version, self._attempt = task, base.version, attempt
+        return task
+
+    def discard_update(self, *, before_version: int | None = None) -> None:
+        if self._task is not None and (before_version is None or self._version < before_version):
+            self._task.cancel()
+            self._task = None
+
+    async def _train(self, base: Manifest) -> TrainingResult:
+        await self._connection.changed.wait_until(
+            lambda: self._downloader.held_digest == base.model.digest
+        )
+        model = self._models.get_model()
+        context = TrainContext(self._site_id, base.version, self._deadline)
+        try:
+            return model, await self._produce_update(model, context)
+        except Exception as error:
+            logger.error(
+                "site %s stays out of the sum on version %d: %s",
+                self._site_id,
+                base.version,
+                error,
+                exc_info=None if isinstance(error, SecaggError) else error.__cause__ or error,
+            )
+            return None

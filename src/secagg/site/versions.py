@@ -1,0 +1,122 @@
+"""Verified rosters and manifests. A site believes a version only after checking its certificate."""
+
+import asyncio
+from pathlib import Path
+
+from secagg.configuration import ClientConfig
+from secagg.errors import ProtocolError
+from secagg.protocol.chain import SignatureVerifier, get_roster_digest, verify_evidence, verify_link
+from secagg.protocol.manifest import Manifest
+from secagg.protocol.membership import Roster
+from secagg.protocol.wire import compute_digest, decode
+from secagg.site.connection import Connection
+from secagg.site.guard import Guard
+from secagg.site.observer import SiteObserver
+from secagg.site.verification import VerificationCache
+
+_RECENT_VERSION_COUNT = 4
+"""Beyond this many deltas the whole model is smaller."""
+_PAGE_SIZE = 1000
+
+
+class VersionTracker:
+    def __init__(
+        self,
+        config: ClientConfig,
+        roster_path: Path,
+        connection: Connection,
+        guard: Guard,
+        cache: VerificationCache,
+        observer: SiteObserver,
+    ) -> None:
+        self.verify: SignatureVerifier = cache.get_verifier()
+        self._config, self._roster_path, self._connection = config, roster_path, connection
+        self._guard, self._cache, self._observer = guard, cache, observer
+        self._rosters: dict[bytes, Roster] = {}
+        self._recent: tuple[bytes, list[Manifest]] = (b"", [])
+        self._version_lock, self._roster_lock = asyncio.Lock(), asyncio.Lock()
+
+    async def _fetch(self, path: str, **params: int) -> bytes:
+        client = self._connection.client
+        body = await self._connection.call(
+            lambda node: client.request(node, "GET", path, params=params)
+        )
+        self._observer.on_transferred(downloaded_bytes=len(body))
+        return body
+
+    async def get_roster(self, digest: bytes) -> Roster:
+        async with self._roster_lock:
+            if digest not in self._rosters:
+                data = self._roster_path.read_bytes() if self._roster_path.exists() else b""
+                is_cached = compute_digest(data) == digest
+                if not is_cached:
+                    data = await self._fetch(f"/v1/rosters/{digest.hex()}")
+                    if compute_digest(data) != digest:
+                        raise ProtocolError(f"roster does not match digest {digest.hex()}")
+                roster = self._cache.parse_roster(self._config.authority_key, data)
+                if not is_cached and roster.serial >= self._guard.state.roster_serial:
+                    self._roster_path.write_bytes(data)
+                self._rosters = {**dict(list(self._rosters.items())[-1:]), digest: roster}
+            return self._rosters[digest]
+
+    async def verify_version(self, version: int, digest: bytes) -> list[Manifest]:
+        """Return the recent manifests up to `version`, which becomes the highest seen."""
+        async with self._version_lock:
+            if version < self._guard.state.version:
+                raise ProtocolError(
+                    f"version {version} is older than version {self._guard.state.version}, "
+                    "which this site has seen"
+                )
+            if self._recent[0] != digest or self._recent[1][-1].version != version:
+                manifests = await self._fetch_chain(version, digest)
+                if version > self._guard.state.version:
+                    await self._verify_certificate(manifests[-1])
+                    await self._guard.store_version(version, digest)
+                self._recent = (digest, manifests)
+                self._observer.on_version_verified(manifests[-1], digest)
+            return self._recent[1]
+
+    async def _fetch_chain(self, version: int, digest: bytes) -> list[Manifest]:
+        """Check every link from the highest version seen, or from a recent one for a new site."""
+        known = self._guard.state
+        next_version = max(0, version + 1 - _RECENT_VERSION_COUNT)
+        if known.version_digest is not None:
+            next_version = min(next_version, known.version)
+        manifests: list[Manifest] = []
+        last_digest = None
+        while next_version <= version:
+            limit = min(_PAGE_SIZE, version + 1 - next_version)
+            page = decode(
+                await self._fetch("/v1/versions", start=next_version, limit=limit), list[bytes]
+            )
+            if not page:
+                await asyncio.sleep(0.1)  # The node's store lags behind its leader.
+            for encoded in page[:limit]:
+                manifest = decode(encoded, Manifest)
+                if last_digest is not None:
+                    verify_link(next_version - 1, last_digest, manifest)
+                last_digest = compute_digest(encoded)
+                is_known = next_version == known.version and known.version_digest is not None
+                if manifest.version != next_version or (
+                    is_known and last_digest != known.version_digest
+                ):
+                    raise ProtocolError(
+                        f"version {next_version} differs from the one that this site has seen; "
+                        "the version chain is forked"
+                    )
+                manifests = [*manifests[1 - _RECENT_VERSION_COUNT :], manifest]
+                next_version += 1
+        if last_digest != digest:
+            raise ProtocolError(
+                f"manifest of version {version} does not match digest {digest.hex()}"
+            )
+        return manifests
+
+    async def _verify_certificate(self, manifest: Manifest) -> None:
+        evidence = await self._fetch(f"/v1/versions/{manifest.version}/evidence")
+        roster = await self.get_roster(get_roster_digest(evidence))
+        if roster.federation_id != self._config.federation_id:
+            raise ProtocolError(f"version {manifest.version} belongs to another federation")
+        await asyncio.to_thread(
+            verify_evidence, manifest, evidence, roster, self._config.authority_key, self.verify
+        )
