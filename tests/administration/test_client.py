@@ -6,8 +6,9 @@ import pytest
 from secagg.administration.client import ClusterClient
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
 from secagg.protocol.operations import AllowRetry
+from secagg.site.guard import open_guard
 from tests.support.federations import create_small_federation
-from tests.support.mock_replica import MockReplica, serve_replicas
+from tests.support.mock_replica import MockReplica, run_operation
 
 MODEL = random.Random(1).randbytes(300_000)
 
@@ -24,17 +25,6 @@ def replicas(federation):
     for replica in replicas:
         replica.publish_version(MODEL)
     return replicas
-
-
-def run_operation(federation, replicas, operation, timeout_seconds=30):
-    async def serve_and_run():
-        async with (
-            serve_replicas(replicas),
-            ClusterClient(federation.path, timeout_seconds=timeout_seconds) as client,
-        ):
-            return await operation(client)
-
-    return asyncio.run(serve_and_run())
 
 
 def test_node_directory_is_refused(federation):
@@ -66,6 +56,14 @@ def test_changed_version_is_reported_as_fork(federation, replicas, later_version
     run_operation(federation, replicas[:1], ClusterClient.get_head)
     with pytest.raises(ProtocolError, match=r"version 2 differs .* forked"):
         run_operation(federation, replicas[1:2], ClusterClient.get_head)
+
+
+def test_version_seen_by_running_site_is_a_lower_bound(federation, replicas):
+    site = federation.get_site_directory("site-1")
+    with open_guard(site.data_directory) as guard:
+        asyncio.run(guard.store_version(2, bytes(32)))
+    with pytest.raises(UnavailableError, match="records version 2"):
+        run_operation(site, replicas, ClusterClient.get_head, timeout_seconds=2)
 
 
 def test_broken_link_is_refused(federation, replicas):

@@ -106,7 +106,7 @@ def test_operator_changes_settings_and_roster_while_training(start_command):
     run_command("retry", "allow", "federation")
     start_sites(start_command, ["federation/sites/site-4"])
     assert sorted(publish_next_version(4)["survivors"]) == ["site-1", "site-3", "site-4"]
-    assert "revoked" in read_error_output("model", "list", "federation/sites/site-2")
+    assert "not an enrolled site" in read_error_output("model", "list", "federation/sites/site-2")
     values = read_json_output("settings", "show", "federation")
     assert (values["sample_size"], values["max_versions"], values["round_seconds"]) == (3, 4, 60)
     report = read_json_output("model", "verify", "federation/sites/site-3")
@@ -157,6 +157,7 @@ def test_enrollment_by_request_and_replacement_of_a_replica(start_command):
     wait_for_status(lambda report: report["nodes"][0]["head_version"] == 1)
     nodes[1].kill()
     publish_next_version(2)
+    wait_for_status(lambda report: report["nodes"][0]["head_version"] == 2)
     nodes[2].kill()
 
     assert (

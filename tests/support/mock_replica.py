@@ -5,6 +5,7 @@ import contextlib
 
 from aiohttp import web
 
+from secagg.administration.client import ClusterClient
 from secagg.configuration import Genesis
 from secagg.identity.tls import create_site_server_context
 from secagg.protocol import wire
@@ -19,18 +20,22 @@ class MockReplica:
         self.settings = genesis.settings
         self.signed_policy, self.signed_roster = genesis.signed_policy, genesis.signed_roster
         self.manifests, self.models = [genesis.manifest], {}
+        self.evidence = [b""]
         self.commands, self.range_starts = [], []
         self.is_paused, self.accepts_commands, self.max_response_bytes = False, True, None
 
-    def publish_version(self, model):
+    def publish_version(self, model, evidence=b"", survivor_count=0):
         version = len(self.manifests)
         manifest = Manifest(
             version=version,
             previous_digest=wire.compute_digest(self.manifests[-1]),
             model=wire.create_blob_ref(version, model),
+            evidence=wire.create_blob_ref(version, evidence),
+            survivor_count=survivor_count,
         )
         self.manifests.append(wire.encode(manifest))
         self.models[version] = model
+        self.evidence.append(evidence)
 
     async def handle_request(self, request):
         if self.is_paused:
@@ -42,9 +47,10 @@ class MockReplica:
                 return web.Response(body=wire.encode(self._create_status()))
             case ["rosters", _]:
                 return web.Response(body=self.signed_roster)
-            case ["versions"]:
+            case ["versions" | "evidence" as kind]:
+                items = self.manifests if kind == "versions" else self.evidence
                 start, limit = int(request.query["start"]), int(request.query["limit"])
-                return web.Response(body=wire.encode(self.manifests[start : start + limit]))
+                return web.Response(body=wire.encode(items[start : start + limit]))
             case ["versions", version, "model"] if int(version) in self.models:
                 return await self._send_model(request, self.models[int(version)])
             case ["commands"] if self.accepts_commands:
@@ -96,3 +102,14 @@ async def serve_replicas(replicas):
             context = create_site_server_context(replica.node)
             await web.TCPSite(runner, "127.0.0.1", port, ssl_context=context).start()
         yield
+
+
+def run_operation(directory, replicas, operation, timeout_seconds=30):
+    async def serve_and_run():
+        async with (
+            serve_replicas(replicas),
+            ClusterClient(directory.path, timeout_seconds=timeout_seconds) as client,
+        ):
+            return await operation(client)
+
+    return asyncio.run(serve_and_run())

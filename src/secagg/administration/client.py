@@ -95,7 +95,7 @@ class ClusterClient:
     def _require_version(self, version: int, min_version: int) -> None:
         if version < min_version:
             raise UnavailableError(
-                f"a replica is at version {version}, but {self.watermark.path} "
+                f"a replica is at version {version}, but {self.directory.data_directory} "
                 f"records version {min_version}"
             )
 
@@ -115,7 +115,7 @@ class ClusterClient:
 
     async def get_head(self) -> EncodedManifest:
         """Return the newest manifest, never an older one than before. Works without a quorum."""
-        heads = []
+        heads, pins = [], self.watermark.list_pins()
 
         async def ask_replica(endpoint: Endpoint) -> None:
             head = await self.get_replica_head(endpoint)
@@ -132,11 +132,12 @@ class ClusterClient:
         version = head.manifest.version
         if any(other.manifest.version == version and other != head for other in heads):
             raise ProtocolError(f"replicas disagree on version {version}; the chain is forked")
-        self.watermark.verify_manifest(version, head.digest)
-        pinned_version = self.watermark.read_pinned_version()
-        if pinned_version is not None and pinned_version < version:
-            manifests = await self._list_manifests(pinned_version, head)
-            self.watermark.verify_manifest(pinned_version, manifests[0].digest)
+        for pinned_version, digest in pins:
+            if (await self._list_manifests(pinned_version, head))[0].digest != digest:
+                raise ProtocolError(
+                    f"version {pinned_version} differs from the one recorded in "
+                    f"{self.directory.data_directory}; the version chain is forked"
+                )
         self.watermark.advance(version, head.digest)
         return head
 

@@ -1,4 +1,4 @@
-"""The highest version that commands have reported for a client directory."""
+"""The highest version that a client directory has seen, through commands or as a running site."""
 
 import fcntl
 from dataclasses import dataclass
@@ -7,14 +7,15 @@ from pathlib import Path
 from secagg.configuration import ClientDirectory
 from secagg.errors import ProtocolError
 from secagg.protocol import wire
+from secagg.site.guard import Guard
 from secagg.storage.files import write_durably
 
 
 class _Record(wire.Document, frozen=True):
     highest_version: int = 0
-    pinned_version: int | None = None
-    pinned_digest: bytes | None = None
-    """The digest of the newest manifest seen. A status report has a version but no digest."""
+    """May exceed the pinned version, because a status report has no digest."""
+    pin: tuple[int, bytes] | None = None
+    """The version and the digest of the newest manifest seen."""
 
 
 @dataclass(frozen=True)
@@ -34,27 +35,24 @@ class Watermark:
             raise ProtocolError(f"{self.path} is corrupt ({error}); delete it") from None
 
     def read_version(self) -> int:
-        return self._read_record().highest_version
+        return max([self._read_record().highest_version, *(pin[0] for pin in self.list_pins())])
 
-    def read_pinned_version(self) -> int | None:
-        return self._read_record().pinned_version
-
-    def verify_manifest(self, version: int, digest: bytes) -> None:
-        record = self._read_record()
-        if version == record.pinned_version and digest != record.pinned_digest:
-            raise ProtocolError(
-                f"version {version} differs from the one recorded in {self.path}; "
-                "the version chain is forked, so contact the operator"
-            )
+    def list_pins(self) -> list[tuple[int, bytes]]:
+        """Return versions and manifest digests that every later chain must contain."""
+        pins = [pin] if (pin := self._read_record().pin) else []
+        site_state = Guard(self.directory.data_directory / "guard.bin").state
+        if site_state.version_digest:
+            pins.append((site_state.version, site_state.version_digest))
+        return pins
 
     def advance(self, version: int, digest: bytes | None = None) -> None:
         self.path.parent.mkdir(mode=0o700, exist_ok=True)
         with self.path.with_suffix(".lock").open("a") as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
             old = self._read_record()
-            pin: tuple[int | None, bytes | None] = (old.pinned_version, old.pinned_digest)
-            if digest and (old.pinned_version is None or version > old.pinned_version):
+            pin = old.pin
+            if digest and (pin is None or version > pin[0]):
                 pin = (version, digest)
-            record = _Record(max(version, old.highest_version), *pin)
+            record = _Record(max(version, old.highest_version), pin)
             if record != old:
                 write_durably(self.path, wire.encode(record))
