@@ -9,7 +9,7 @@ from secagg.simulation.partition_proxy import PartitionProxy
 @pytest.fixture
 def network():
     """This process is node "a". Yields the proxy and a function that connects to node "b"."""
-    proxy = PartitionProxy({os.getpgid(0): "a"}.get)
+    proxy = PartitionProxy(lambda: {os.getpgid(0): "a"})
     listener = socket.create_server(("127.0.0.1", 0))
     with socket.create_server(("127.0.0.1", 0)) as server:
         proxy.forward_port("b", listener, server.getsockname()[1])

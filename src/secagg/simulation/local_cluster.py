@@ -238,12 +238,11 @@ class LocalCluster:
     def _get_snapshot_path(self, name: str, label: str) -> Path:
         return self.federation_directory / "snapshots" / name / label
 
-    def _get_node_name(self, group_id: int) -> str | None:
-        processes = self._processes.copy()
-        return next((name for name in processes if processes[name].pid == group_id), None)
+    def _get_node_names(self) -> dict[int, str]:
+        return {process.pid: name for name, process in self._processes.copy().items()}
 
     def _start_proxy(self) -> PartitionProxy:
-        proxy = PartitionProxy(self._get_node_name)
+        proxy = PartitionProxy(self._get_node_names)
         addresses = {}
         for name, node in self.nodes.items():
             ports = {"site": node.config.address.ports.site}

@@ -5,33 +5,28 @@ partition heals, as they do when TCP retransmits.
 """
 
 import contextlib
-import os
 import socket
 import threading
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
 
-import psutil
-
 from secagg.administration.ports import LOOPBACK_HOST
+from secagg.simulation.socket_owner import find_peer_group
 
 _BUFFER_BYTES = 256 * 1024
 
 
 @dataclass(eq=False)
 class _Connection:
-    ports: tuple[int, int]
-    """The client's port and the advertised port."""
     destination_name: str
     sockets: list[socket.socket]
-    is_identified: bool = False
     source_name: str | None = None
 
 
 class PartitionProxy:
-    def __init__(self, get_node_name: Callable[[int], str | None]) -> None:
-        """`get_node_name` maps a process group ID to the node that runs in it."""
-        self._get_node_name = get_node_name
+    def __init__(self, get_node_names: Callable[[], Mapping[int, str]]) -> None:
+        """`get_node_names` returns the name of each running node by its process group ID."""
+        self._get_node_names = get_node_names
         self._condition = threading.Condition()
         self._isolated_names: frozenset[str] = frozenset()
         self._connections: set[_Connection] = set()
@@ -45,8 +40,6 @@ class PartitionProxy:
     def set_isolated_nodes(self, node_names: Collection[str]) -> None:
         """Cut each of `node_names` off from every other node, and heal all other paths."""
         with self._condition:
-            if node_names:
-                self._identify_sources()
             self._isolated_names = frozenset(node_names)
             self._condition.notify_all()
 
@@ -60,24 +53,9 @@ class PartitionProxy:
                 for endpoint in connection.sockets:
                     _shut_down(endpoint, socket.SHUT_RDWR)
 
-    def _identify_sources(self) -> None:
-        """Scanning the socket table is slow, so it is done only for a partition, and in bulk."""
-        owners = {
-            (entry.laddr.port, entry.raddr.port): entry.pid
-            for entry in psutil.net_connections("tcp4")
-            if entry.laddr and entry.raddr
-        }
-        for connection in self._connections:
-            if not connection.is_identified and (process_id := owners.get(connection.ports)):
-                with contextlib.suppress(ProcessLookupError):
-                    connection.source_name = self._get_node_name(os.getpgid(process_id))
-            connection.is_identified = True
-
     def _is_blocked(self, connection: _Connection) -> bool:
         if not self._isolated_names:
             return False
-        if not connection.is_identified:
-            self._identify_sources()
         # An unknown source has closed its socket already, and may have been an isolated node.
         names = {connection.source_name, connection.destination_name}
         return None in names or (len(names) == 2 and not names.isdisjoint(self._isolated_names))
@@ -89,9 +67,7 @@ class PartitionProxy:
     def _accept_connections(self, name: str, listener: socket.socket, target_port: int) -> None:
         with contextlib.suppress(OSError):
             while True:
-                client, (_, client_port) = listener.accept()
-                ports = (client_port, client.getsockname()[1])
-                connection = _Connection(ports, name, [client, socket.socket()])
+                connection = _Connection(name, [listener.accept()[0], socket.socket()])
                 _start_thread(self._serve_connection, connection, target_port)
 
     def _serve_connection(self, connection: _Connection, target_port: int) -> None:
@@ -100,6 +76,8 @@ class PartitionProxy:
             self._connections.add(connection)
         with client, server:
             with contextlib.suppress(OSError):
+                names = self._get_node_names()
+                connection.source_name = names.get(find_peer_group(client, names) or 0)
                 self._wait_for_path(connection)
                 server.connect((LOOPBACK_HOST, target_port))
                 for endpoint in connection.sockets:

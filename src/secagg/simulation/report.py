@@ -68,9 +68,7 @@ class _AttemptReporter:
         self._transfers = _group_by_attempt(list_events(events.BytesTransferred))
         self._upload_times = {
             (item.run, item.site): item.time for item in list_events(events.UploadEnding)
-        } | {
-            (item.run, item.site): item.time for item in list_events(events.UploadReceived)
-        }
+        } | {(item.run, item.site): item.time for item in list_events(events.UploadReceived)}
         self._manifests, self._read_times = history.get_manifests(), history.get_first_read_times()
         for record in history.list_records():
             if record.version:
