@@ -69,7 +69,7 @@ async def write_stream(
             )
         checked_at = loop.time()
         async with asyncio.timeout(stall_seconds) as timeout:
-            async for chunk, _ in stream.iter_chunks():
+            async for chunk in stream.iter_any():
                 on_chunk(chunk)
                 remaining = memoryview(chunk)
                 while remaining:

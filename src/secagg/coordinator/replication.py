@@ -76,7 +76,7 @@ class BlobReplicator:
         """Return only after the blob is durable on the local disk."""
         with self.local.create_writer(blob) as writer:
             async with asyncio.timeout(_STALL_SECONDS) as timeout:
-                async for chunk, _ in stream.iter_chunks():
+                async for chunk in stream.iter_any():
                     writer.write(chunk)
                     timeout.reschedule(asyncio.get_running_loop().time() + _STALL_SECONDS)
             await asyncio.to_thread(writer.commit)

@@ -107,7 +107,7 @@ class Downloader:
         ) as response:
             if response.status != 206 or response.content_length != stop - offset:
                 raise ProtocolError(f"{endpoint.name} did not answer with the requested range")
-            async for chunk, _ in response.content.iter_chunks():
+            async for chunk in response.content.iter_any():
                 self._models.append_download(step.blob, chunk)
                 self.bytes_left = max(0, self.bytes_left - len(chunk))
                 self.meter.add_bytes(len(chunk))

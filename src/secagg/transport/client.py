@@ -48,7 +48,7 @@ def translate_network_errors(endpoint: Endpoint) -> Iterator[None]:
 
 async def read_limited(stream: aiohttp.StreamReader, max_bytes: int) -> bytes:
     chunks, size = [], 0
-    async for chunk, _ in stream.iter_chunks():
+    async for chunk in stream.iter_any():
         size += len(chunk)
         if size > max_bytes:
             raise ProtocolError(f"body exceeds the limit of {max_bytes} bytes")
