@@ -11,7 +11,7 @@ from secagg.administration.directories import FederationDirectory
 from secagg.cluster.etcd_binary import require_etcd
 from secagg.cluster.etcd_process import runs_etcd_member
 from secagg.cluster.processes import start_process
-from secagg.cluster.tasks import run_until_first_returns
+from secagg.concurrency import run_until_first_returns
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError, SecaggError
 from secagg.identity.certificates import get_expiry

@@ -29,8 +29,8 @@ from secagg.cluster.peers import PeerClient, serve_peers
 from secagg.cluster.processes import STABLE_RUN_SECONDS, RestartBackoff
 from secagg.cluster.scrub import wait_for_corruption
 from secagg.cluster.status import StatusWriter, SupervisorState
-from secagg.cluster.tasks import repeat_forever, retry_until_available, run_until_first_returns
 from secagg.cluster.witness import Witness
+from secagg.concurrency import repeat_forever, retry_until_available, run_until_first_returns
 from secagg.configuration import NodeDirectory
 from secagg.errors import UnavailableError
 from secagg.identity.tls import (

@@ -10,7 +10,7 @@ from secagg.cluster.guarded_disk import lock_node_directory
 from secagg.cluster.member import ReplicaMember
 from secagg.cluster.processes import run_child
 from secagg.cluster.status import StatusWriter, SupervisorState
-from secagg.cluster.tasks import run_until_first_returns
+from secagg.concurrency import run_until_first_returns
 from secagg.configuration import NodeDirectory
 
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)

@@ -12,8 +12,7 @@ from typing import NoReturn
 
 from aiohttp import web
 
-from secagg.cluster.tasks import retry_until_available, run_until_first_returns
-from secagg.concurrency import wait_for_event
+from secagg.concurrency import retry_until_available, run_until_first_returns, wait_for_event
 from secagg.coordinator.link_messages import CheckpointResult
 from secagg.coordinator.services import NodeServices
 from secagg.errors import UnavailableError

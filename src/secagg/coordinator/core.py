@@ -3,7 +3,7 @@
 from aiohttp import web
 
 from secagg.cluster.local_store import open_local_store
-from secagg.cluster.tasks import run_until_first_returns
+from secagg.concurrency import run_until_first_returns
 from secagg.coordinator.accumulator import Accumulator
 from secagg.coordinator.http import start_server
 from secagg.coordinator.leadership import Leadership

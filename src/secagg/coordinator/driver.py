@@ -7,8 +7,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import NoReturn
 
-from secagg.cluster.tasks import retry_until_available
-from secagg.concurrency import wait_for_event
+from secagg.concurrency import retry_until_available, wait_for_event
 from secagg.coordinator.link_messages import CheckpointResult, Hints
 from secagg.coordinator.links import LinkHub
 from secagg.coordinator.publication import Publication, pass_gate

@@ -9,8 +9,7 @@ from typing import NoReturn
 
 import aiohttp
 
-from secagg.cluster.tasks import repeat_forever, run_until_first_returns
-from secagg.concurrency import Notifier
+from secagg.concurrency import Notifier, repeat_forever, run_until_first_returns
 from secagg.configuration import NodeAddress
 from secagg.coordinator.clock import ClusterClock
 from secagg.coordinator.link_messages import (

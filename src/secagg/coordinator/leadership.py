@@ -11,7 +11,7 @@ from typing import NoReturn
 
 from aiohttp import web
 
-from secagg.cluster.tasks import repeat_forever, run_until_first_returns
+from secagg.concurrency import repeat_forever, run_until_first_returns
 from secagg.configuration import Genesis
 from secagg.coordinator.driver import Driver
 from secagg.coordinator.http import create_response, parse_integer, read_body

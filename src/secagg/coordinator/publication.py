@@ -9,7 +9,7 @@ import os
 import time
 from collections.abc import Callable
 
-from secagg.cluster.tasks import retry_until_available
+from secagg.concurrency import retry_until_available
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.unmasking import derive_pairwise_masks, remove_masks
 from secagg.protocol import transitions

@@ -10,7 +10,7 @@ import logging
 from collections.abc import AsyncIterator
 from typing import NoReturn
 
-from secagg.cluster.tasks import repeat_forever, run_until_first_returns
+from secagg.concurrency import repeat_forever, run_until_first_returns
 from secagg.coordinator.queries import MAX_PAGE_SIZE
 from secagg.coordinator.services import NodeServices
 from secagg.errors import UnavailableError

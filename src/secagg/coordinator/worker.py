@@ -4,7 +4,7 @@ import asyncio
 
 from aiohttp import web
 
-from secagg.cluster.tasks import run_until_first_returns
+from secagg.concurrency import run_until_first_returns
 from secagg.coordinator.admission import Admission
 from secagg.coordinator.http import (
     get_content_length,

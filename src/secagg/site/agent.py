@@ -4,7 +4,7 @@ import asyncio
 import functools
 import logging
 
-from secagg.cluster.tasks import run_until_first_returns
+from secagg.concurrency import run_until_first_returns
 from secagg.configuration import ClientDirectory
 from secagg.errors import ProtocolError
 from secagg.protocol.messages import Report

@@ -11,8 +11,7 @@ from typing import Any, NoReturn, TypeVar
 
 import aiohttp
 
-from secagg.cluster.tasks import run_until_first_returns
-from secagg.concurrency import Notifier
+from secagg.concurrency import Notifier, run_until_first_returns
 from secagg.errors import ProtocolError, UnavailableError
 from secagg.protocol.messages import (
     Endpoint,

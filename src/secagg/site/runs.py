@@ -5,7 +5,7 @@ import logging
 from dataclasses import dataclass
 from typing import NoReturn
 
-from secagg.cluster.tasks import run_until_first_returns
+from secagg.concurrency import run_until_first_returns
 from secagg.configuration import ClientDirectory
 from secagg.errors import ProtocolError, SecaggError
 from secagg.identity.certificates import load_identity_key
