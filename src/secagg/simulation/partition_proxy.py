@@ -1,114 +1,127 @@
 """TCP port forwarding between nodes, with partitions that behave as a black hole.
 
 Across a partition no byte, FIN or RST is delivered. Established connections continue after the
-partition heals, as they do when TCP retransmits.
+partition heals, as they do when TCP retransmits. The proxy runs on its own thread.
 """
 
+import asyncio
 import contextlib
+import functools
 import socket
 import threading
-from collections.abc import Callable, Collection, Mapping
-from dataclasses import dataclass
+from collections.abc import Callable, Collection, Coroutine, Mapping
+from typing import Any
+
+import uvloop
 
 from secagg.administration.ports import LOOPBACK_HOST
-from secagg.simulation.socket_owner import find_peer_group
+from secagg.concurrency import Notifier
+from secagg.simulation.socket_owner import SocketOwners
 
 _BUFFER_BYTES = 256 * 1024
+_POLL_SECONDS = 0.05
 
-
-@dataclass(eq=False)
-class _Connection:
-    destination_name: str
-    sockets: list[socket.socket]
-    source_name: str | None = None
+Route = frozenset[str | None]
+"""The names of both ends. None is a source that exited before it was identified."""
 
 
 class PartitionProxy:
     def __init__(self, get_node_names: Callable[[], Mapping[int, str]]) -> None:
         """`get_node_names` returns the name of each running node by its process group ID."""
-        self._get_node_names = get_node_names
-        self._condition = threading.Condition()
+        self._owners = SocketOwners(get_node_names)
         self._isolated_names: frozenset[str] = frozenset()
-        self._connections: set[_Connection] = set()
-        self._listeners: list[socket.socket] = []
+        self._changed = Notifier()
+        self._servers: list[asyncio.Server] = []
+        self._connection_tasks: set[asyncio.Task[None]] = set()
+        self._loop = uvloop.new_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
+        self._thread.start()
 
     def forward_port(self, node_name: str, listener: socket.socket, target_port: int) -> None:
         """Take ownership of `listener`, and forward its connections to the node."""
-        self._listeners.append(listener)
-        _start_thread(self._accept_connections, node_name, listener, target_port)
+
+        async def start_server() -> None:
+            accept = functools.partial(self._accept_connection, node_name, target_port)
+            self._servers.append(
+                await asyncio.start_server(accept, sock=listener, backlog=1024, limit=_BUFFER_BYTES)
+            )
+
+        self._run_on_loop(start_server())
 
     def set_isolated_nodes(self, node_names: Collection[str]) -> None:
         """Cut each of `node_names` off from every other node, and heal all other paths."""
-        with self._condition:
-            self._isolated_names = frozenset(node_names)
-            self._condition.notify_all()
+        self._isolated_names = frozenset(node_names)
+        self._loop.call_soon_threadsafe(self._changed.notify)
 
     def close(self) -> None:
-        for listener in self._listeners:
-            _shut_down(listener, socket.SHUT_RDWR)
-            listener.close()
-        self.set_isolated_nodes(())
-        with self._condition:
-            for connection in self._connections:
-                for endpoint in connection.sockets:
-                    _shut_down(endpoint, socket.SHUT_RDWR)
+        async def cancel_connections() -> None:
+            for server in self._servers:
+                server.close()
+            for task in self._connection_tasks:
+                task.cancel()
+            await asyncio.gather(*self._connection_tasks, return_exceptions=True)
 
-    def _is_blocked(self, connection: _Connection) -> bool:
-        if not self._isolated_names:
-            return False
-        # An unknown source has closed its socket already, and may have been an isolated node.
-        names = {connection.source_name, connection.destination_name}
-        return None in names or (len(names) == 2 and not names.isdisjoint(self._isolated_names))
+        self._run_on_loop(cancel_connections())
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+        self._loop.close()
 
-    def _wait_for_path(self, connection: _Connection) -> None:
-        with self._condition:
-            self._condition.wait_for(lambda: not self._is_blocked(connection))
+    def _run_on_loop(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
 
-    def _accept_connections(self, name: str, listener: socket.socket, target_port: int) -> None:
-        with contextlib.suppress(OSError):
-            while True:
-                connection = _Connection(name, [listener.accept()[0], socket.socket()])
-                _start_thread(self._serve_connection, connection, target_port)
+    def _is_open(self, route: Route) -> bool:
+        if None in route:
+            return not self._isolated_names
+        return len(route) == 1 or route.isdisjoint(self._isolated_names)
 
-    def _serve_connection(self, connection: _Connection, target_port: int) -> None:
-        client, server = connection.sockets
-        with self._condition:
-            self._connections.add(connection)
-        with client, server:
-            with contextlib.suppress(OSError):
-                names = self._get_node_names()
-                connection.source_name = names.get(find_peer_group(client, names) or 0)
-                self._wait_for_path(connection)
-                server.connect((LOOPBACK_HOST, target_port))
-                for endpoint in connection.sockets:
-                    endpoint.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                reverse_thread = _start_thread(self._copy_stream, connection, server, client)
-                self._copy_stream(connection, client, server)
-                reverse_thread.join()
-            with self._condition:
-                self._connections.discard(connection)
-
-    def _copy_stream(
-        self, connection: _Connection, source: socket.socket, destination: socket.socket
+    def _accept_connection(
+        self, name: str, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
-        buffer = memoryview(bytearray(_BUFFER_BYTES))
+        task = asyncio.create_task(self._serve_connection(name, port, reader, writer))
+        self._connection_tasks.add(task)
+        task.add_done_callback(self._connection_tasks.discard)
+
+    async def _serve_connection(
+        self, name: str, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            addresses = map(writer.get_extra_info, ("peername", "sockname"))
+            route = frozenset((name, await self._owners.find_owner(*addresses)))
+            early_data = b""
+            while not self._is_open(route):
+                with contextlib.suppress(TimeoutError):
+                    data = await asyncio.wait_for(reader.read(_BUFFER_BYTES), _POLL_SECONDS)
+                    if not data:
+                        return  # The client gave up, as it would after unanswered SYNs.
+                    early_data += data
+            node_reader, node_writer = await asyncio.open_connection(
+                LOOPBACK_HOST, port, limit=_BUFFER_BYTES
+            )
+            with contextlib.closing(node_writer):
+                node_writer.write(early_data)
+                await asyncio.gather(
+                    self._copy_stream(route, reader, node_writer),
+                    self._copy_stream(route, node_reader, writer),
+                )
+
+    async def _copy_stream(
+        self, route: Route, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        async def wait_for_route() -> None:
+            while not self._is_open(route):
+                await self._changed.wait()
+
         try:
-            while size := source.recv_into(buffer):
-                self._wait_for_path(connection)
-                destination.sendall(buffer[:size])
-            direction = socket.SHUT_WR
+            while True:
+                data = await reader.read(_BUFFER_BYTES)
+                await wait_for_route()
+                if writer.is_closing():
+                    return
+                if not data:
+                    writer.write_eof()
+                    return
+                writer.write(data)
+                await writer.drain()
         except OSError:
-            direction = socket.SHUT_RDWR
-        self._wait_for_path(connection)
-        _shut_down(destination, direction)
-
-
-def _shut_down(endpoint: socket.socket, direction: int) -> None:
-    with contextlib.suppress(OSError):
-        endpoint.shutdown(direction)
-
-
-def _start_thread(function: Callable[..., None], *arguments: object) -> threading.Thread:
-    thread = threading.Thread(target=function, args=arguments, daemon=True)
-    thread.start()
-    return thread
+            await wait_for_route()
+            writer.close()

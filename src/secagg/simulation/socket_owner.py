@@ -1,10 +1,11 @@
-"""The process group that owns the other end of a loopback TCP connection."""
+"""The process group that owns one end of a loopback TCP connection."""
 
+import asyncio
 import contextlib
 import os
 import socket
 import struct
-from collections.abc import Collection
+from collections.abc import Callable, Mapping
 
 import psutil
 
@@ -17,29 +18,47 @@ _INODE_OFFSET = _HEADER.size + 68
 _ALL_BITS = 0xFFFFFFFF
 
 
-def find_peer_group(connection: socket.socket, group_ids: Collection[int]) -> int | None:
-    """Return the one of `group_ids` that holds the peer's socket, or None if none does."""
-    link_target = f"socket:[{_find_peer_inode(connection)}]"
-    candidates = []
+Address = tuple[str, int]
+
+
+class SocketOwners:
+    def __init__(self, get_names: Callable[[], Mapping[int, str]]) -> None:
+        """`get_names` returns the name of each process group that is searched."""
+        self._get_names = get_names
+        self._names_by_link: dict[str, str] = {}
+        self._scan_lock = asyncio.Lock()
+
+    async def find_owner(self, local_address: Address, remote_address: Address) -> str | None:
+        """Return the name of the group that holds the socket, or None if none does."""
+        if not (inode := _find_inode(local_address, remote_address)):
+            return None
+        link_target = f"socket:[{inode}]"
+        async with self._scan_lock:  # One scan serves all connections that wait for it.
+            if link_target not in self._names_by_link and _find_inode(
+                local_address, remote_address
+            ):
+                self._names_by_link = await asyncio.to_thread(_scan_descriptors, self._get_names())
+            return self._names_by_link.get(link_target)
+
+
+def _scan_descriptors(names: Mapping[int, str]) -> dict[str, str]:
+    names_by_link = {}
     for process_id in psutil.pids():
         with contextlib.suppress(OSError):
-            if (group_id := os.getpgid(process_id)) in group_ids:
+            if name := names.get(os.getpgid(process_id)):
                 directory = f"/proc/{process_id}/fd"
-                candidates.append((group_id, directory, os.listdir(directory)))
-    # Workers, which hold thousands of site connections, are searched last.
-    for group_id, directory, names in sorted(candidates, key=lambda item: len(item[2])):
-        for name in reversed(names):
-            with contextlib.suppress(OSError):
-                if os.readlink(f"{directory}/{name}") == link_target:
-                    return group_id
-    return None
+                for descriptor in os.listdir(directory):
+                    with contextlib.suppress(OSError):
+                        names_by_link[os.readlink(f"{directory}/{descriptor}")] = name
+    return names_by_link
 
 
-def _find_peer_inode(connection: socket.socket) -> int | None:
-    (peer_host, peer_port), (host, port) = connection.getpeername(), connection.getsockname()
+def _find_inode(local_address: Address, remote_address: Address) -> int:
+    """Return 0 if the socket is closed."""
+    (host, port), (remote_host, remote_port) = local_address, remote_address
     request = (
         struct.pack("=BBxxI", socket.AF_INET, socket.IPPROTO_TCP, _ALL_BITS)
-        + struct.pack("!HH16s16s", peer_port, port, *map(socket.inet_aton, (peer_host, host)))
+        + struct.pack("!HH16s16s", port, remote_port, *map(socket.inet_aton, (host, remote_host)))
         + struct.pack("=III", 0, _ALL_BITS, _ALL_BITS)
     )
     header = _HEADER.pack(_HEADER.size + len(request), _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST, 0, 0)
@@ -47,5 +66,5 @@ def _find_peer_inode(connection: socket.socket) -> int | None:
         netlink.send(header + request)
         response = netlink.recv(4096)
     if _HEADER.unpack_from(response)[1] != _SOCK_DIAG_BY_FAMILY:
-        return None
+        return 0
     return int(struct.unpack_from("=I", response, _INODE_OFFSET)[0])

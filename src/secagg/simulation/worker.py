@@ -1,6 +1,7 @@
 """Entry point of a worker process: a site host, a shaping proxy or a part of the oracle."""
 
 import asyncio
+import contextlib
 import os
 import socket
 import sys
@@ -65,7 +66,8 @@ async def _run_worker(descriptor: int) -> None:
     elif isinstance(task, CompareVersion):
         await _run_oracle(channel, task)
     channel.close()
-    await channel.wait_closed()
+    with contextlib.suppress(ConnectionError):
+        await channel.wait_closed()
 
 
 if __name__ == "__main__":
