@@ -11,13 +11,14 @@ from typing import Annotated
 
 import typer
 
-from secagg.cli import authority, control, initialize, models, nodes, simulate, sites, status
+from secagg.cli import authority, control, demo, initialize, models, nodes, simulate, sites, status
 from secagg.cli.options import LogFormat, LogLevel, create_group
 from secagg.cli.output import print_error
 from secagg.errors import SecaggError
 from secagg.logs import configure_logging
 
 app = create_group("Replicated, dropout-tolerant secure aggregation for federated training.")
+app.command("demo")(demo.start_demo)
 app.command("init")(initialize.initialize_federation)
 app.command("status")(status.show_status)
 app.command("simulate")(simulate.simulate_scenario)
@@ -54,8 +55,8 @@ def apply_global_options(
     ] = False,
 ) -> None:
     configure_logging(log_format=log_format, log_level=log_level)
-    if context.invoked_subcommand not in ("site", "demo"):
-        # Only trainers use BLAS. Its idle threads would spin on every core when NumPy is imported.
+    if context.invoked_subcommand != "site":
+        # Only users' trainers gain from BLAS. Its idle threads would spin on every core.
         os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 

@@ -1,0 +1,139 @@
+"""The demo's sites: production agents on one event loop, with scripted dropouts."""
+
+import asyncio
+import functools
+from collections import defaultdict
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from secagg.administration.directories import FederationDirectory
+from secagg.concurrency import Notifier, run_until_first_returns
+from secagg.demo.oracle import PlaintextUpdate
+from secagg.forecaster import Model, SiteData, train_model
+from secagg.protocol import messages, wire
+from secagg.protocol.descriptor import Descriptor, RunKind
+from secagg.protocol.model import Model as StoredModel
+from secagg.protocol.update import Update
+from secagg.site.agent import SiteAgent
+from secagg.site.observer import SiteObserver
+from secagg.site.training import TrainContext, TrainerRunner, TrainResult
+
+DROPOUT_PERIOD = 10
+"""Every tenth site is lost in a round, and the selection rotates with the version."""
+
+
+@dataclass
+class RoundProgress:
+    """The main run that produces one version. Keys and members are site IDs."""
+
+    updates: dict[str, PlaintextUpdate] = field(default_factory=dict)
+    uploading_sites: set[str] = field(default_factory=set)
+    committed_sites: set[str] = field(default_factory=set)
+    lost_sites: set[str] = field(default_factory=set)
+
+
+class SiteGroup:
+    """Half of the uploads for `held_version` wait for `release_uploads`.
+
+    This makes a fault hit the middle of that round on a machine of any speed.
+    """
+
+    def __init__(
+        self, federation: FederationDirectory, datasets: Mapping[str, SiteData], held_version: int
+    ) -> None:
+        self._federation, self._datasets, self._held_version = federation, datasets, held_version
+        self.rounds: dict[int, RoundProgress] = defaultdict(RoundProgress)
+        self.changed = Notifier()
+        self.head_version = 0
+        self._uploads_released = asyncio.Event()
+        # Concurrent trainers would contend for the GIL and delay the sites' heartbeats.
+        self._training_lock = asyncio.Lock()
+
+    async def run_sites(self) -> None:
+        await run_until_first_returns(*map(self._run_site, self._datasets))
+
+    async def wait_until_half_committed(self) -> None:
+        committed_sites = self.rounds[self._held_version].committed_sites
+        await self.changed.wait_until(lambda: 2 * len(committed_sites) >= len(self._datasets))
+
+    def release_uploads(self) -> None:
+        self._uploads_released.set()
+
+    async def admit_upload(self, site_id: str, version: int) -> None:
+        uploading_sites = self.rounds[version].uploading_sites
+        is_held = version == self._held_version and 2 * len(uploading_sites) >= len(self._datasets)
+        if is_held and site_id not in uploading_sites:
+            await self._uploads_released.wait()
+        uploading_sites.add(site_id)
+
+    def record_commit(self, site_id: str, version: int) -> bool:
+        """Return whether the site is lost now."""
+        progress = self.rounds[version]
+        progress.committed_sites.add(site_id)
+        if (self._datasets[site_id].site_index - version) % DROPOUT_PERIOD == 0:
+            progress.lost_sites.add(site_id)
+        self.changed.notify()
+        return site_id in progress.lost_sites
+
+    def record_head(self, version: int) -> None:
+        if version > self.head_version:
+            self.head_version = version
+            self.changed.notify()
+
+    async def _run_site(self, site_id: str) -> None:
+        """A lost site restarts from its directory once the round is published without it."""
+        runner = TrainerRunner(self._train)
+
+        async def produce_update(model: StoredModel, context: TrainContext) -> Update:
+            async with self._training_lock:
+                return await runner.produce_update(model, context)
+
+        while True:
+            observer = _DropoutObserver(self, site_id)
+            agent = SiteAgent(
+                self._federation.get_site_directory(site_id), produce_update, observer=observer
+            )
+            await run_until_first_returns(agent.run(), observer.is_lost.wait())
+            await self.changed.wait_until(functools.partial(self._is_published, observer.version))
+
+    def _is_published(self, version: int) -> bool:
+        return self.head_version >= version
+
+    def _train(self, model: Model, context: TrainContext) -> TrainResult:
+        data = self._datasets[context.site_id]
+        trained, loss = train_model(model, data, seed=context.version)
+        update = PlaintextUpdate(model, trained, data.record_count)
+        self.rounds[context.version + 1].updates[context.site_id] = update
+        return TrainResult(trained, data.record_count, {"loss": loss})
+
+
+class _DropoutObserver(SiteObserver):
+    def __init__(self, group: SiteGroup, site_id: str) -> None:
+        self._group, self._site_id = group, site_id
+        self._main_run: bytes | None = None
+        self.version = 0
+        self.is_lost = asyncio.Event()
+
+    def on_received(self, message: messages.NodeMessage) -> None:
+        if isinstance(message, messages.KeysRequest):
+            descriptor = wire.decode(message.descriptor, Descriptor)
+            if descriptor.kind is RunKind.MAIN:
+                self._main_run = wire.compute_digest(message.descriptor)
+                self.version = descriptor.base_version + 1
+        elif isinstance(message, messages.Status):
+            self._group.record_head(message.head_version)
+            if (
+                self._main_run
+                and message.run == self._main_run
+                and message.upload_state is messages.UploadState.COMMITTED
+                and self._group.record_commit(self._site_id, self.version)
+            ):
+                self.is_lost.set()
+
+    async def before_send(self, message: messages.SiteMessage) -> None:
+        if self.is_lost.is_set():
+            await asyncio.Future()  # The group cancels the agent.
+
+    async def before_upload_chunk(self, run: bytes, offset: int, size: int) -> None:
+        if run == self._main_run:
+            await self._group.admit_upload(self._site_id, self.version)
