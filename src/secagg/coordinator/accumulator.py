@@ -8,6 +8,7 @@ import asyncio
 import logging
 import secrets
 import time
+from collections.abc import Iterable
 from typing import NoReturn
 
 from aiohttp import web
@@ -26,6 +27,7 @@ from secagg.storage.blobs import map_file
 logger = logging.getLogger(__name__)
 
 _POLL_SECONDS = 0.25
+_MAX_BATCH_COUNT = 8
 _MIN_CHECKPOINT_SECONDS = 0.1
 _CHECKPOINT_BYTES_PER_SECOND = 8e6
 """Checkpoints are spaced so that they replicate no more than this, unless the leader hurries."""
@@ -72,7 +74,8 @@ class Accumulator:
             while True:
                 await wait_for_event(self._should_scan, min(_POLL_SECONDS, running_sum.get_delay()))
                 self._should_scan.clear()
-                await asyncio.to_thread(running_sum.add_staged_uploads)
+                while await asyncio.to_thread(running_sum.add_staged_uploads):
+                    pass
                 if running_sum.get_delay() <= 0:
                     await running_sum.commit_checkpoint()
 
@@ -87,7 +90,8 @@ class _RunningSum:
         self._sequence_number = 0
         self._members: set[int] = set()
         self._foreign_members: set[int] = set()
-        self._uncommitted: dict[int, memoryview] = {}
+        self._uncommitted: dict[int, bytes] = {}
+        """The share bundles of the members that no committed checkpoint holds yet."""
         self._uncommitted_since = 0.0
         self._committed: Checkpoint | None = None
 
@@ -100,31 +104,37 @@ class _RunningSum:
             ):
                 upload.delete()
 
-    def add_staged_uploads(self) -> None:
+    def add_staged_uploads(self) -> bool:
+        """Add one batch, and return whether more may be waiting."""
         staging, run = self._services.staging, self.run
-        uploads = {}
+        positions = []
         for position, is_complete in staging.list_uploads(run).items():
             if position in self._uncommitted:
                 continue
             upload = staging.get_upload(run, position)
-            if (
-                run.committed[position]
-                or position in self._members
-                or position in self._foreign_members
-            ):
+            is_counted = position in self._members or position in self._foreign_members
+            if run.committed[position] or is_counted:
                 upload.delete()
-            elif is_complete:
-                data = map_file(upload.complete_path)
-                if len(data) == self._format.get_upload_size(position):
-                    uploads[position] = data
-                else:
-                    upload.delete()
-        if uploads:
-            self._sum.add_uploads(uploads)
+            elif is_complete and len(positions) < _MAX_BATCH_COUNT:
+                positions.append(position)
+        if positions:
             if not self._uncommitted:
                 self._uncommitted_since = time.monotonic()
-            self._members |= uploads.keys()
-            self._uncommitted |= uploads
+            self._uncommitted |= self._add_uploads(positions)
+            self._members.update(positions)
+        return len(positions) == _MAX_BATCH_COUNT
+
+    def _add_uploads(self, positions: Iterable[int], *, subtract: bool = False) -> dict[int, bytes]:
+        """Return each upload's share bundle. The files are mapped only during this call."""
+        staging = self._services.staging
+        uploads = {
+            item: map_file(staging.get_upload(self.run, item).complete_path) for item in positions
+        }
+        self._sum.add_uploads(uploads, subtract=subtract)
+        return {
+            position: bytes(self._format.split_upload(position, upload)[2])
+            for position, upload in uploads.items()
+        }
 
     def get_delay(self) -> float:
         """Return the seconds until the next checkpoint is due."""
@@ -150,16 +160,14 @@ class _RunningSum:
         else:
             duplicates = {item: self._uncommitted.pop(item) for item in result.duplicates}
             logger.info("subtracting %d uploads that another node committed", len(duplicates))
-            await asyncio.to_thread(self._sum.add_uploads, duplicates, subtract=True)
+            await asyncio.to_thread(self._add_uploads, duplicates, subtract=True)
             self._members -= duplicates.keys()
             self._foreign_members |= duplicates.keys()
 
     async def _replicate_checkpoint(self) -> Checkpoint:
         attempt, size, blobs = self.run.attempt.number, self.run.context.size, self._services.blobs
         positions = sorted(self._uncommitted)
-        table = encode_share_table(
-            [self._format.split_upload(item, self._uncommitted[item])[2] for item in positions]
-        )
+        table = encode_share_table([self._uncommitted[position] for position in positions])
         table_blob = create_blob_ref(attempt, table)
         sum_blob = await asyncio.to_thread(create_blob_ref, attempt, self._sum.data)
         await asyncio.gather(

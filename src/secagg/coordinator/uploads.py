@@ -18,6 +18,7 @@ from secagg.coordinator.http import (
 from secagg.coordinator.mirroring import Mirroring, get_open_run, write_stream
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.staging import StagedUpload
+from secagg.coordinator.upload_queue import UploadQueue
 from secagg.errors import UnavailableError
 from secagg.protocol.messages import MAX_PROBE_BYTES, UploadProgress
 from secagg.protocol.view import RunView
@@ -30,11 +31,16 @@ _FAST_DISK_FRACTION = 0.25
 _SLOW_DISK_FRACTION = 0.7
 _SLOW_UPLOAD_FRACTION = 0.1
 """Of `round_seconds`."""
+_QUEUE_FRACTION = 0.25
+"""Of the upload window. After this, no upload waits for a core."""
+_MAX_QUEUE_SECONDS = 15.0
+_MIN_QUEUED_BYTES = 4 * 2**20
 
 
 class UploadHandlers:
     def __init__(self, services: NodeServices, admission: Admission, mirroring: Mirroring) -> None:
         self._services, self._admission, self._mirroring = services, admission, mirroring
+        self._queue = UploadQueue()
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -60,23 +66,35 @@ class UploadHandlers:
     async def begin_upload(self, request: web.Request) -> web.Response:
         """Reserve disk space, and tell the site at which offset to continue."""
         run, position = await self._authorize(request)
-        staging, size = self._services.staging, run.upload_format.get_upload_size(position)
-        upload = staging.get_upload(run, position)
+        size = run.upload_format.get_upload_size(position)
+        upload = self._services.staging.get_upload(run, position)
         sent_size = parse_integer(request, "sent", default=0)
         if upload.get_size() is None:
             rate = parse_integer(request, "rate", default=0)
             is_slow = 0 < rate * _SLOW_UPLOAD_FRACTION * run.attempt.settings.round_seconds < size
-            fraction = _SLOW_DISK_FRACTION if is_slow or sent_size else _FAST_DISK_FRACTION
-            if not staging.has_room(run, size, fraction):
-                if not staging.list_uploads(run):
-                    raise UnavailableError(f"the disk has no room for an upload of {size} bytes")
-                raise RequestError(ErrorCode.BUSY, "the staging area is full; try again shortly")
+            await self._reserve_space(run, size, is_urgent=is_slow or sent_size > 0)
             os.close(upload.open_partial())
         if sent_size > (upload.get_size() or 0):
             await self._mirroring.recover_upload(run, position)
         return create_response(
             UploadProgress(upload.get_size() or 0, upload.complete_path.exists())
         )
+
+    async def _reserve_space(self, run: RunView, size: int, *, is_urgent: bool) -> None:
+        staging, settings = self._services.staging, run.attempt.settings
+        queue_until = run.attempt.opened_at + _QUEUE_FRACTION * settings.upload_window_seconds
+        queue_seconds = queue_until - self._services.follower.clock.get_time()
+        if not is_urgent and size >= _MIN_QUEUED_BYTES and queue_seconds > 0:
+            try:
+                async with asyncio.timeout(min(queue_seconds, _MAX_QUEUE_SECONDS)):
+                    await self._queue.wait_for_turn()
+            except TimeoutError:
+                raise RequestError(ErrorCode.BUSY, "other uploads are ahead; try again") from None
+        if staging.has_room(run, size, _SLOW_DISK_FRACTION if is_urgent else _FAST_DISK_FRACTION):
+            return
+        if staging.list_uploads(run):
+            raise RequestError(ErrorCode.BUSY, "the staging area is full; try again shortly")
+        raise UnavailableError(f"the disk has no room for an upload of {size} bytes")
 
     async def receive_upload(self, request: web.Request) -> web.Response:
         """The body is everything from `offset` to the end."""
@@ -103,7 +121,7 @@ class UploadHandlers:
 
         if offset:
             await asyncio.to_thread(_hash_prefix, upload, offset, hash_chunk)
-        with self._mirroring.watch_upload(run, position):
+        with self._queue.track_upload(), self._mirroring.watch_upload(run, position):
             await write_stream(
                 self._services.follower, run, upload, offset, request.content, hash_chunk
             )

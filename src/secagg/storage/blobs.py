@@ -17,6 +17,7 @@ from collections.abc import AsyncIterator, Collection
 from pathlib import Path
 from types import TracebackType
 from typing import Self
+from weakref import WeakValueDictionary
 
 from blake3 import blake3
 
@@ -28,6 +29,7 @@ logger = logging.getLogger(__name__)
 
 VERIFICATION_VALID_SECONDS = 60.0
 MAX_VERIFICATION_COUNT = 1024
+_FileKey = tuple[bytes, int, int, int]
 
 
 def map_file(path: Path) -> memoryview:
@@ -73,7 +75,9 @@ class BlobWriter:
 class BlobStore:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
-        self._verified_at: dict[tuple[bytes, int, int, int], float] = {}
+        self._verified_at: dict[_FileKey, float] = {}
+        # Concurrent readers share one mapping, and so its page faults.
+        self._mappings: WeakValueDictionary[_FileKey, mmap.mmap] = WeakValueDictionary()
 
     def get_path(self, attempt: int, digest: bytes) -> Path:
         return self.directory / str(attempt) / digest.hex()
@@ -122,10 +126,13 @@ class BlobStore:
         path = self.get_path(attempt, digest)
         try:
             status = path.stat()
-            data = map_file(path)
+            key = (digest, status.st_ino, status.st_size, status.st_ctime_ns)
+            mapping = self._mappings.get(key)
+            data = map_file(path) if mapping is None else memoryview(mapping)
         except FileNotFoundError:
             return None
-        key = (digest, status.st_ino, status.st_size, status.st_ctime_ns)
+        if isinstance(data.obj, mmap.mmap):
+            self._mappings[key] = data.obj
         now = time.monotonic()
         if now - self._verified_at.get(key, float("-inf")) > VERIFICATION_VALID_SECONDS:
             if compute_digest(data) != digest:
