@@ -16,6 +16,7 @@ from secagg.protocol.precision import (
     Scales,
     derive_calibrated_scales,
     derive_scales,
+    get_narrowing_bias,
     get_worst_noise,
     plan_rounding,
 )
@@ -105,6 +106,8 @@ def decode_version(
     if rounding.coarse_tensor_names:
         return fail_for_scale("small", rounding.coarse_tensor_names)
     result = base.allocate_successor()
+    dropped_bits = [encoding.dropped_bits[position] for position in survivor_positions]
+    bias = get_narrowing_bias(dropped_bits)
 
     def decode_block(block: tuple[int, int]) -> tuple[int, tuple[bytes, ...]]:
         start, stop = block
@@ -117,17 +120,18 @@ def decode_version(
                 part[:] = 0
             elif base.tensors[index].is_integer:
                 base_values = base.get_values(index)[segment.start : segment.stop]
-                means = part * encoding.steps[index] / sample_count
+                means = (part - bias) * encoding.steps[index] / sample_count
                 part[:] = _round_integer_means(means, base_values)
             else:
-                values = part * (encoding.steps[index] / rounding.delta_steps[index] / sample_count)
+                values = part - bias
+                values *= encoding.steps[index] / rounding.delta_steps[index] / sample_count
                 np.copyto(part, np.rint(values, out=values), casting="unsafe")
         apply_block(base, result, rounding.delta_steps, start, integers)
         return checksum, compress_block(integers)
 
     blocks = list(map_blocks(decode_block, split_range(len(words), BLOCK_VALUES)))
     if sum(checksum for checksum, _ in blocks) % CHECKSUM_PRIME != totals.vector_checksum:
-        noise = get_worst_noise([encoding.dropped_bits[index] for index in survivor_positions])
+        noise = get_worst_noise(dropped_bits)
         names = list_tensors_above(2.0 ** (encoding.modulus_bits - 1) - noise)
         return fail_for_scale("large", names) if names else _CHECKSUM_FAILURE
     return DecodedVersion(

@@ -79,6 +79,11 @@ def get_worst_noise(dropped_bits: Sequence[int]) -> float:
     return len(dropped_bits) + sum(2.0 ** (bits - 1) for bits in dropped_bits if bits)
 
 
+def get_narrowing_bias(dropped_bits: Sequence[int]) -> float:
+    """Return the mean, in steps, of the summed errors: each narrow site rounds its ties upward."""
+    return sum(bits > 0 for bits in dropped_bits) / 2
+
+
 def get_expected_noise(dropped_bits: Sequence[int]) -> float:
     """Return the error, in steps, that about one value in 500 million exceeds."""
     variance = (1.3 * len(dropped_bits) + sum(4.0**bits for bits in dropped_bits if bits)) / 12
@@ -132,7 +137,8 @@ def plan_steps(
         if tensor.is_integer:
             # Powers of two up to 1 represent `sample_count * update` exactly.
             finest = _round_mantissa(_INTEGER_NOISE * step_per_error, 1, upward=False)
-            step = _round_mantissa(magnitude * step_per_magnitude, 1, upward=True)
+            step = magnitude * step_per_magnitude
+            step = _round_mantissa(step, 1 if step <= 1 else 4, upward=True)
             steps.append(max(step, finest, MIN_STEP if any(dropped_bits) else 1.0))
             continue
         finest = largest * _RELATIVE_NOISE_BY_ITEMSIZE[tensor.dtype.itemsize] * step_per_error
@@ -191,7 +197,11 @@ def plan_rounding(
             if has_slow_downloads:
                 allowance = 2 * (0.97 * NARROW_TOLERANCE * magnitude - noise)
                 delta_step = max(delta_step, _round_mantissa(allowance, 4, upward=False))
-            excess_error = noise + delta_step / 2 - _get_ulp(tensor, largest_values[index]) * 0.49
+            excess_noise = noise - _get_ulp(tensor, largest_values[index]) * 0.49
+            if excess_noise + delta_step / 2 > tolerance * reference:
+                # Four more bits a value in this delta cost less than an abort.
+                delta_step = _round_mantissa(noise / 32, 1, upward=False)
+            excess_error = excess_noise + delta_step / 2
             storage_error = _get_ulp(tensor, largest_values[index] + magnitude) * 0.51
             bounds.append(worst_noise * unit + delta_step / 2 + storage_error)
         delta_steps.append(delta_step)
@@ -204,5 +214,5 @@ def plan_rounding(
 
 def _get_ulp(tensor: Tensor, value: float) -> float:
     limits = tensor.float_limits
-    exponent = math.frexp(value)[1] - 1 if value else limits.minexp
+    exponent = math.frexp(min(value, float(limits.max)))[1] - 1 if value else limits.minexp
     return float(np.ldexp(1.0, max(exponent, limits.minexp) - limits.nmant))
