@@ -5,6 +5,7 @@ of 2^16 sites, so adding trailers adds their fields, and nothing but those total
 """
 
 import math
+import os
 from collections.abc import Sequence
 from dataclasses import dataclass
 from fractions import Fraction
@@ -22,7 +23,8 @@ MASK_WORD_OFFSET = 2**48
 """The trailer's mask starts at this word of each keystream, beyond any vector."""
 
 _COUNT_BYTES = 10
-_CHECKSUM_BYTES = 10
+_BLINDING_BYTES = 16
+_CHECKSUM_BYTES = 8 + _BLINDING_BYTES + 2
 _METRIC_FRACTION_BITS = 64
 _METRIC_LIMIT = 2**63
 _METRIC_BYTES = 16 + _COUNT_BYTES
@@ -73,7 +75,7 @@ class TrailerFormat:
                 fields += (update.sample_count, update.sample_count * biased)
             else:
                 fields += (0, 0)
-        return self._join_fields([*fields, vector_checksum])
+        return self._join_fields([*fields, _blind_checksum(vector_checksum)])
 
     def encode_calibration(self, update: Update, factor_seed: bytes) -> int:
         """Multiply each value by its own private factor in [1, 2), drawn from `factor_seed`."""
@@ -139,12 +141,21 @@ class TrailerFormat:
         )
 
     def _join_fields(self, fields: list[int]) -> int:
-        values = [*fields, self._compute_checksum(fields)]
+        values = [*fields, _blind_checksum(self._compute_checksum(fields))]
         parts = (
             value.to_bytes(width, "little")
             for value, width in zip(values, self._widths, strict=True)
         )
         return int.from_bytes(b"".join(parts), "little")
+
+
+def _blind_checksum(checksum: int) -> int:
+    """Add a random multiple of the prime.
+
+    The field is summed as an integer, and the quotient of a sum of bare residues by the prime
+    would depend on the values of single sites.
+    """
+    return checksum + CHECKSUM_PRIME * int.from_bytes(os.urandom(_BLINDING_BYTES), "little")
 
 
 def _divide(numerator: int, denominator: int) -> float:
