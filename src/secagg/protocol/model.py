@@ -18,6 +18,8 @@ from secagg.errors import ProtocolError
 from secagg.protocol.wire import BytesLike
 
 MAX_TENSOR_COUNT = 4096
+_MAX_DIMENSION_COUNT = 32
+_MAX_TENSOR_SIZE = 2**48
 MAX_HEADER_BYTES = 16 * 2**20
 DTYPES: dict[str, np.dtype[Any]] = {
     "F64": np.dtype("<f8"),
@@ -108,6 +110,15 @@ def split_range(size: int, block_size: int) -> list[tuple[int, int]]:
     return [(start, min(start + block_size, size)) for start in range(0, size, block_size)]
 
 
+def _is_valid_shape(shape: tuple[Any, ...]) -> bool:
+    """NumPy limits the other dimensions of an empty array too."""
+    return (
+        len(shape) <= _MAX_DIMENSION_COUNT
+        and all(type(length) is int and length >= 0 for length in shape)
+        and math.prod(filter(None, shape)) <= _MAX_TENSOR_SIZE
+    )
+
+
 def _parse_header(data: memoryview, header_bytes: int) -> list[Tensor]:
     if header_bytes > min(len(data), MAX_HEADER_BYTES):
         raise ProtocolError(f"invalid safetensors file: the header claims {header_bytes} bytes")
@@ -125,8 +136,8 @@ def _parse_header(data: memoryview, header_bytes: int) -> list[Tensor]:
                     f"tensor {name!r} has dtype {entry['dtype']}, expected one of {list(DTYPES)}"
                 )
             dtype, shape = DTYPES[entry["dtype"]], tuple(entry["shape"])
-            if not all(type(length) is int and length >= 0 for length in shape):
-                raise ValueError(f"tensor {name!r} has shape {shape}")
+            if not _is_valid_shape(shape):
+                raise ValueError(f"tensor {name!r} has shape {shape[: _MAX_DIMENSION_COUNT + 1]}")
             size = math.prod(shape)
             tensors.append(Tensor(name, dtype, shape, size, byte_offset, vector_offset))
             start = byte_offset - header_bytes

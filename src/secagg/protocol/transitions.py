@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from secagg.errors import ConfigurationError, SecaggError
+from secagg.errors import ConfigurationError, ProtocolError, SecaggError
 from secagg.protocol.descriptor import Descriptor, RunKind
 from secagg.protocol.keys import SIGNED_KEYS_BYTES
 from secagg.protocol.manifest import Certificate, Evidence, Manifest, Statement
@@ -194,6 +194,10 @@ def commit_checkpoint(view: StateView, checkpoint: Checkpoint) -> Proposal | Non
     if run_view.run.phase is not Phase.UPLOAD or (members & ~run_view.participants).any():
         raise CheckpointRejectedError
     others = [item for item in checkpoints if item.source != checkpoint.source]
+    for item in checkpoints:
+        is_superseded = item.source == checkpoint.source
+        if is_superseded and (run_view.context.unpack(item.members) & ~members).any():
+            raise ProtocolError(f"checkpoint of source={item.source} omits a committed upload")
     duplicates = [
         position
         for item in others

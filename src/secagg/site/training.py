@@ -103,12 +103,18 @@ def _validate_sample_count(value: Any) -> int:
 def _select_numeric_metrics(metrics: Mapping[str, Any]) -> dict[str, float]:
     try:
         return {name: float(value) for name, value in metrics.items()}
-    except (TypeError, ValueError, AttributeError):
+    except (TypeError, ValueError, AttributeError, OverflowError):
         raise InvalidResultError("metrics must map names to numbers") from None
 
 
 def _flatten_tensor(tensor: Tensor, trained: Any) -> NDArray[Any]:
-    values = np.asarray(trained)
+    try:
+        values = np.asarray(trained)
+    except (TypeError, ValueError, RuntimeError):
+        raise InvalidResultError(
+            f"tensor {tensor.name!r} has type {type(trained).__name__}, "
+            "which does not convert to a NumPy array"
+        ) from None
     if values.shape != tensor.shape:
         raise InvalidResultError(
             f"tensor {tensor.name!r} has shape {values.shape}, expected {tensor.shape}"
