@@ -4,8 +4,9 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -36,6 +37,10 @@ _START_TIMEOUT_SECONDS = 120.0
 _RECOVERY_TIMEOUT_SECONDS = 60.0
 _OUTAGE_OBSERVATION_SECONDS = 5.0
 """How long a cluster that has lost its majority for good is watched for a publication."""
+
+Script = Callable[[LocalCluster, History], Coroutine[Any, Any, None]]
+"""Injects faults that a scenario cannot express. It starts with the federation paused and all
+sites connected, resumes training itself, and leaves a majority running."""
 
 
 class _FinishedError(Exception):
@@ -72,7 +77,9 @@ class Director:
         self._last_attempt = self._head_version = 0
         self._last_change_time = time.time()
 
-    async def run_scenario(self, gate_path: Path, *, shares_signatures: bool) -> None:
+    async def run_scenario(
+        self, gate_path: Path, *, shares_signatures: bool, script: Script | None = None
+    ) -> None:
         """Every expected failure is recorded in the history instead of being raised."""
         manifest = self._genesis.manifest
         self._record_event(
@@ -82,7 +89,12 @@ class Director:
         try:
             async with self._client, self._tasks:
                 await self._start_federation(shares_signatures)
+                control = (
+                    script(self._cluster, self._history) if script else self._resume_training()
+                )
+                control_task = self._tasks.create_task(control)
                 await self._follow_attempts()
+                await asyncio.wait([control_task])
                 await self._finish_run()
                 raise _FinishedError
         except* _FinishedError:
@@ -112,14 +124,16 @@ class Director:
                 )
                 await self._wait_for_cluster(self._scenario.federation.sites)
                 await self._injector.take_snapshots(0)
-                settings = msgspec.structs.replace(self._federation.settings, paused=False)
-                async with ClusterClient(self._federation.path) as client:
-                    await client.send_command(ChangeSettings(settings))
         except TimeoutError:
             raise SecaggError(
                 f"the replicas and sites did not all connect within {timeout_seconds:.0f} s"
             ) from None
         self._last_change_time = time.time()
+
+    async def _resume_training(self) -> None:
+        settings = msgspec.structs.replace(self._federation.settings, paused=False)
+        async with ClusterClient(self._federation.path) as client:
+            await client.send_command(ChangeSettings(settings))
 
     async def _wait_for_cluster(self, site_count: int) -> None:
         while True:

@@ -1,8 +1,6 @@
 """Applies a scenario's faults to a local cluster, and ends them after their duration."""
 
 import asyncio
-import contextlib
-import os
 from collections.abc import Awaitable, Callable
 
 from secagg.simulation import history as events
@@ -47,13 +45,9 @@ class FaultInjector:
         return name in self._list_faulty_replicas()
 
     def record_blobs(self, attempt: int) -> None:
-        for name, node in self._cluster.nodes.items():
-            digests = set()
-            with contextlib.suppress(FileNotFoundError):
-                for file_name in os.listdir(node.blob_directory / str(attempt)):
-                    with contextlib.suppress(ValueError):  # A temporary or corrupt file.
-                        digests.add(bytes.fromhex(file_name))
-            self._record_event(events.BlobsListed(attempt, name, frozenset(digests)))
+        for name in self._cluster.nodes:
+            digests = self._cluster.list_blob_digests(name, attempt)
+            self._record_event(events.BlobsListed(attempt, name, digests))
 
     async def take_snapshots(self, head_version: int) -> None:
         """Save every disk as it is at `head_version`, if a later rollback may need it."""

@@ -4,6 +4,8 @@ Every node runs in its own process group, which holds its supervisor, etcd, core
 Methods may block for a short time, and may be called from any thread.
 """
 
+import contextlib
+import os
 import shutil
 import signal
 import socket
@@ -11,7 +13,7 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Self
 
@@ -24,7 +26,12 @@ from secagg.configuration import NodeDirectory, Ports, encode_config
 from secagg.errors import SecaggError
 from secagg.simulation.partition_proxy import PartitionProxy
 from secagg.simulation.process_groups import ProcessGroups, signal_group
-from secagg.simulation.resource_usage import ResourceUsage, list_group_members, measure_groups
+from secagg.simulation.resource_usage import (
+    ResourceUsage,
+    is_group_stopped,
+    list_group_members,
+    measure_groups,
+)
 from secagg.simulation.snapshots import copy_node_data, delete_changed_files
 
 _EXIT_TIMEOUT_SECONDS = 60.0
@@ -144,6 +151,20 @@ class LocalCluster:
         with self._lock:
             self._set_isolated_nodes(self._isolated_names.difference(names))
 
+    def cut_path(self, first_name: str, second_name: str) -> None:
+        """Cut two nodes off from each other for good. Both still reach the others."""
+        self._get_proxy().cut_route(first_name, second_name)
+
+    @contextlib.contextmanager
+    def expect_exit(self, name: str) -> Iterator[None]:
+        """The caller ends the node's supervisor itself. Whatever remains is killed afterwards."""
+        with self._lock:
+            process = self._processes.pop(name)
+        try:
+            yield
+        finally:
+            self._groups.kill_group(process)
+
     def wipe_node(self, name: str) -> None:
         """Kill the node and empty its data directory."""
         with self._lock:
@@ -158,6 +179,8 @@ class LocalCluster:
             was_paused = name in self._paused_names
             self.pause_nodes(name)
             try:
+                while name in self._processes and not is_group_stopped(self.get_process_id(name)):
+                    time.sleep(0.001)
                 node = self.nodes[name]
                 copy_node_data(node, node.data_directory, self._get_snapshot_path(name, label))
             finally:
@@ -199,6 +222,14 @@ class LocalCluster:
         """Return the supervisor's process ID, which is also the node's process group ID."""
         return self._processes[name].pid
 
+    def list_blob_digests(self, name: str, attempt: int) -> frozenset[bytes]:
+        digests = set()
+        with contextlib.suppress(FileNotFoundError):
+            for file_name in os.listdir(self.nodes[name].blob_directory / str(attempt)):
+                with contextlib.suppress(ValueError):  # A temporary or corrupt file.
+                    digests.add(bytes.fromhex(file_name))
+        return frozenset(digests)
+
     def get_log_path(self, name: str) -> Path:
         return self.federation_directory / f"{name}.log"
 
@@ -229,11 +260,14 @@ class LocalCluster:
             signal_group(self._processes[name].pid, signal_number)
         return running_names
 
-    def _set_isolated_nodes(self, names: set[str]) -> None:
+    def _get_proxy(self) -> PartitionProxy:
         if self._proxy is None:
             raise SecaggError("a partition requires LocalCluster(is_partitionable=True)")
+        return self._proxy
+
+    def _set_isolated_nodes(self, names: set[str]) -> None:
+        self._get_proxy().set_isolated_nodes(names)
         self._isolated_names = names
-        self._proxy.set_isolated_nodes(names)
 
     def _get_snapshot_path(self, name: str, label: str) -> Path:
         return self.federation_directory / "snapshots" / name / label

@@ -30,6 +30,7 @@ class PartitionProxy:
         """`get_node_names` returns the name of each running node by its process group ID."""
         self._owners = SocketOwners(get_node_names)
         self._isolated_names: frozenset[str] = frozenset()
+        self._cut_routes: set[Route] = set()
         self._changed = Notifier()
         self._servers: list[asyncio.Server] = []
         self._connection_tasks: set[asyncio.Task[None]] = set()
@@ -53,6 +54,9 @@ class PartitionProxy:
         self._isolated_names = frozenset(node_names)
         self._loop.call_soon_threadsafe(self._changed.notify)
 
+    def cut_route(self, first_name: str, second_name: str) -> None:
+        self._cut_routes.add(frozenset((first_name, second_name)))
+
     def close(self) -> None:
         async def cancel_connections() -> None:
             for server in self._servers:
@@ -70,6 +74,8 @@ class PartitionProxy:
         asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
 
     def _is_open(self, route: Route) -> bool:
+        if route in self._cut_routes:
+            return False
         if None in route:
             return not self._isolated_names
         return len(route) == 1 or route.isdisjoint(self._isolated_names)

@@ -45,6 +45,7 @@ def build_report(
                 "at_seconds": event.time - start_time,
             }
             for event in history.list_events(events.FaultInjected)
+            if event.fault_index < len(scenario.faults)  # The others are a script's.
         ],
     }
 

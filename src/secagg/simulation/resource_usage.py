@@ -28,6 +28,17 @@ def list_group_members(group_ids: Collection[int]) -> list[tuple[int, psutil.Pro
     return members
 
 
+def is_group_stopped(group_id: int) -> bool:
+    """A thread obeys SIGSTOP only after its current system call has returned."""
+    halted_statuses = (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE, psutil.STATUS_DEAD)
+    for _, process in list_group_members({group_id}):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            statuses = (psutil.Process(thread.id).status() for thread in process.threads())
+            if any(status not in halted_statuses for status in statuses):
+                return False
+    return True
+
+
 def measure_groups(group_ids: Collection[int]) -> dict[int, ResourceUsage]:
     """CPU time includes that of the exited children that a member has waited for."""
     usages = {group_id: ResourceUsage() for group_id in group_ids}

@@ -12,7 +12,7 @@ import msgspec
 from secagg.administration.provisioning import Federation, RosterRow, create_federation
 from secagg.simulation.audit import audit_versions
 from secagg.simulation.checker import Limits, check_history
-from secagg.simulation.director import Director
+from secagg.simulation.director import Director, Script
 from secagg.simulation.history import Event, History
 from secagg.simulation.local_cluster import LocalCluster
 from secagg.simulation.population import Population, format_site_id
@@ -30,6 +30,7 @@ async def run_simulation(
     shares_signatures: bool = True,
     log_directory: Path | None = None,
     observe_event: Callable[[Event], None] = lambda event: None,
+    script: Script | None = None,
 ) -> dict[str, Any]:
     """Return the report. `log_directory` receives the logs of all processes and the history."""
     _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -43,12 +44,15 @@ async def run_simulation(
         gate_path = directory / "gate"
         with LocalCluster(
             federation.path,
-            is_partitionable=any(fault.action == "partition" for fault in scenario.faults),
+            is_partitionable=script is not None
+            or any(fault.action == "partition" for fault in scenario.faults),
             environment={"SECAGG_PUBLISH_GATE": str(gate_path)},
             process_groups=groups,
         ) as cluster:
             director = Director(scenario, federation, cluster, groups, history, observe_event)
-            await director.run_scenario(gate_path, shares_signatures=shares_signatures)
+            await director.run_scenario(
+                gate_path, shares_signatures=shares_signatures, script=script
+            )
         await audit_versions(history, scenario, federation.node_directories, groups)
         settings = federation.settings
         limits = Limits(

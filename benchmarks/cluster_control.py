@@ -1,0 +1,140 @@
+"""The steps of a fault script, for `run_simulation(script=...)`."""
+
+import asyncio
+import contextlib
+import itertools
+import time
+from collections.abc import Awaitable, Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import psutil
+
+from secagg.administration.client import ClusterClient
+from secagg.errors import UnavailableError
+from secagg.protocol.operations import ChangeSettings, ClusterStatus
+from secagg.protocol.wire import BlobRef
+from secagg.simulation import history as events
+from secagg.simulation.history import Event, History
+from secagg.simulation.local_cluster import LocalCluster
+from secagg.simulation.resource_usage import list_group_members
+from secagg.simulation.runner import run_simulation
+from secagg.simulation.scenario import parse_scenario
+from secagg.storage.blobs import BlobStore
+
+TIMEOUT_SECONDS = 150.0
+PROCESS_ROLES = ("worker", "core", "etcd")
+
+
+class ClusterControl:
+    def __init__(self, cluster: LocalCluster, history: History, client: ClusterClient) -> None:
+        self.cluster, self.history, self.client = cluster, history, client
+        self.names = list(cluster.nodes)
+        self._fault_indexes = itertools.count(1000)  # Above those of the scenario.
+
+    async def wait_until(self, description: str, condition: Callable[[], object]) -> None:
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while not condition():
+            self._require_time_left(deadline, description)
+            await asyncio.sleep(0.05)
+
+    async def wait_for_status(
+        self, description: str, condition: Callable[[ClusterStatus], object]
+    ) -> ClusterStatus:
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while True:
+            with contextlib.suppress(UnavailableError):
+                if condition(status := await self.client.get_status()):
+                    return status
+            self._require_time_left(deadline, description)
+            await asyncio.sleep(0.05)
+
+    def _require_time_left(self, deadline: float, description: str) -> None:
+        if time.monotonic() > deadline:
+            raise AssertionError(f"timeout waiting for {description}\n{self.cluster.read_logs()}")
+
+    async def get_leader_name(self) -> str:
+        return (await self.wait_for_status("a leader", lambda status: True)).leader
+
+    async def select_replica(self, role: str) -> str:
+        """`role` is "leader" or "follower"."""
+        leader = await self.get_leader_name()
+        return next(name for name in self.names if (name == leader) == (role == "leader"))
+
+    async def train_until(self, version: int) -> None:
+        """Let attempts open until `version` is published. Does not wait for that."""
+        settings = (await self.wait_for_status("a leader", lambda status: True)).settings
+        settings = msgspec.structs.replace(settings, paused=False, max_versions=version)
+        await self.client.send_command(ChangeSettings(settings))
+
+    async def wait_for_version(self, version: int) -> None:
+        await self.wait_for_status(f"version {version}", lambda item: item.head_version >= version)
+
+    async def publish_until(self, version: int) -> None:
+        await self.train_until(version)
+        await self.wait_for_version(version)
+
+    async def list_version_blobs(self) -> list[BlobRef]:
+        manifests = await self.client.list_manifests()
+        return [blob for item in manifests for blob in item.manifest.blobs]
+
+    async def wait_for_recovery(self) -> None:
+        """Wait until every replica follows the leader and holds the versions published so far."""
+        await self.wait_for_status(
+            "all replicas", lambda status: all(node.is_connected for node in status.nodes)
+        )
+        blobs = await self.list_version_blobs()
+        for name, node in self.cluster.nodes.items():
+            has_blob = BlobStore(node.blob_directory).has_blob
+            await self.wait_until(
+                f"the versions on {name}", lambda has_blob=has_blob: all(map(has_blob, blobs))
+            )
+
+    @contextlib.contextmanager
+    def record_fault(self, *names: str) -> Iterator[None]:
+        """Tell the history checker when the replicas were faulty."""
+        index = next(self._fault_indexes)
+        self.history.append_event(events.FaultInjected(index, names, 0.0))
+        yield
+        self.history.append_event(events.FaultEnded(index))
+
+    def record_blobs(self, name: str) -> None:
+        """Call before a disk is lost, so that its copies count for the open attempt."""
+        for attempt in BlobStore(self.cluster.nodes[name].blob_directory).list_attempts()[-3:]:
+            digests = self.cluster.list_blob_digests(name, attempt)
+            self.history.append_event(events.BlobsListed(attempt, name, digests))
+
+    def list_processes(self, name: str, *roles: str) -> list[psutil.Process]:
+        """A role is "supervisor" or one of `PROCESS_ROLES`."""
+        group_id, processes = self.cluster.get_process_id(name), []
+        for _, process in list_group_members({group_id}):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                words = {process.name(), *process.cmdline()}
+                if not words.isdisjoint(roles) or (
+                    process.pid == group_id and "supervisor" in roles
+                ):
+                    processes.append(process)
+        return processes
+
+
+def run_script(
+    scenario_text: str,
+    script: Callable[[ClusterControl], Awaitable[None]],
+    log_directory: Path,
+    observe_event: Callable[[Event], None] = lambda event: None,
+) -> dict[str, Any]:
+    """Return the report of a simulation in which `script` controls training and faults."""
+
+    async def run_with_control(cluster: LocalCluster, history: History) -> None:
+        async with ClusterClient(cluster.federation_directory) as client:
+            await script(ClusterControl(cluster, history, client))
+
+    return asyncio.run(
+        run_simulation(
+            parse_scenario(scenario_text),
+            log_directory=log_directory,
+            observe_event=observe_event,
+            script=run_with_control,
+        )
+    )
