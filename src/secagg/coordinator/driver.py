@@ -29,6 +29,7 @@ from secagg.storage.store import Store
 logger = logging.getLogger(__name__)
 
 _PLAN_INTERVAL_SECONDS = 0.05
+_SUSPECT_TICK_COUNT = 2
 Change = Callable[[StateView], Proposal | None]
 
 
@@ -92,6 +93,7 @@ class Driver:
 
     def _take_events(self) -> None:
         hub, presence, now = self._hub, self.leader.presence, self._get_time()
+        max_silent_seconds = _SUSPECT_TICK_COUNT * self._services.follower.tick_seconds
         for link in (*hub.closed_links, *hub.links):
             events, link.events = link.events, []
             for event in events:
@@ -101,6 +103,8 @@ class Driver:
                     presence.disconnect_site(link.name, event.index, event.departure, now)
                 else:
                     presence.connect_site(link.name, event.index, now)
+            if now - link.heard_at > max_silent_seconds or link in hub.closed_links:
+                presence.suspect_link(link.name, link.heard_at)
         while hub.closed_links:
             presence.disconnect_link(hub.closed_links.pop().name, now)
 

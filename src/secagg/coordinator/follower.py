@@ -16,7 +16,6 @@ from secagg.coordinator.link_messages import (
     LINK_PATH,
     MAX_LINK_MESSAGE_BYTES,
     MAX_MISSED_TICKS,
-    STANDBY_TICKS,
     EventBatch,
     Hello,
     Hints,
@@ -62,6 +61,9 @@ class Follower:
         self._hello = Hello(peers.config.address, is_worker)
         self._leader_link: _Link | None = None
         self._leader_lost_at = float("-inf")
+        self._followed_epochs: dict[str, int] = {}
+        """`LeaderUpdate.followed_epoch` of each other replica whose link is alive."""
+        self._majority_size = len(peers.config.replicas) // 2 + 1
 
     @property
     def has_leader(self) -> bool:
@@ -73,11 +75,21 @@ class Follower:
 
     @property
     def is_ready(self) -> bool:
-        """False once a leader has been missing for longer than a failover takes."""
+        """False if this node's sites would be served sooner by another node."""
         if self.view is None:
+            return False
+        if self._peers.leader_name not in (None, self._peers.config.name):
+            return True
+        # Without a majority, no leader can be elected here and a local one cannot commit.
+        if len(self._followed_epochs) + self._peers.config.is_replica < self._majority_size:
             return False
         grace_seconds = max(2.0, self.view.state.current_settings.silence_seconds / 2)
         return self.has_leader or time.monotonic() < self._leader_lost_at + grace_seconds
+
+    def is_followed_by_majority(self, leader_name: str, epoch: int) -> bool:
+        """Whether the leader and the other replicas that still hear it form a majority."""
+        names = {name for name, followed in self._followed_epochs.items() if followed >= epoch}
+        return bool(names) and len(names | {leader_name}) >= self._majority_size
 
     def get_leader_endpoint(self) -> Endpoint:
         if self._leader_link is None:
@@ -145,21 +157,21 @@ class Follower:
                 events, link.events = link.events, []
                 await link.websocket.send_bytes(encode(EventBatch(self.epoch, events)))
 
-        def get_max_missed_ticks() -> int:
-            return MAX_MISSED_TICKS * (1 if link is self._leader_link else STANDBY_TICKS)
-
         try:
             await run_until_first_returns(
                 receive_updates(),
                 send_batches(),
-                watchdog.run(lambda: self.tick_seconds, get_max_missed_ticks),
+                watchdog.run(lambda: self.tick_seconds, lambda: MAX_MISSED_TICKS),
             )
         finally:
+            self._followed_epochs.pop(link.replica.name, None)
             self._detach(link)
             await link.websocket.close()
 
     def _apply_update(self, link: _Link, update: LeaderUpdate) -> None:
         link.should_send.set()
+        if link.replica.name != self._peers.config.name:
+            self._followed_epochs[link.replica.name] = update.followed_epoch
         if update.state is not None:
             self._adopt_state(decode(update.state, ClusterState))
         if update.epoch == 0 or update.epoch < self.epoch:

@@ -80,7 +80,9 @@ class Leadership:
 
     async def run(self) -> NoReturn:
         await run_until_first_returns(
-            self._tick_forever(), repeat_forever(self._stand_for_election, 0.02)
+            self._tick_forever(),
+            self._announce_followed_epoch(),
+            repeat_forever(self._stand_for_election, 0.02),
         )
         raise AssertionError
 
@@ -88,6 +90,11 @@ class Leadership:
         while True:
             await asyncio.sleep(self._follower.tick_seconds)
             self._hub.tick()
+
+    async def _announce_followed_epoch(self) -> NoReturn:
+        while True:
+            self._hub.set_followed_epoch(self._follower.epoch if self._follower.has_leader else 0)
+            await self._follower.changed.wait()
 
     async def _stand_for_election(self) -> None:
         follower, name = self._follower, self._services.config.name
@@ -99,6 +106,8 @@ class Leadership:
         if record is None or follower.has_leader:
             return
         state = record.state
+        if follower.is_followed_by_majority(state.leader, state.epoch):
+            return  # Only this replica's link failed. A claim would make the two alternate.
         if state.leader not in ("", name) and state.epoch > max(
             follower.epoch, self._suspected_epoch
         ):

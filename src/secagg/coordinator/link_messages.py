@@ -12,12 +12,10 @@ from secagg.protocol.wire import Document
 LINK_PATH = "/v1/link"
 MAX_LINK_MESSAGE_BYTES = 2**30
 MAX_MISSED_TICKS = 5
-STANDBY_TICKS = 3
-"""A replica that does not lead sends one update in this many ticks."""
 
 
 def get_tick_seconds(settings: Settings | None) -> float:
-    """The interval of the leader's heartbeat."""
+    """The interval of a replica's heartbeat."""
     return min(settings.silence_seconds / 8, 0.5) if settings else 0.5
 
 
@@ -39,6 +37,8 @@ class LeaderUpdate(Document, frozen=True, kw_only=True):
     """`epoch` is 0 from a replica that does not lead. Unchanged parts are omitted."""
 
     epoch: int = 0
+    followed_epoch: int = 0
+    """The epoch of the leader that the sender hears, or 0."""
     time: float = 0.0
     state: bytes | None = None
     hints: Hints | None = None

@@ -12,7 +12,6 @@ from secagg.coordinator.clock import ClusterClock
 from secagg.coordinator.link_messages import (
     MAX_LINK_MESSAGE_BYTES,
     MAX_MISSED_TICKS,
-    STANDBY_TICKS,
     EventBatch,
     Hello,
     Hints,
@@ -29,6 +28,7 @@ class Link:
     hello: Hello
     request: web.Request
     watchdog: Watchdog
+    heard_at: float
     name: str = field(default_factory=lambda: secrets.token_hex(8))
     should_send: asyncio.Event = field(default_factory=asyncio.Event)
     events: list[SiteEvent] = field(default_factory=list)
@@ -41,7 +41,7 @@ class LinkHub:
         self.closed_links: list[Link] = []
         self.has_news = asyncio.Event()
         self._clock = clock
-        self._epoch, self._tick_count = 0, 0
+        self._epoch = self._followed_epoch = 0
         self._state: bytes | None = None
         self._hints = Hints()
 
@@ -60,6 +60,11 @@ class LinkHub:
             link.watchdog.reset()
         self._wake_senders()
 
+    def set_followed_epoch(self, epoch: int) -> None:
+        if epoch != self._followed_epoch:
+            self._followed_epoch = epoch
+            self._wake_senders()
+
     def set_state(self, encoded_state: bytes) -> None:
         if encoded_state != self._state:
             self._state = encoded_state
@@ -75,16 +80,14 @@ class LinkHub:
             link.should_send.set()
 
     def tick(self) -> None:
-        self._tick_count += 1
-        if self._epoch or self._tick_count % STANDBY_TICKS == 0:
-            self._wake_senders()
-            for link in self.links:
-                try:
-                    # Twice the followers' limit: dropping a busy worker would unsettle its sites.
-                    link.watchdog.tick(2 * MAX_MISSED_TICKS)
-                except UnavailableError:
-                    if link.request.transport is not None:
-                        link.request.transport.abort()
+        self._wake_senders()
+        for link in self.links:
+            try:
+                # Twice the followers' limit: dropping a busy worker would disconnect its sites.
+                link.watchdog.tick(2 * MAX_MISSED_TICKS)
+            except UnavailableError:
+                if link.request.transport is not None:
+                    link.request.transport.abort()
 
     async def handle_link(self, request: web.Request) -> web.StreamResponse:
         websocket = web.WebSocketResponse(max_msg_size=MAX_LINK_MESSAGE_BYTES, compress=False)
@@ -93,13 +96,14 @@ class LinkHub:
         if frame.type is not WSMsgType.BINARY:
             return websocket
         hello = decode(frame.data, Hello)
-        link = Link(hello, request, Watchdog(hello.address.name))
+        link = Link(hello, request, Watchdog(hello.address.name), self._clock.get_time())
         self.links.append(link)
         self.has_news.set()
         sender = asyncio.create_task(self._send_updates(link, websocket))
         try:
             while (frame := await websocket.receive()).type is WSMsgType.BINARY:
                 link.watchdog.reset()
+                link.heard_at = self._clock.get_time()
                 batch = decode(frame.data, EventBatch)
                 if batch.events and batch.epoch == self._epoch:
                     link.events += batch.events
@@ -119,6 +123,7 @@ class LinkHub:
                 link.should_send.clear()
                 update = LeaderUpdate(
                     epoch=self._epoch,
+                    followed_epoch=self._followed_epoch,
                     time=self._clock.get_time(),
                     state=None if self._state is state else self._state,
                     hints=None if self._hints is hints else self._hints,

@@ -61,7 +61,7 @@ class Leader:
         self.collection: PhaseCollection | None = None
         self.should_flush = False
         """Whether nodes should checkpoint at once, because no other upload is on its way."""
-        self._generator = generator
+        self._generator, self._planned_at = generator, now
         self._largest_values: tuple[bytes, list[float]] = (b"", [])
         self._start_phase(now)
 
@@ -98,6 +98,9 @@ class Leader:
 
     def plan(self, now: float) -> Proposal | UnmaskJob | None:
         state, collection = self.view.state, self.collection
+        if now - self._planned_at > self.presence.silence_seconds / 2:
+            self.presence.suspect_all_links(now)  # This process or the store was stalled.
+        self._planned_at = now
         if collection is None:
             sample = self.scheduler.select_sample(self.view, now)
             federation_id = self.view.policy.federation_id
@@ -116,9 +119,7 @@ class Leader:
 
     def _plan_setup(self, collection: PhaseCollection, now: float) -> Proposal | None:
         state, view = self.view.state, collection.view
-        phase_seconds = _SETUP_PHASE_FRACTION * view.attempt.settings.upload_window_seconds
-        is_overdue = now >= collection.started_at + phase_seconds
-        if not is_overdue and self._has_awaited_site(collection, now):
+        if not self._is_setup_overdue(collection, now) and self._has_awaited_site(collection, now):
             return None
         is_keys = view.run.phase is Phase.KEYS
         answered = view.context.unpack(pack_positions(collection.answers, view.context.size))
@@ -138,6 +139,18 @@ class Leader:
         }
         encoding = encode(self._plan_encoding(collection, now))
         return transitions.close_shares(state, view, bundles, exclusions, encoding, now)
+
+    def _is_setup_overdue(self, collection: PhaseCollection, now: float) -> bool:
+        """A failover extends the phase, as long as each later phase keeps its share of time."""
+        view = collection.view
+        phase_seconds = _SETUP_PHASE_FRACTION * view.attempt.settings.upload_window_seconds
+        if now < collection.started_at + phase_seconds:
+            return False
+        later_phase_count = 2 if view.run.phase is Phase.KEYS else 1
+        return now >= view.attempt.upload_deadline - later_phase_count * phase_seconds or not any(
+            self.presence.is_failing_over(view.context.sample[position], now)
+            for position in collection.iterate_awaited(now)
+        )
 
     def _announce_next_sample(self) -> bytes | None:
         state = self.view.state

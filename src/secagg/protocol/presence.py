@@ -26,6 +26,8 @@ _GRACE_BY_DEPARTURE = {
     Departure.BROKEN: 1.0,
     Departure.LINK_LOST: 2.0,
 }
+_FAILOVER_SILENCES = 1.6
+"""From a node's last sign of life until even its idle sites have answered through another node."""
 
 
 class Presence:
@@ -40,6 +42,10 @@ class Presence:
         # A new leader has not heard of any site yet.
         grace = _GRACE_BY_DEPARTURE[Departure.LINK_LOST] if is_takeover else 0.0
         self._unknown_awaited_until = now + grace * silence_seconds
+        self._suspected_since: dict[str, float] = {}
+        self._displaced_at: dict[int, float] = {}
+        # The sites of the previous leader had the length of the election to notice its loss.
+        self._all_displaced_at = now - silence_seconds / 2 if is_takeover else float("-inf")
 
     @property
     def connected(self) -> Collection[int]:
@@ -68,6 +74,21 @@ class Presence:
         for index in list(self._sites_by_link.get(link, ())):
             self.disconnect_site(link, index, Departure.LINK_LOST, now)
         self._sites_by_link.pop(link, None)
+        self._suspected_since.pop(link, None)
+
+    def suspect_link(self, link: str, heard_at: float) -> None:
+        """The link has been silent since `heard_at`, so its sites may have to change nodes."""
+        if self._suspected_since.get(link) != heard_at:
+            self._suspected_since[link] = heard_at
+            self._displaced_at.update(dict.fromkeys(self._sites_by_link.get(link, ()), heard_at))
+
+    def suspect_all_links(self, now: float) -> None:
+        self._all_displaced_at = now
+
+    def is_failing_over(self, index: int, now: float) -> bool:
+        """Whether a node's failure, not the site, may be the cause of a missing answer."""
+        displaced_at = max(self._all_displaced_at, self._displaced_at.get(index, float("-inf")))
+        return now < displaced_at + _FAILOVER_SILENCES * self.silence_seconds
 
     def await_returning_sites(self, departed_since: float, now: float) -> None:
         """Give sites that left during the last attempt a moment to return for the new one."""

@@ -22,6 +22,7 @@ from secagg.protocol.messages import (
     SiteMessage,
     Status,
 )
+from secagg.protocol.settings import Settings
 from secagg.protocol.wire import compute_digest, decode, encode
 from secagg.site.guard import Guard
 from secagg.site.observer import SiteObserver
@@ -34,7 +35,7 @@ logger = logging.getLogger(__name__)
 ResultT = TypeVar("ResultT")
 
 _MAX_NODE_MESSAGE_BYTES = 16 * 2**20
-_MAX_MISSED_HEARTBEATS = 3
+_MAX_MISSED_REPLIES = 1
 _MAX_REQUEST_FAILURES = 3
 _MAX_QUEUED_REQUESTS = 64
 _UNACKNOWLEDGED_DATA_MILLISECONDS = 45_000
@@ -72,10 +73,21 @@ class Connection:
         self._announced_endpoints: tuple[Endpoint, ...] = ()
         self._websocket: aiohttp.ClientWebSocketResponse | None = None
         self._move_count = 0
+        self._suspected_at: dict[str, float] = {}
+        self._absent_names: list[str] = []
+        self._is_reply_due = False
 
     @property
     def heartbeat_seconds(self) -> float:
         return max(0.05, self.status.heartbeat_seconds) if self.status else 1.0
+
+    @property
+    def _reply_seconds(self) -> float:
+        """The heartbeat interval of an active site. An idle site expects replies just as soon."""
+        if self.status is None:
+            return self.heartbeat_seconds
+        settings = Settings(round_seconds=self.status.round_seconds)
+        return min(self.heartbeat_seconds, settings.heartbeat_seconds)
 
     def _rank_endpoints(self, endpoints: tuple[Endpoint, ...]) -> list[Endpoint]:
         """Rendezvous hashing spreads the sites evenly, also those of a lost node."""
@@ -84,9 +96,9 @@ class Connection:
         )
 
     def move_to_next_node(self) -> None:
-        names = [endpoint.name for endpoint in self._endpoints]
-        index = names.index(self._endpoint.name) if self._endpoint.name in names else -1
-        self._move_to(self._endpoints[(index + 1) % len(names)])
+        """Choose the node that has gone longest without failing or being reported absent."""
+        self._suspected_at[self._endpoint.name] = time.monotonic()
+        self._move_to(min(self._endpoints, key=lambda item: self._suspected_at.get(item.name, 0)))
 
     def _move_to(self, endpoint: Endpoint) -> None:
         self._endpoint, self._move_count = endpoint, self._move_count + 1
@@ -162,7 +174,7 @@ class Connection:
             if remainder == 0:
                 if cycle_count >= 4 and cycle_count.bit_count() == 1:
                     logger.warning("no node is reachable; still trying. Last error: %s", cause)
-                delay_seconds = min(0.1 * 2 ** min(cycle_count, 10), self.heartbeat_seconds, 3.0)
+                delay_seconds = min(0.1 * 2 ** min(cycle_count, 10), self._reply_seconds, 3.0)
                 await asyncio.sleep(delay_seconds * random.uniform(0.5, 1.0))
 
     async def _use_node(self, endpoint: Endpoint) -> None:
@@ -171,7 +183,7 @@ class Connection:
         websocket = await self.client.connect_websocket(
             endpoint,
             "/v1/session",
-            timeout_seconds=max(2.0, 3 * self.heartbeat_seconds) if self.status else 15.0,
+            timeout_seconds=max(2.0, 3 * self._reply_seconds) if self.status else 15.0,
             max_message_bytes=_MAX_NODE_MESSAGE_BYTES,
         )
         self._websocket, watchdog = websocket, Watchdog(endpoint.name)
@@ -198,10 +210,15 @@ class Connection:
             return self.heartbeat_seconds < interval_seconds
 
         while True:
+            self._is_reply_due = True
             await self.send_report()
-            interval_seconds = self.heartbeat_seconds
-            if not await self.changed.wait_until(is_interval_shorter, interval_seconds):
-                watchdog.tick(_MAX_MISSED_HEARTBEATS - 1)
+            interval_seconds, reply_seconds = self.heartbeat_seconds, self._reply_seconds
+            if await self.changed.wait_until(is_interval_shorter, reply_seconds):
+                continue
+            if self._is_reply_due:
+                watchdog.tick(_MAX_MISSED_REPLIES)
+            elif interval_seconds > reply_seconds:
+                await self.changed.wait_until(is_interval_shorter, interval_seconds - reply_seconds)
 
     async def _receive_messages(
         self, websocket: aiohttp.ClientWebSocketResponse, watchdog: Watchdog
@@ -210,6 +227,7 @@ class Connection:
             if frame.type is not aiohttp.WSMsgType.BINARY:
                 return
             watchdog.reset()
+            self._is_reply_due = False
             message = decode(frame.data, NodeMessage)
             self._observer.on_transferred(downloaded_bytes=len(frame.data))
             self._observer.on_received(message)
@@ -227,6 +245,7 @@ class Connection:
                 f"site has seen version {self._guard.state.version}"
             )
         previous, self.status = self.status, status
+        self._suspected_at.update(dict.fromkeys(self._absent_names, time.monotonic()))
         is_between_rounds = previous is not None and status.head_version > previous.head_version
         if status.run is None or is_between_rounds:
             self._rebalance()
@@ -239,6 +258,7 @@ class Connection:
         self._endpoints = self._rank_endpoints(tuple(by_name.values()))
         live_names = {endpoint.name for endpoint in endpoints}
         self._endpoints.sort(key=lambda endpoint: endpoint.name not in live_names)
+        self._absent_names = [name for name in by_name if name not in live_names]
         if endpoints != self._announced_endpoints:
             self._announced_endpoints, self._preferred_endpoint = endpoints, self._endpoints[0]
             if self.status is not None and self.status.run is None:
