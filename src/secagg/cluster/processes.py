@@ -10,6 +10,8 @@ import time
 from collections.abc import AsyncIterator, Sequence
 from typing import Any, NoReturn
 
+import psutil
+
 from secagg.errors import ConfigurationError
 
 logger = logging.getLogger(__name__)
@@ -18,6 +20,8 @@ CHILD_STOP_TIMEOUT_SECONDS = 3.0
 MIN_RESTART_DELAY_SECONDS = 0.05
 MAX_RESTART_DELAY_SECONDS = 5.0
 STABLE_RUN_SECONDS = 10.0
+_STOPPED_POLL_SECONDS = 0.25
+_MAX_STOPPED_POLL_COUNT = 3
 _PR_SET_PDEATHSIG = 1
 
 
@@ -58,9 +62,11 @@ async def start_process(
         )
     except (FileNotFoundError, PermissionError) as error:
         raise ConfigurationError(f"cannot execute {command[0]}: {error.strerror}") from None
+    watcher = asyncio.create_task(_kill_if_stopped(process))
     try:
         yield process
     finally:
+        watcher.cancel()
         try:
             with contextlib.suppress(ProcessLookupError, TimeoutError):
                 process.terminate()
@@ -70,6 +76,20 @@ async def start_process(
                 with contextlib.suppress(ProcessLookupError):
                     process.kill()
                 await process.wait()
+
+
+async def _kill_if_stopped(process: asyncio.subprocess.Process) -> None:
+    """A stopped process keeps its locks and its share of a port's connections.
+
+    Polls are counted, not seconds, so that a pause of the whole node kills nothing.
+    """
+    with contextlib.suppress(psutil.NoSuchProcess, ProcessLookupError):
+        handle, poll_count = psutil.Process(process.pid), 0
+        while poll_count <= _MAX_STOPPED_POLL_COUNT:
+            await asyncio.sleep(_STOPPED_POLL_SECONDS)
+            poll_count = poll_count + 1 if handle.status() == psutil.STATUS_STOPPED else 0
+        logger.warning("killing process %d, which a signal has stopped", process.pid)
+        process.kill()
 
 
 async def run_child(name: str, command: Sequence[str]) -> NoReturn:
