@@ -14,6 +14,7 @@ import typer
 from secagg.cli import authority, control, demo, initialize, models, nodes, simulate, sites, status
 from secagg.cli.options import LogFormat, LogLevel, create_group
 from secagg.cli.output import print_error
+from secagg.cli.site_check import check_site
 from secagg.errors import SecaggError
 from secagg.logs import configure_logging
 
@@ -27,6 +28,7 @@ app.command("resume")(control.resume_training)
 app.add_typer(nodes.cluster_app, name="cluster")
 app.add_typer(nodes.coordinator_app, name="coordinator")
 app.add_typer(nodes.aggregator_app, name="aggregator")
+sites.app.command("check")(check_site)
 app.add_typer(sites.app, name="site")
 app.add_typer(models.app, name="model")
 app.add_typer(control.settings_app, name="settings")

@@ -10,6 +10,7 @@ import uvloop
 from secagg.configuration import ClientDirectory
 from secagg.errors import ConfigurationError
 from secagg.site.agent import SiteAgent
+from secagg.site.round_log import RoundLog
 from secagg.site.training import Trainer, TrainerRunner
 
 
@@ -35,7 +36,8 @@ class Site:
             raise ConfigurationError(
                 f"trainer has type {type(trainer).__name__}, expected a function"
             )
-        agent = SiteAgent(self._directory, TrainerRunner(trainer).produce_update, proxy=self._proxy)
+        log = RoundLog(TrainerRunner(trainer).produce_update)
+        agent = SiteAgent(self._directory, log.produce_update, observer=log, proxy=self._proxy)
         await agent.run(until_version)
 
     def _run_beside_event_loop(self, trainer: Trainer, until_version: int | None) -> None:

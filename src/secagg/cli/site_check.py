@@ -1,0 +1,60 @@
+"""`secagg site check`."""
+
+import contextlib
+import sys
+
+from secagg.administration.progress import ProgressCallback
+from secagg.cli.options import DEFAULT_TIMEOUT_SECONDS, AsJson, SitePath, Timeout
+from secagg.cli.output import print_json, print_line, show_progress
+from secagg.cli.sites import Proxy, TrainerReference, load_trainer
+from secagg.errors import SecaggError
+
+
+def check_site(
+    directory: SitePath,
+    trainer: TrainerReference,
+    proxy: Proxy = None,
+    timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
+    as_json: AsJson = False,
+) -> None:
+    """Test credentials, nodes, link and trainer, and estimate whether the deadline is met."""
+    import uvloop
+
+    from secagg.configuration import ClientDirectory
+    from secagg.site.check import Finding, Outcome, SiteCheck
+
+    findings: list[Finding] = []
+    progress_stack = contextlib.ExitStack()
+    progress_callbacks: list[ProgressCallback] = []
+
+    def report_progress(received_size: int, size: int) -> None:
+        if not progress_callbacks:
+            progress_callbacks.append(progress_stack.enter_context(show_progress("Downloading")))
+        progress_callbacks[0](received_size, size)
+
+    def report_finding(finding: Finding) -> None:
+        progress_stack.close()
+        findings.append(finding)
+        if not as_json:
+            print_line(f"{finding.outcome:<8} {finding.check:<12} {finding.detail}")
+            if finding.remedy:
+                print_line(f"{'':<21} Remedy: {finding.remedy}")
+
+    # What the trainer prints must not corrupt the JSON.
+    with progress_stack, contextlib.redirect_stdout(sys.stderr if as_json else sys.stdout):
+        check = SiteCheck(
+            ClientDirectory(directory.absolute()),
+            load_trainer(trainer),
+            report_finding,
+            report_progress,
+            proxy,
+            timeout,
+        )
+        uvloop.run(check.run())
+    if as_json:
+        print_json(findings)
+    if findings[-1].outcome is Outcome.FAILED:
+        raise SecaggError(f"this site is not ready: the {findings[-1].check} check failed")
+    if not as_json:
+        is_safe = findings[-1].outcome is Outcome.OK
+        print_line(f"This site {'will make' if is_safe else 'may miss'} the deadline.")

@@ -1,0 +1,257 @@
+"""A site's self-test: credentials, nodes, link, one training step and the deadline.
+
+It is safe beside a running site: it opens no control connection, takes no lock and writes no file.
+It sends only read requests and probes that hold zeros, so the training result never leaves.
+"""
+
+import asyncio
+import time
+import traceback
+from collections.abc import Callable
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+from enum import StrEnum
+
+from secagg.configuration import ClientDirectory
+from secagg.errors import ConfigurationError, ProtocolError, SecaggError
+from secagg.identity.certificates import load_certificate, parse_subject
+from secagg.identity.tls import create_client_context
+from secagg.protocol.manifest import Manifest
+from secagg.protocol.membership import verify_policy
+from secagg.protocol.messages import Endpoint
+from secagg.protocol.model import Model
+from secagg.protocol.operations import ClusterStatus
+from secagg.protocol.wire import decode
+from secagg.site.deadline_estimate import DeadlineEstimate
+from secagg.site.link_measurement import fetch_model, measure_upload_rate
+from secagg.site.training import TrainContext, Trainer, TrainerRunner
+from secagg.transport.client import NodeClient
+from secagg.transport.errors import ErrorCode, RequestError
+from secagg.transport.proxy import select_proxy
+
+_EXPIRY_WARNING_PERIOD = timedelta(days=30)
+_RENEWAL_REMEDY = "ask the authority for `secagg authority renew`, then run `secagg site install`"
+
+
+class Outcome(StrEnum):
+    OK = "ok"
+    WARNING = "warning"
+    FAILED = "failed"
+
+
+@dataclass(frozen=True)
+class Finding:
+    check: str
+    outcome: Outcome
+    detail: str
+    remedy: str | None = None
+
+
+class _CheckFailedError(Exception):
+    """Ends the self-test, because each check needs the previous ones."""
+
+    def __init__(self, check: str, detail: object, remedy: str) -> None:
+        self.finding = Finding(check, Outcome.FAILED, str(detail), remedy)
+
+
+@dataclass(frozen=True)
+class SiteCheck:
+    directory: ClientDirectory
+    trainer: Trainer
+    report_finding: Callable[[Finding], None]
+    report_progress: Callable[[int, int], None]
+    """Called with the received bytes and the size of the model."""
+    proxy: str | None = None
+    timeout_seconds: float = 15.0
+
+    async def run(self) -> None:
+        try:
+            self._check_credentials()
+            async with NodeClient(self.directory, proxy=self.proxy) as client:
+                endpoint, head = await self._check_nodes(client)
+                status = await self._check_leader(client, endpoint)
+                model, estimate = await self._check_link(client, endpoint, head, status)
+            training_seconds = await self._check_training(model, head.version, estimate)
+            self.report_finding(judge_deadline(estimate, training_seconds))
+        except _CheckFailedError as error:
+            self.report_finding(error.finding)
+
+    def _check_credentials(self) -> None:
+        name, remedy = self.directory.config.name, "run `secagg site install` with this site's file"
+        try:
+            create_client_context(self.directory)
+            certificate = load_certificate(self.directory.certificate_path)
+            role, subject_name = parse_subject(certificate.subject)
+        except (ConfigurationError, ValueError) as error:
+            raise _CheckFailedError("credentials", error, remedy) from None
+        if (role, subject_name) != ("site", name):
+            detail = f"the certificate names {role} {subject_name}, expected site {name}"
+            raise _CheckFailedError("credentials", detail, f"pass a site directory, or {remedy}")
+        now, expiry = datetime.now(UTC), certificate.not_valid_after_utc
+        if now < (start := certificate.not_valid_before_utc):
+            detail = f"the certificate is not valid before {start:%Y-%m-%d %H:%M} UTC"
+            raise _CheckFailedError("credentials", detail, "correct this machine's clock")
+        if now > expiry:
+            detail = f"the certificate expired on {expiry:%Y-%m-%d}"
+            raise _CheckFailedError("credentials", detail, _RENEWAL_REMEDY)
+        detail = f"site {name}; the certificate expires on {expiry:%Y-%m-%d}"
+        is_expiring = expiry - now < _EXPIRY_WARNING_PERIOD
+        self._report("credentials", detail, _RENEWAL_REMEDY if is_expiring else None)
+
+    def _report(self, check: str, detail: str, remedy: str | None = None) -> None:
+        outcome = Outcome.WARNING if remedy else Outcome.OK
+        self.report_finding(Finding(check, outcome, detail, remedy))
+
+    async def _check_nodes(self, client: NodeClient) -> tuple[Endpoint, Manifest]:
+        """Return the node with the newest head, and the lowest latency among those."""
+        heads: list[tuple[Manifest, float, Endpoint]] = []
+
+        async def check_node(endpoint: Endpoint) -> tuple[str, str | None]:
+            proxy, started_at = select_proxy(endpoint, self.proxy), time.monotonic()
+            route = f" through proxy {proxy.host}:{proxy.port}" if proxy else ""
+            try:
+                body = await client.request(
+                    endpoint, "GET", "/v1/head", timeout_seconds=self.timeout_seconds
+                )
+                head = decode(decode(body, bytes), Manifest)
+            except SecaggError as error:
+                return f"{error}{route}", _select_node_remedy(error, endpoint, bool(proxy))
+            heads.append((head, seconds := time.monotonic() - started_at, endpoint))
+            address = f"{endpoint.name} at {endpoint.host}:{endpoint.port}{route}"
+            return f"{address} has version {head.version} ({1000 * seconds:.0f} ms)", None
+
+        for detail, remedy in await asyncio.gather(*map(check_node, client.endpoints)):
+            outcome = Outcome.FAILED if not heads else Outcome.WARNING if remedy else Outcome.OK
+            self.report_finding(Finding("node", outcome, detail, remedy))
+        if not heads:
+            raise _CheckFailedError("cluster", "no node answers", "apply the remedies above")
+        head, _, endpoint = min(heads, key=lambda item: (-item[0].version, item[1]))
+        return endpoint, head
+
+    async def _check_leader(self, client: NodeClient, endpoint: Endpoint) -> ClusterStatus:
+        try:
+            body = await client.request(
+                endpoint, "GET", "/v1/status", timeout_seconds=self.timeout_seconds
+            )
+            status = decode(body, ClusterStatus)
+        except SecaggError as error:
+            remedy = "no leader answers: repeat the check, then tell the operator"
+            raise _CheckFailedError("cluster", error, remedy) from None
+        activity = f"attempt {status.attempt.attempt} is open" if status.attempt else None
+        self._report("cluster", f"{status.leader} leads; {activity or status.waiting_reason}")
+        return status
+
+    async def _check_link(
+        self, client: NodeClient, endpoint: Endpoint, head: Manifest, status: ClusterStatus
+    ) -> tuple[Model, DeadlineEstimate]:
+        try:
+            policy = verify_policy(self.directory.config.authority_key, status.signed_policy)
+            upload_rate = await measure_upload_rate(client, endpoint)
+            model, download_rate = await fetch_model(
+                client, endpoint, head, self.directory, self.report_progress
+            )
+        except ProtocolError as error:
+            remedy = f"tell the operator that {endpoint.name} sends invalid data"
+            raise _CheckFailedError("link", error, remedy) from None
+        except SecaggError as error:
+            remedy = "repeat the check; a proxy or a firewall may limit large transfers"
+            raise _CheckFailedError("link", error, remedy) from None
+        download = _format_rate(download_rate) if download_rate else "not measured (small model)"
+        self._report("link", f"download {download}, upload {_format_rate(upload_rate)}")
+        return model, DeadlineEstimate(
+            settings=status.settings,
+            sample_size=policy.sample_size,
+            parameter_count=model.parameter_count,
+            model_size=head.model.size,
+            delta_size=head.delta.size if head.delta else None,
+            download_rate=download_rate,
+            upload_rate=upload_rate,
+        )
+
+    async def _check_training(
+        self, model: Model, version: int, estimate: DeadlineEstimate
+    ) -> float:
+        settings, started_at = estimate.settings, time.monotonic()
+        budget_seconds = estimate.safe_seconds - estimate.get_transfer_total(settings.modulus_bits)
+        context = TrainContext(self.directory.config.name, version, time.time() + budget_seconds)
+        try:
+            async with asyncio.timeout(settings.upload_window_seconds):
+                update = await TrainerRunner(self.trainer).produce_update(model, context)
+        except TimeoutError:
+            detail = f"the trainer did not return within {settings.upload_window_seconds:.0f} s"
+            remedy = "train on fewer records, or stop at context.deadline"
+            raise _CheckFailedError("training", detail, remedy) from None
+        except Exception as error:
+            remedy = "fix the trainer; docs/site-guide.md states its contract"
+            raise _CheckFailedError("training", _describe_exception(error), remedy) from None
+        seconds = time.monotonic() - started_at
+        changed_count = sum(magnitude > 0 for magnitude in update.magnitudes)
+        self._report(
+            "training",
+            f"{seconds:.1f} s on version {version}; sample_count={update.sample_count}; "
+            f"{changed_count} of {len(model.tensors)} tensors changed",
+            None if changed_count else "return the trained arrays: this update is zero",
+        )
+        if missing_names := [name for name in settings.metrics if name not in update.metrics]:
+            detail = f"the result lacks {missing_names}, which the federation averages"
+            self._report("metrics", detail, "add them to the metrics that the trainer returns")
+        return seconds
+
+
+def judge_deadline(estimate: DeadlineEstimate, training_seconds: float) -> Finding:
+    settings = estimate.settings
+    window_seconds, bits = settings.upload_window_seconds, settings.modulus_bits
+    is_safe = training_seconds + estimate.get_transfer_total(bits) <= estimate.safe_seconds
+    if not is_safe:
+        bits = estimate.narrow_bits
+    transfer_seconds = estimate.get_transfer_total(bits)
+    total_seconds = training_seconds + transfer_seconds
+    detail = (
+        f"needs {total_seconds:.0f} s of {window_seconds:.0f} s: "
+        f"download {estimate.download_seconds:.1f} s{' after prefetch' * estimate.is_prefetching}, "
+        f"training {training_seconds:.1f} s, "
+        f"upload {estimate.get_upload_seconds(bits):.1f} s at {bits} bits a value"
+    )
+    if total_seconds - estimate.download_seconds + estimate.model_seconds > window_seconds:
+        detail += "; misses any round that starts before it holds a model"
+    if is_safe:
+        return Finding("deadline", Outcome.OK, detail)
+
+    full_seconds = estimate.get_transfer_total(settings.modulus_bits)
+    remedies = []
+    if (budget_seconds := estimate.safe_seconds - full_seconds) >= 1:
+        remedies.append(f"train for at most {int(budget_seconds)} s")
+    if (budget_seconds := estimate.safe_seconds - training_seconds) >= 1:
+        remedies.append(f"use a link that is {full_seconds / budget_seconds:.2f} times as fast")
+    remedies.append(f"ask the operator to raise round_seconds={settings.round_seconds:g}")
+    outcome = Outcome.WARNING if total_seconds <= window_seconds else Outcome.FAILED
+    return Finding("deadline", outcome, detail, ", or ".join(remedies))
+
+
+def _format_rate(rate: int) -> str:
+    return f"{8 * rate / 1e6:,.1f} Mbit/s"
+
+
+def _select_node_remedy(error: SecaggError, endpoint: Endpoint, has_proxy: bool) -> str:
+    """The transport layer keeps only the text of a network error."""
+    address = f"{endpoint.host}:{endpoint.port}"
+    if isinstance(error, RequestError) and error.code is ErrorCode.FORBIDDEN:
+        return "this key is revoked or not in the roster: ask the authority to approve it"
+    if "HTTP status 407" in str(error):
+        return "put valid credentials in the proxy URL: http://USER:PASSWORD@HOST:PORT"
+    if "CERTIFICATE_VERIFY_FAILED" in str(error):
+        return (
+            f"exempt {address} from TLS inspection and have the operator check its certificate"
+            + "; for an https:// proxy with a private CA, set SSL_CERT_FILE" * has_proxy
+        )
+    if has_proxy:
+        return f"check that the proxy runs and allows CONNECT to {address}, and that the node runs"
+    return f"allow outbound TCP to {address} or pass --proxy, and check that the node runs"
+
+
+def _describe_exception(error: BaseException) -> str:
+    cause = error.__cause__ or error
+    if isinstance(cause, SecaggError):
+        return str(cause)
+    frame = traceback.extract_tb(cause.__traceback__)[-1]
+    return f"{type(cause).__name__} at {frame.filename}:{frame.lineno}: {cause}"

@@ -1,0 +1,69 @@
+"""The transfers of the self-test. They are short, because a running site shares the link."""
+
+import contextlib
+import time
+from collections.abc import Callable
+
+from secagg.configuration import ClientDirectory
+from secagg.errors import ProtocolError
+from secagg.protocol.manifest import Manifest
+from secagg.protocol.messages import MAX_PROBE_BYTES, Endpoint
+from secagg.protocol.model import Model
+from secagg.protocol.pacing import MIN_PACED_BYTES
+from secagg.site.model_cache import verify_blob
+from secagg.transport.client import NodeClient
+
+_MEASURING_SECONDS = 3.0
+_FIRST_PROBE_BYTES = 16 * 1024
+_MAX_PROBE_COUNT = 12
+
+
+async def measure_upload_rate(client: NodeClient, endpoint: Endpoint) -> int:
+    """Return bytes a second. Probes double, and the first half of them only warms the link up."""
+
+    async def time_probe(size: int) -> float:
+        started_at = time.monotonic()
+        await client.request(endpoint, "POST", "/v1/probe", body=bytes(size), timeout_seconds=120)
+        return time.monotonic() - started_at
+
+    latency_seconds = min([await time_probe(0) for _ in range(3)])
+    sizes, durations = list[int](), list[float]()
+    while len(sizes) < _MAX_PROBE_COUNT and sum(durations) < _MEASURING_SECONDS:
+        sizes.append(min(_FIRST_PROBE_BYTES << len(sizes), MAX_PROBE_BYTES))
+        durations.append(await time_probe(sizes[-1]))
+    start = len(sizes) // 2
+    seconds = sum(max(item - latency_seconds, item / 4) for item in durations[start:])
+    return max(1, int(sum(sizes[start:]) / seconds))
+
+
+async def fetch_model(
+    client: NodeClient,
+    endpoint: Endpoint,
+    head: Manifest,
+    directory: ClientDirectory,
+    report_progress: Callable[[int, int], None],
+) -> tuple[Model, int]:
+    """Return the model of `head`, and the download rate or 0 if the model is too small for one.
+
+    If the site already holds the model, the download stops as soon as it has given a rate.
+    """
+    held_data = None
+    for path in directory.data_directory.glob(f"model/*-{head.model.digest.hex()}.safetensors"):
+        with contextlib.suppress(OSError, ProtocolError):  # A running site may replace the file.
+            verify_blob(head.model, file_data := path.read_bytes(), str(path))
+            held_data = file_data
+    data = bytearray()
+    async with client.open_response(
+        endpoint, "GET", f"/v1/versions/{head.version}/model"
+    ) as response:
+        started_at = time.monotonic()
+        async for chunk in response.content.iter_any():
+            data += chunk
+            report_progress(len(data), head.model.size)
+            is_measured = time.monotonic() - started_at > _MEASURING_SECONDS
+            if len(data) > head.model.size or (held_data and is_measured):
+                break
+        rate = max(1, int(len(data) / (time.monotonic() - started_at)))
+    if held_data is None:
+        verify_blob(head.model, data, f"model of version {head.version}")
+    return Model(held_data or data), rate if head.model.size >= MIN_PACED_BYTES else 0

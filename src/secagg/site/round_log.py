@@ -1,0 +1,85 @@
+"""A few log lines for each round. They hold public values and timings, nothing of the update."""
+
+import contextlib
+import logging
+import time
+
+from secagg.errors import ProtocolError
+from secagg.protocol.descriptor import Descriptor, RunKind
+from secagg.protocol.messages import KeysRequest, NodeMessage, Status, UploadState
+from secagg.protocol.model import Model
+from secagg.protocol.update import Update
+from secagg.protocol.wire import compute_digest, decode
+from secagg.site.observer import SiteObserver
+from secagg.site.training import TrainContext, UpdateProducer
+
+logger = logging.getLogger(__name__)
+
+
+class RoundLog(SiteObserver):
+    """Pass this as the observer of a `SiteAgent`, and its `produce_update` as the producer."""
+
+    def __init__(self, produce_update: UpdateProducer) -> None:
+        self._produce_update = produce_update
+        self._node_name: str | None = None
+        self._head_version = -1
+        self._attempt = -1
+        self._main_run: bytes | None = None
+        """The run whose outcome is not logged yet."""
+        self._has_trained = False
+
+    async def produce_update(self, model: Model, context: TrainContext) -> Update:
+        started_at, self._has_trained = time.monotonic(), False
+        update = await self._produce_update(model, context)
+        self._has_trained = True
+        logger.info(
+            "trained on version %d in %.1f s, %.0f s before the trainer's deadline",
+            context.version,
+            time.monotonic() - started_at,
+            context.deadline - time.time(),
+        )
+        return update
+
+    def on_connected(self, node_name: str) -> None:
+        if node_name != self._node_name:
+            self._node_name = node_name
+            logger.info("connected to %s", node_name)
+
+    def on_received(self, message: NodeMessage) -> None:
+        if isinstance(message, Status):
+            self._log_status(message)
+        elif isinstance(message, KeysRequest):
+            with contextlib.suppress(ProtocolError):  # The run handler reports it.
+                self._log_sampling(message, decode(message.descriptor, Descriptor))
+
+    def on_upload_received(self, run: bytes, upload_digest: bytes, node_name: str) -> None:
+        if run == self._main_run:
+            logger.info("attempt %d: %s received the masked upload", self._attempt, node_name)
+
+    def _log_sampling(self, request: KeysRequest, descriptor: Descriptor) -> None:
+        if descriptor.attempt != self._attempt:
+            self._attempt = descriptor.attempt
+            logger.info(
+                "attempt %d: sampled on version %d, upload due in %.0f s",
+                descriptor.attempt,
+                descriptor.base_version,
+                request.seconds_left,
+            )
+        if descriptor.kind is RunKind.MAIN:
+            self._main_run = compute_digest(request.descriptor)
+
+    def _log_status(self, status: Status) -> None:
+        is_current = status.run is not None and status.run == self._main_run
+        if is_current and status.upload_state is UploadState.COMMITTED:
+            logger.info("attempt %d: upload committed", self._attempt)
+            self._main_run = None
+        elif is_current and status.upload_state is UploadState.CLOSED:
+            logger.warning(
+                "attempt %d: cut off %s; `secagg site check` shows the cause",
+                self._attempt,
+                "during the upload" if self._has_trained else "without a trained update",
+            )
+            self._main_run = None
+        if status.head_version > self._head_version:
+            self._head_version = status.head_version
+            logger.info("the newest version is %d", status.head_version)

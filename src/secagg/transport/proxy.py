@@ -1,0 +1,63 @@
+"""Proxy selection. A proxy URL may hold a password, so no message contains one."""
+
+import ssl
+import urllib.request
+from functools import cached_property
+
+import aiohttp
+from yarl import URL
+
+from secagg.errors import ConfigurationError
+from secagg.protocol.messages import Endpoint
+
+_LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
+
+
+def parse_proxy_url(text: str) -> URL:
+    """As in curl, a URL without a scheme names an HTTP proxy."""
+    try:
+        url = URL(text if "://" in text else f"http://{text}")
+        # An unescaped "/", "?" or "#" in a password would turn the user name into the host.
+        if url.scheme in ("http", "https") and url.host and str(url.relative()) in ("", "/"):
+            return url
+    except ValueError:
+        pass
+    raise ConfigurationError(
+        "the proxy URL is invalid: expected http://[USER:PASSWORD@]HOST:PORT or the same with "
+        "https://, with special characters of USER and PASSWORD percent-encoded"
+    )
+
+
+def select_proxy(endpoint: Endpoint, proxy: str | None) -> URL | None:
+    """Return `proxy`, or else HTTPS_PROXY unless the host is loopback or in NO_PROXY."""
+    is_exempt = endpoint.host in _LOOPBACK_HOSTS or urllib.request.proxy_bypass(
+        f"{endpoint.host}:{endpoint.port}"
+    )
+    if not proxy and not is_exempt:
+        proxy = urllib.request.getproxies().get("https")
+    return parse_proxy_url(proxy) if proxy else None
+
+
+class ProxyConnector(aiohttp.TCPConnector):
+    """Verifies an https:// proxy against the system's CAs, and shows it no client certificate.
+
+    aiohttp uses the destination's TLS context for the proxy too, and has no option to change it.
+    """
+
+    _proxy_origins: frozenset[URL] = frozenset()
+
+    @cached_property
+    def _proxy_context(self) -> ssl.SSLContext:
+        return ssl.create_default_context()
+
+    async def _create_proxy_connection(  # type: ignore[no-untyped-def]
+        self, req: aiohttp.ClientRequest, *arguments, **options
+    ):
+        if req.proxy is not None and req.proxy.scheme == "https":
+            self._proxy_origins |= {req.proxy.origin()}
+        return await super()._create_proxy_connection(req, *arguments, **options)
+
+    def _get_ssl_context(self, req: aiohttp.ClientRequest) -> ssl.SSLContext | None:
+        if self._proxy_origins and req.proxy is None and req.url.origin() in self._proxy_origins:
+            return self._proxy_context
+        return super()._get_ssl_context(req)

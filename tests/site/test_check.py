@@ -1,0 +1,167 @@
+import dataclasses
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
+
+import numpy as np
+import pytest
+
+from secagg import TrainResult
+from secagg.administration.authority import Authority
+from secagg.identity.certificates import encode_certificate, load_identity_key
+from secagg.identity.issuance import decode_request, encode_request
+from secagg.protocol.settings import Settings
+from secagg.site.check import judge_deadline
+from secagg.site.deadline_estimate import DeadlineEstimate
+from tests.support.commands import read_json_output, run_command
+from tests.support.federations import create_small_federation
+from tests.support.site_runs import list_site_paths, run_sites, run_small_cluster
+
+MODEL = {"weight": np.zeros(100_000, np.float32)}
+TRAINERS = """
+import time
+from secagg import TrainResult
+
+def train(model, context):
+    print("this line must not corrupt the JSON")
+    return TrainResult({"weight": model["weight"] + 1}, 5, {"loss": 1})
+
+def return_nan(model, context):
+    return TrainResult({"weight": model["weight"] + float("nan")}, 5)
+
+def return_base(model, context):
+    return TrainResult(model, 5)
+
+def raise_error(model, context):
+    return model["bias"]
+
+def block_forever(model, context):
+    time.sleep(3600)
+"""
+
+
+@pytest.fixture(autouse=True)
+def write_trainers(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "trainers.py").write_text(TRAINERS)
+
+
+def run_check(path, function_name="train", expected_exit_code=0):
+    options = ("--trainer", f"trainers:{function_name}", "--timeout", 60)
+    findings = read_json_output(
+        "site", "check", path, *options, expected_exit_code=expected_exit_code
+    )
+    assert all(bool(item["remedy"]) == (item["outcome"] != "ok") for item in findings)
+    return {item["check"]: item for item in findings}
+
+
+def read_files(path):
+    return {item: item.read_bytes() for item in path.rglob("*") if item.is_file()}
+
+
+def test_check_beside_running_site_changes_nothing(tmp_path):
+    is_training, may_return = threading.Event(), threading.Event()
+
+    def train_slowly(model, context):
+        is_training.set()
+        may_return.wait(200)
+        return TrainResult(model, 1)
+
+    with (
+        run_small_cluster(tmp_path / "federation", MODEL, round_seconds=600) as federation,
+        ThreadPoolExecutor() as executor,
+    ):
+        path = list_site_paths(federation)[0]
+        files = read_files(path)
+        findings = run_check(path)
+        assert list(findings) == ["credentials", "node", "cluster", "link", "training", "deadline"]
+        assert {item["outcome"] for item in findings.values()} == {"ok"}
+        assert "sample_count=5; 1 of 1 tensors changed" in findings["training"]["detail"]
+        assert read_files(path) == files
+
+        trainers = [train_slowly, *[lambda model, context: TrainResult(model, 1)] * 2]
+        future = executor.submit(run_sites, federation, trainers)
+        try:
+            assert is_training.wait(120)
+            assert "is open" in run_check(path)["cluster"]["detail"]
+        finally:
+            may_return.set()
+        future.result()
+        assert len(read_json_output("model", "list", path)[1]["survivors"]) == 3
+
+
+def test_check_reports_trainer_faults_and_revocation(tmp_path):
+    settings = {"sample_size": 3, "round_seconds": 30}
+    with run_small_cluster(tmp_path / "federation", MODEL, site_count=4, **settings) as federation:
+        path = list_site_paths(federation)[0]
+        assert "'weight' holds NaN" in run_check(path, "return_nan", 1)["training"]["detail"]
+        detail = run_check(path, "raise_error", 1)["training"]["detail"]
+        assert detail.startswith("KeyError at ") and "trainers.py:16" in detail
+        findings = run_check(path, "return_base")
+        assert "update is zero" in findings["training"]["remedy"]
+        assert "['loss']" in findings["metrics"]["detail"]
+        run_command("settings", "set", federation.path, "round_seconds=8")
+        assert "did not return" in run_check(path, "block_forever", 1)["training"]["detail"]
+        run_command("authority", "revoke", federation.path, path.name)
+        assert "revoked" in run_check(path, expected_exit_code=1)["node"]["remedy"]
+
+
+@pytest.mark.parametrize(("lifetime", "expected_outcome"), [(-1, "failed"), (86_400, "warning")])
+def test_check_reports_expiry_and_stopped_nodes(lifetime, expected_outcome, tmp_path):
+    federation = create_small_federation(tmp_path / "federation")
+    site = federation.get_site_directory("site-1")
+    request = decode_request(encode_request("site", "site-1", load_identity_key(site)))
+    certificate = Authority.load(federation.authority_path).client_ca.issue_certificate(
+        request, lifetime=timedelta(seconds=lifetime)
+    )
+    site.certificate_path.write_bytes(encode_certificate(certificate))
+    findings = run_check(site.path, expected_exit_code=1)
+    assert findings["credentials"]["outcome"] == expected_outcome
+    assert "authority renew" in findings["credentials"]["remedy"]
+    if expected_outcome == "warning":
+        assert "allow outbound TCP" in findings["node"]["remedy"]
+
+
+def test_check_rejects_foreign_credentials(tmp_path):
+    federation = create_small_federation(tmp_path / "federation")
+    first, second, *_ = list_site_paths(federation)
+    shutil.copy(second / "certificate.pem", first)
+    for path, expected in (
+        (first, "cannot load"),
+        (federation.path / "operator", "names operator"),
+    ):
+        assert expected in run_check(path, expected_exit_code=1)["credentials"]["detail"]
+
+
+ALLIANCE = DeadlineEstimate(
+    settings=Settings(),
+    sample_size=600,
+    parameter_count=20_000_000,
+    model_size=80_000_000,
+    delta_size=20_000_000,
+    download_rate=0,
+    upload_rate=0,
+)
+
+
+@pytest.mark.parametrize(
+    ("download_mbps", "upload_mbps", "training_seconds", "outcome", "expected_text"),
+    [
+        (100, 20, 60, "ok", "download 6.4 s, training 60.0 s, upload 32.0 s at 32 bits"),
+        (1, 10, 60, "ok", "200.0 s after prefetch"),
+        (1, 10, 60, "ok", "misses any round that starts before it holds a model"),
+        (100, 1.2, 60, "warning", "at 2"),
+        (100, 20, 500, "warning", "train for at most 474 s"),
+        (100, 20, 560, "failed", "raise round_seconds=600"),
+        (100, 0.5, 60, "failed", "use a link that is 2.84 times as fast"),
+        (0.5, 20, 60, "failed", "download 1000.0 s"),
+    ],
+)
+def test_judge_deadline(download_mbps, upload_mbps, training_seconds, outcome, expected_text):
+    estimate = dataclasses.replace(
+        ALLIANCE, download_rate=int(download_mbps * 125e3), upload_rate=int(upload_mbps * 125e3)
+    )
+    finding = judge_deadline(estimate, training_seconds)
+    assert finding.outcome == outcome
+    assert expected_text in f"{finding.detail} {finding.remedy}"

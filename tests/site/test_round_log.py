@@ -1,0 +1,39 @@
+import logging
+
+import pytest
+
+from secagg.protocol.descriptor import Descriptor, RunKind
+from secagg.protocol.messages import KeysRequest, Status, UploadState
+from secagg.protocol.wire import compute_digest, encode
+from secagg.site.round_log import RoundLog
+
+
+@pytest.mark.parametrize(
+    ("state", "expected_line"),
+    [(UploadState.COMMITTED, "upload committed"), (UploadState.CLOSED, "cut off without")],
+)
+def test_round_log_states_outcome_of_main_run_once(state, expected_line, caplog):
+    caplog.set_level(logging.INFO)
+    log, digest = RoundLog(None), bytes(32)
+    log.on_received(KeysRequest(b"malformed", b"", 1.0))
+    for kind in RunKind:
+        digests = dict.fromkeys(("policy_digest", "roster_digest", "base_digest"), digest)
+        descriptor = encode(
+            Descriptor(
+                federation_id="", attempt=7, kind=kind, base_version=2, sample=b"", **digests
+            )
+        )
+        status = Status(
+            head_version=2,
+            head_digest=digest,
+            round_seconds=600,
+            heartbeat_seconds=3,
+            run=compute_digest(descriptor),
+            upload_state=state,
+        )
+        for message in (KeysRequest(descriptor, b"", 570.0), status, status):
+            log.on_received(message)
+    sampled, version, outcome = caplog.messages
+    assert sampled == "attempt 7: sampled on version 2, upload due in 570 s"
+    assert version == "the newest version is 2"
+    assert outcome.startswith(f"attempt 7: {expected_line}")
