@@ -1,0 +1,1 @@
+"""Trainers from the models and clients of other frameworks. Importing this package needs none."""

@@ -1,0 +1,59 @@
+"""Each example, run with the commands of docs/quickstart.md."""
+
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.support.commands import COMMAND, read_json_output, run_command
+from tests.support.extras import import_extra
+from tests.support.site_runs import list_site_paths, run_small_cluster
+
+EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
+
+
+@pytest.mark.parametrize(
+    ("name", "module_name"),
+    [("numpy_regression", "numpy"), ("pytorch_classifier", "torch"), ("flower_client", "flwr")],
+)
+def test_example_trains_and_logs_each_round(name, module_name, tmp_path, monkeypatch):
+    import_extra(module_name)
+    monkeypatch.chdir(shutil.copytree(EXAMPLES_DIRECTORY / name, tmp_path / name))
+    monkeypatch.setenv("OMP_NUM_THREADS", "1")
+    subprocess.run([sys.executable, "trainer.py"], check=True)
+    model_path = Path("model.safetensors")
+    with run_small_cluster(tmp_path / "federation", model_path, max_versions=3) as federation:
+        paths, options = list_site_paths(federation), ("--trainer", "trainer:train")
+        assert "will make the deadline" in run_command("site", "check", paths[0], *options).stdout
+        processes = [
+            subprocess.Popen(
+                [*COMMAND, "site", "run", path, *options, "--until-version", "3"],
+                stderr=subprocess.PIPE,
+                text=True,
+            )
+            for path in paths
+        ]
+        try:
+            logs = [process.communicate(timeout=240)[1] for process in processes]
+        finally:
+            for process in processes:
+                process.kill()
+        assert [process.returncode for process in processes] == [0, 0, 0], logs
+        versions = read_json_output("model", "list", paths[0])
+
+    losses = [version["metrics"]["loss"] for version in versions[1:]]
+    assert losses[2] < losses[1] < losses[0]
+    for expected in ("sampled on version 2", "trained on version 2", "newest version is 3"):
+        assert logs[0].count(expected) == 1, logs[0]
+    assert "upload committed" in logs[0]
+    assert "cut off" not in logs[0]
+
+
+def test_core_package_imports_no_extra():
+    code = (
+        "import sys, secagg.adapters.flower, secagg.cli.main, secagg.site.api, secagg.site.check;"
+        "sys.exit(bool({'torch', 'flwr'} & sys.modules.keys()))"
+    )
+    assert subprocess.run([sys.executable, "-c", code]).returncode == 0
