@@ -4,7 +4,7 @@ import re
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from typing import TypeVar
+from typing import Annotated, TypeVar
 
 import msgspec
 
@@ -46,6 +46,13 @@ class NodeAddress(Document, frozen=True, kw_only=True, forbid_unknown_fields=Tru
         return Endpoint(self.name, self.host, self.ports.site)
 
 
+class MonitoringAddress(Document, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Plain HTTP without authentication, for /metrics, /healthz and /readyz."""
+
+    host: Annotated[str, msgspec.Meta(min_length=1)] = "127.0.0.1"
+    port: Annotated[int, msgspec.Meta(ge=1, le=65_535)] = 9843
+
+
 class NodeConfig(Config, frozen=True, kw_only=True):
     address: NodeAddress
     """The address that this node advertises. A node that is not in `replicas` is an aggregator."""
@@ -55,6 +62,7 @@ class NodeConfig(Config, frozen=True, kw_only=True):
     """Differs from `address.ports` behind port forwarding."""
     worker_count: int | None = None
     """None selects a count from the cores, the sample size and the model size."""
+    monitoring: MonitoringAddress | None = None
 
     @property
     def name(self) -> str:

@@ -15,12 +15,14 @@ from secagg.administration.directories import FederationDirectory, create_direct
 from secagg.administration.ports import (
     LOOPBACK_HOST,
     allocate_loopback_address,
+    allocate_ports,
     parse_address,
     validate_distinct_addresses,
 )
 from secagg.configuration import (
     NAME_PATTERN,
     Config,
+    MonitoringAddress,
     NodeAddress,
     NodeConfig,
     NodeDirectory,
@@ -49,6 +51,9 @@ def create_node_config(
         listen_host=wildcard_host if is_public else LOOPBACK_HOST,
         listen_ports=address.ports,
         worker_count=worker_count,
+        monitoring=MonitoringAddress()
+        if is_public
+        else MonitoringAddress(port=allocate_ports(1)[0]),
     )
 
 

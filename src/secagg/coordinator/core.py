@@ -7,6 +7,7 @@ from secagg.concurrency import run_until_first_returns
 from secagg.coordinator.accumulator import Accumulator
 from secagg.coordinator.http import start_server
 from secagg.coordinator.leadership import Leadership
+from secagg.coordinator.metrics import CoreMetrics
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.upkeep import BlobUpkeep
 
@@ -14,6 +15,8 @@ from secagg.coordinator.upkeep import BlobUpkeep
 async def run_core(services: NodeServices) -> None:
     config, accumulator = services.config, Accumulator(services)
     routes = [web.post("/v1/staged", accumulator.handle_wake_up)]
+    metrics = CoreMetrics(services)
+    routes.append(web.get("/v1/metrics", metrics.send_metrics))
     leadership = (
         Leadership(services, open_local_store(services.directory)) if config.is_replica else None
     )
@@ -26,6 +29,7 @@ async def run_core(services: NodeServices) -> None:
     await run_until_first_returns(
         *services.list_loops(),
         accumulator.run(),
+        metrics.run(),
         BlobUpkeep(services).run(),
         *([leadership.run()] if leadership else []),
     )

@@ -9,7 +9,9 @@ import os
 import sys
 
 from secagg.cluster.supervisor import run_supervisor
+from secagg.concurrency import run_until_first_returns
 from secagg.configuration import Genesis, NodeDirectory
+from secagg.coordinator.monitoring import serve_monitoring
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_policy
 from secagg.protocol.wire import decode
@@ -46,4 +48,7 @@ def run_node(directory: NodeDirectory) -> None:
         child_commands[f"worker-{index}"] = [*command, "worker", path]
     # Neither process uses BLAS, whose idle threads would cost start-up time and memory.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    asyncio.run(run_supervisor(directory, child_commands))
+    loops = [run_supervisor(directory, child_commands)]
+    if address := directory.config.monitoring:
+        loops.append(serve_monitoring(directory, address))
+    asyncio.run(run_until_first_returns(*loops))

@@ -63,9 +63,13 @@ class SessionHub:
         self._endpoints = Endpoints(())
         follower.on_attached = self._introduce_sites
 
-    async def handle_session(self, request: web.Request) -> web.StreamResponse:
+    async def confirm_readiness(self, request: web.Request) -> web.Response:
         if not self._follower.is_ready:
             raise UnavailableError("this node does not reach a leader")
+        return web.Response()
+
+    async def handle_session(self, request: web.Request) -> web.StreamResponse:
+        await self.confirm_readiness(request)
         index = self._admission.get_site_index(request)
         websocket = web.WebSocketResponse(
             max_msg_size=MAX_SITE_MESSAGE_BYTES, compress=False, timeout=0.1

@@ -52,6 +52,7 @@ async def run_worker(services: NodeServices) -> None:
     site_context = create_site_server_context(services.directory)
     await start_server(
         [
+            web.get("/v1/ready", hub.confirm_readiness),
             *_list_blob_routes(services.blobs),
             *mirroring.list_routes(),
             *list_unmasking_routes(services),
