@@ -1,0 +1,188 @@
+"""The production encoder, sum and decoder, connected without key agreement.
+
+Each survivor adds one random mask that the coordinator removes, so 600 sites cost milliseconds.
+"""
+
+import random
+from dataclasses import dataclass
+from fractions import Fraction
+
+import ml_dtypes
+import numpy as np
+
+from secagg.protocol.decoding import DecodedVersion, decode_calibration, decode_version
+from secagg.protocol.delta import apply_delta
+from secagg.protocol.descriptor import RunKind
+from secagg.protocol.encoding import Encoding, UploadFormat
+from secagg.protocol.kernel import add_masks
+from secagg.protocol.keys import MaskSeeds
+from secagg.protocol.masking import MaskedUpload
+from secagg.protocol.precision import Scales, measure_largest_values, plan_steps
+from secagg.protocol.summation import PartialSum
+from secagg.protocol.wire import encode
+from secagg.site.training import TrainedUpdate, TrainResult
+from tests.protocol.membership_fixtures import create_model, get_membership
+
+
+def read_upload(upload, offset=0):
+    data = bytearray()
+    while offset + len(data) < upload.size:
+        data += upload.read_from(offset + len(data))
+    return memoryview(data)
+
+
+def get_mask_seed(position):
+    return random.Random(position).randbytes(16)
+
+
+@dataclass
+class Aggregation:
+    """One run in which position i holds `results[i]`."""
+
+    base_arrays: dict
+    results: list
+    modulus_bits: int = 32
+    dropped_bits: bytes | None = None
+    survivors: list | None = None
+    has_slow_downloads: bool = False
+
+    def __post_init__(self):
+        size = len(self.results)
+        self.base = create_model(self.base_arrays)
+        self.updates = [TrainedUpdate(self.base, result) for result in self.results]
+        self.membership = get_membership(size, max(3, -(-2 * size // 3)))
+        self.dropped_bits = self.dropped_bits or bytes(size)
+        self.survivors = self.survivors or list(range(size))
+
+    def compute_scales(self, factor=1.0):
+        """Return the history of a published round whose updates were `factor` times these."""
+        updates = [self.updates[position] for position in self.survivors]
+        counts = np.array([update.sample_count for update in updates], np.float64)
+        magnitudes = counts / counts.sum() @ np.array([update.magnitudes for update in updates])
+        return Scales(
+            site_count=len(updates),
+            sample_count=float(counts.sum()),
+            magnitudes=tuple((factor * magnitudes).tolist()),
+            is_published=True,
+        )
+
+    def create_format(self, scales):
+        steps = plan_steps(
+            self.base.tensors,
+            measure_largest_values(self.base),
+            scales,
+            modulus_bits=self.modulus_bits,
+            sample_size=len(self.results),
+            dropped_bits=self.dropped_bits,
+        )
+        encoding = Encoding(
+            modulus_bits=self.modulus_bits,
+            steps=steps,
+            dropped_bits=self.dropped_bits,
+            metric_names=("loss",),
+        )
+        return UploadFormat(self.membership.create_context(), encode(encoding), self.base)
+
+    def create_upload(self, upload_format, position):
+        return MaskedUpload(
+            upload_format,
+            position,
+            self.base,
+            self.updates[position],
+            seeds=MaskSeeds(added=get_mask_seed(position)),
+            bundle=bytes(upload_format.bundle_size),
+            calibration_seed=get_mask_seed(position)[::-1],
+        )
+
+    def sum_uploads(self, upload_format):
+        total = PartialSum(upload_format)
+        for position in self.survivors:
+            total.add_uploads({position: read_upload(self.create_upload(upload_format, position))})
+        return total
+
+    def remove_masks(self, upload_format, total, positions):
+        seeds = MaskSeeds(subtracted=b"".join(map(get_mask_seed, positions)))
+        add_masks(total.words, 0, seeds.added, seeds.subtracted)
+        return upload_format.trailer.apply_masks(total.trailer, seeds)
+
+    def calibrate(self):
+        encoding = Encoding(
+            modulus_bits=32, steps=(), dropped_bits=bytes(len(self.results)), metric_names=()
+        )
+        context = self.membership.create_context(kind=RunKind.CALIBRATION)
+        upload_format = UploadFormat(context, encode(encoding), self.base)
+        trailer = self.remove_masks(upload_format, self.sum_uploads(upload_format), self.survivors)
+        return decode_calibration(upload_format, trailer, len(self.survivors))
+
+    def aggregate(self, scales=None, *, corrupt_sum=None, unmasked_positions=None):
+        scales = scales or self.compute_scales()
+        upload_format = self.create_format(scales)
+        total = self.sum_uploads(upload_format)
+        if corrupt_sum is not None:
+            corrupt_sum(upload_format, total)
+        trailer = self.remove_masks(upload_format, total, unmasked_positions or self.survivors)
+        return decode_version(
+            upload_format,
+            total.words,
+            trailer,
+            self.base,
+            largest_values=measure_largest_values(self.base),
+            previous_scales=scales,
+            survivor_positions=self.survivors,
+            has_slow_downloads=self.has_slow_downloads,
+        )
+
+    def compute_errors(self, version, name):
+        """Return published minus exact values. Above 32 sites, the float oracle is float64."""
+        results = [self.results[position] for position in self.survivors]
+        base = np.asarray(self.base_arrays[name]).reshape(-1)
+        is_exact = base.dtype.kind in "iub" or (len(results) <= 32 and base.size <= 1000)
+
+        def convert_values(values):
+            values = np.asarray(values).reshape(-1)
+            if not is_exact:
+                return values.astype(np.float64)
+            return np.array([Fraction(value) for value in values.tolist()], object)
+
+        base = convert_values(base)
+        total = sum(
+            item.sample_count * (convert_values(item.model[name]) - base) for item in results
+        )
+        change = convert_values(version.model.copy_arrays()[name]) - base
+        return (change - total / sum(item.sample_count for item in results)).astype(np.float64)
+
+    def assert_accurate(self, version, tolerance, factor=1.0):
+        """Check the floor relative to `factor` times the magnitude, `error_bound` and the delta."""
+        assert isinstance(version, DecodedVersion), version
+        assert bytes(apply_delta(self.base, version.delta).data) == bytes(version.model.data)
+        magnitudes = self.compute_scales(factor).magnitudes
+        for index, tensor in enumerate(self.base.tensors):
+            error = np.abs(self.compute_errors(version, tensor.name)).max(initial=0.0)
+            if tensor.is_integer:
+                assert error <= version.error_bound + 0.5, tensor.name
+                assert error <= tolerance * magnitudes[index] + 1, tensor.name
+                continue
+            limits = ml_dtypes.finfo(tensor.dtype)
+            values = np.concatenate([version.model.get_values(index), self.base.get_values(index)])
+            largest = np.abs(values.astype(np.float64)).max(initial=float(limits.smallest_normal))
+            ulp = 2.0 ** (np.floor(np.log2(largest)) - limits.nmant)
+            assert error <= version.error_bound, tensor.name
+            assert error <= tolerance * magnitudes[index] + ulp, tensor.name
+
+
+def create_gaussian_results(base_arrays, site_count, scale, seed, *, is_identical=False):
+    """Sample counts are log-uniform from 2,000 to 1,000,000, unless all results are identical."""
+    generator = np.random.default_rng(seed)
+
+    def create_result():
+        model = {
+            name: (base.astype(np.float64) + scale * generator.normal(size=base.shape)).astype(
+                base.dtype
+            )
+            for name, base in base_arrays.items()
+        }
+        return TrainResult(model, int(2000 * 500 ** generator.random()))
+
+    if is_identical:
+        return [create_result()] * site_count
+    return [create_result() for _ in range(site_count)]

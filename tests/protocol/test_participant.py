@@ -1,0 +1,276 @@
+"""What a participant refuses, and what it withholds, when the coordinator deviates."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from secagg.errors import ProtocolError
+from secagg.protocol.encoding import Encoding
+from secagg.protocol.keys import SIGNED_KEYS_BYTES
+from secagg.protocol.manifest import Certificate, Statement
+from secagg.protocol.messages import (
+    ConfirmRequest,
+    MemberKeys,
+    RevealRequest,
+    SharesRequest,
+    UploadRequest,
+)
+from secagg.protocol.participant import Participant, split_rows
+from secagg.protocol.shamir import SHARE_BYTES
+from secagg.protocol.shares import CIPHERTEXT_BYTES, ShareTable
+from secagg.protocol.signatures import sign_payload
+from secagg.protocol.wire import compute_digest, decode, encode, pack_positions
+from tests.protocol.membership_fixtures import get_membership, seed_urandom
+from tests.protocol.memory_run import MemoryCoordinator, create_update, unmask_sum
+
+SIZE = 5
+
+
+@pytest.fixture
+def coordinator():
+    with seed_urandom(0):
+        yield MemoryCoordinator(get_membership(SIZE, 3))
+
+
+def pack(*positions):
+    return pack_positions(positions, SIZE)
+
+
+def select_keys(request, positions):
+    rows = split_rows(request.signed_keys, SIZE, SIGNED_KEYS_BYTES, "keys")
+    signed_keys = b"".join(rows[position] for position in positions)
+    return replace(request, positions=pack(*positions), signed_keys=signed_keys)
+
+
+def list_opened_senders(answer):
+    shares = split_rows(answer.shares, SIZE, SHARE_BYTES, "shares")
+    return [sender for sender, share in enumerate(shares) if any(share)]
+
+
+def create_certificate(coordinator, statement, member_indexes, purpose="statement"):
+    committee, keys = coordinator.run.context.committee, coordinator.membership.identity_keys
+    signatures = (
+        sign_payload(keys[committee[index]], purpose, statement.payload) for index in member_indexes
+    )
+    return Certificate(pack(*member_indexes), b"".join(signatures))
+
+
+@pytest.mark.parametrize("forgery", ["mask_key", "share_key", "other_signer", "other_run"])
+def test_substituted_key_is_refused(coordinator, forgery):
+    membership, answer = coordinator.membership, coordinator.participants[1].answer_keys()
+    context = membership.create_context(attempt=2 if forgery == "other_run" else 1)
+    signer = membership.identity_keys[2 if forgery == "other_signer" else 1]
+    forged = Participant(context, 1, signer).answer_keys()
+    if forgery.endswith("key"):
+        forged = replace(answer, **{forgery: getattr(forged, forgery)})
+    coordinator.close_keys(extra_answers={1: forged})
+
+    with pytest.raises(ProtocolError, match="invalid keys signature of site-1"):
+        coordinator.collect_answers([0])
+
+
+def test_key_list_below_committee_threshold_is_refused(coordinator):
+    coordinator.close_keys([0, 1])
+
+    with pytest.raises(ProtocolError, match="2 committee members, expected at least threshold=3"):
+        coordinator.collect_answers([0])
+
+
+def test_second_key_list_is_refused_and_repeat_gets_same_answer(coordinator):
+    coordinator.close_keys()
+    site, request = coordinator.participants[0], coordinator.get_request(0, SharesRequest)
+
+    assert site.answer_shares(request) == site.answer_shares(request)
+    with pytest.raises(ProtocolError, match="key list differs"):
+        site.answer_shares(select_keys(request, [0, 1, 2]))
+
+
+def test_withheld_key_of_participating_neighbor_stops_upload(coordinator):
+    coordinator.close_keys()
+    request = select_keys(coordinator.get_request(0, SharesRequest), [0, 1, 2, 3])
+    answer = coordinator.participants[0].answer_shares(request)
+    coordinator.close_shares([1, 2, 3, 4], extra_answers={0: answer})
+
+    with pytest.raises(ProtocolError, match=r"no signed key .*site-4"):
+        coordinator.create_uploads([0])
+
+
+@pytest.mark.parametrize(
+    ("participants", "expected_message"),
+    [
+        (pack(0), "survivor_count=1"),
+        (pack(1, 2, 3), "not a participant"),
+        (b"\xff", "does not encode 5 positions"),
+        (b"\x1f\x00", "does not encode 5 positions"),
+    ],
+)
+def test_invalid_participant_list_is_refused(coordinator, participants, expected_message):
+    coordinator.close_keys()
+    coordinator.close_shares()
+    request = replace(coordinator.get_request(0, UploadRequest), participants=participants)
+
+    with pytest.raises(ProtocolError, match=expected_message):
+        coordinator.participants[0].accept_upload_request(request)
+
+
+def test_site_uploads_once_under_one_list_and_encoding(coordinator):
+    site, base = coordinator.participants[0], coordinator.run.base_model
+    with pytest.raises(ProtocolError, match="not a participant"):
+        site.accept_upload_request(UploadRequest(site.context.digest, pack(0, 1, 2), b""))
+    coordinator.close_keys()
+    coordinator.close_shares()
+    coordinator.create_uploads([0])
+    request = coordinator.get_request(0, UploadRequest)
+
+    for changes in ({"participants": pack(0, 1, 2)}, {"encoding": request.encoding + b"\0"}):
+        with pytest.raises(ProtocolError, match="differs from the accepted one"):
+            site.accept_upload_request(replace(request, **changes))
+    with pytest.raises(ProtocolError, match="a run has one upload"):
+        site.create_upload(base, create_update(1, 0, base))
+
+
+@pytest.mark.parametrize("field", ["participants", "encoding"])
+def test_site_shown_another_list_or_encoding_keeps_its_self_mask(coordinator, field):
+    coordinator.close_keys()
+    coordinator.close_shares()
+    site, request = coordinator.participants[0], coordinator.get_request(0, UploadRequest)
+    encoding = encode(replace(decode(request.encoding, Encoding), steps=(1.0,)))
+    value = pack(0, 1, 2) if field == "participants" else encoding
+    site.accept_upload_request(replace(request, **{field: value}))
+    base = coordinator.run.base_model
+    upload = site.create_upload(base, create_update(0, 0, base))
+    data = memoryview(bytes(upload.read_from(0)) + upload.read_from(16))
+    coordinator.close_upload([1, 2, 3, 4], extra_uploads={0: data})
+    coordinator.close_confirm([1, 2, 3])
+
+    answers = coordinator.collect_member_answers()
+
+    assert [list_opened_senders(answer) for answer in answers.values()] == [[1, 2, 3, 4]] * SIZE
+    assert unmask_sum(coordinator.view, coordinator.collect_reveals()) is None
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_message"),
+    [
+        ({"survivors": pack(0, 1)}, "survivor_count=2"),
+        ({"participants": pack(0, 1, 2)}, "not within the participant list"),
+        ({"descriptor_digest": bytes(32)}, "another descriptor"),
+    ],
+)
+def test_invalid_statement_is_refused(coordinator, changes, expected_message):
+    coordinator.advance_to_reveal()
+    statement = replace(coordinator.run.run.statement, **changes)
+    member = Participant(coordinator.run.context, 0, coordinator.membership.identity_keys[0])
+
+    with pytest.raises(ProtocolError, match=expected_message):
+        member.answer_confirm(ConfirmRequest(member.context.digest, statement))
+    assert member.accepted_statement is None
+
+
+def test_survivors_of_too_few_organizations_are_refused():
+    context = get_membership(SIZE, 3, min_organizations=4).create_context()
+
+    assert "organization_count=3" in context.find_survivor_defect(context.unpack(pack(0, 1, 2)))
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"survivors": pack(0, 1, 2)},
+        {"participants": pack(0, 1, 2, 3)},
+        {"encoding_digest": compute_digest(b"other")},
+    ],
+    ids=lambda changes: next(iter(changes)),
+)
+def test_member_accepts_one_statement_even_if_second_is_certified(coordinator, changes):
+    coordinator.advance_to_reveal([0, 1, 2, 3])
+    member, request = coordinator.participants[0], coordinator.get_request(0, RevealRequest)
+    statement = replace(request.statement, **changes)
+    certificate = create_certificate(coordinator, statement, [0, 1, 2])
+
+    with pytest.raises(ProtocolError, match="statement differs"):
+        member.answer_confirm(ConfirmRequest(request.run, statement))
+    with pytest.raises(ProtocolError, match="statement differs"):
+        member.answer_reveal(replace(request, statement=statement, certificate=certificate))
+
+
+@pytest.mark.parametrize(
+    ("forgery", "expected_message"),
+    [
+        ("below_threshold", "2 signers, expected threshold=3"),
+        ("repeated_signature", "invalid statement signature"),
+        ("missing_signature", "one signature for each signer"),
+        ("other_statement", "invalid statement signature"),
+        ("other_purpose", "invalid statement signature"),
+    ],
+)
+def test_forged_certificate_is_refused(coordinator, forgery, expected_message):
+    coordinator.advance_to_reveal()
+    request = coordinator.get_request(0, RevealRequest)
+    statement, valid = request.statement, request.certificate
+    other_statement = replace(statement, survivors=pack(0, 1, 2))
+    certificate = {
+        "below_threshold": create_certificate(coordinator, statement, [0, 1]),
+        "repeated_signature": replace(valid, signatures=valid.signatures[:64] * 3),
+        "missing_signature": replace(valid, signatures=valid.signatures[:128]),
+        "other_statement": create_certificate(coordinator, other_statement, [0, 1, 2]),
+        "other_purpose": create_certificate(coordinator, statement, [0, 1, 2], "keys"),
+    }[forgery]
+
+    with pytest.raises(ProtocolError, match=expected_message):
+        coordinator.participants[0].answer_reveal(replace(request, certificate=certificate))
+
+
+@pytest.mark.parametrize("forgery", ["none", "relabelled", "reflected", "other_sender"])
+def test_member_opens_only_the_certified_kind_from_the_named_sender(coordinator, forgery):
+    """Site 1 survives and site 4 is dropped. Each forgery targets a share of the mask key."""
+    coordinator.advance_to_reveal([0, 1, 2, 3])
+    run, member = coordinator.run, coordinator.participants[0]
+    table = ShareTable(coordinator.blobs[run.run.mask_key_shares.blob.digest], range(SIZE))
+    request = coordinator.get_request(0, RevealRequest)
+    rows = split_rows(request.ciphertexts, SIZE, CIPHERTEXT_BYTES, "shares")
+
+    def get_mask_key_share(sender, recipient):
+        member_index = run.context.topology.get_member_index(recipient)
+        return table.entries[member_index, sender, :CIPHERTEXT_BYTES].tobytes()
+
+    expected_senders = [0, 1, 2, 3]
+    if forgery == "none":
+        assert rows[4] == get_mask_key_share(4, 0)
+        expected_senders = [0, 1, 2, 3, 4]
+    elif forgery == "relabelled":
+        rows[1], expected_senders = get_mask_key_share(1, 0), [0, 2, 3, 4]
+    elif forgery == "reflected":
+        rows[4] = get_mask_key_share(0, 4)
+    else:
+        rows[4] = get_mask_key_share(1, 0)
+        keys = coordinator.get_request(0, MemberKeys)
+        share_keys = keys.share_keys[:128] + keys.share_keys[32:64]
+        member.accept_member_keys(replace(keys, share_keys=share_keys))
+
+    answer = member.answer_reveal(replace(request, ciphertexts=b"".join(rows)))
+
+    assert list_opened_senders(answer) == expected_senders
+
+
+def test_site_cannot_be_isolated_on_a_sparse_ring():
+    coordinator = MemoryCoordinator(get_membership(100, 75))
+    context = coordinator.run.context
+    everyone = pack_positions(range(100), 100)
+    coordinator.close_keys()
+    victim = coordinator.participants[0]
+    victim.answer_shares(coordinator.get_request(0, SharesRequest))
+    ring = context.topology._ring.tolist()
+    window = np.roll(ring, -ring.index(0))[1 : 1 + context.parameters.half_degree].tolist()
+    others = pack_positions(set(range(100)) - set(window), 100)
+    assert 100 - len(window) >= 75
+    member = coordinator.participants[context.committee[0]]
+    statement = Statement(context.digest, everyone, bytes(32), others)
+
+    with pytest.raises(ProtocolError, match="a window of"):
+        victim.accept_upload_request(UploadRequest(context.digest, others, b""))
+    with pytest.raises(ProtocolError, match="a window of"):
+        member.answer_confirm(ConfirmRequest(context.digest, statement))
+    outsider = coordinator.participants[min(set(range(100)) - set(context.committee))]
+    with pytest.raises(ProtocolError, match="not a committee member"):
+        outsider.answer_confirm(ConfirmRequest(context.digest, statement))

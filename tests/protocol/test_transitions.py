@@ -1,0 +1,114 @@
+"""Checkpoint rules, the retry rule, and the answers that a node refuses."""
+
+import pytest
+from msgspec.structs import replace
+
+from secagg.errors import ConfigurationError, ProtocolError
+from secagg.protocol import transitions
+from secagg.protocol.membership import sign_document
+from secagg.protocol.messages import Confirmation, RevealAnswer
+from secagg.protocol.operations import AbortReason, AllowRetry, ChangeMembership
+from secagg.protocol.requests import accept_answer
+from secagg.protocol.scheduling import find_retry_conflict
+from secagg.protocol.signatures import sign_payload
+from secagg.protocol.transitions import CheckpointRejectedError
+from tests.protocol.membership_fixtures import derive_signing_key, get_membership
+from tests.protocol.memory_run import MemoryCoordinator, create_checkpoint
+
+
+@pytest.fixture
+def coordinator():
+    return MemoryCoordinator(get_membership(5, 3))
+
+
+def test_checkpoints_are_disjoint_idempotent_and_only_grow(coordinator):
+    coordinator.close_keys()
+    coordinator.close_shares()
+    uploads = coordinator.create_uploads()
+
+    def propose_checkpoint(source, sequence_number, positions):
+        members = {position: uploads[position] for position in positions}
+        checkpoint = create_checkpoint(
+            coordinator.run, coordinator.blobs, members, source, sequence_number
+        )
+        return transitions.commit_checkpoint(coordinator.view, checkpoint)
+
+    coordinator.commit(propose_checkpoint("first", 2, [0, 1, 2]))
+    assert propose_checkpoint("first", 1, [0]) is None
+    with pytest.raises(ProtocolError, match="omits a committed upload"):
+        propose_checkpoint("first", 3, [0, 1, 3])
+    with pytest.raises(CheckpointRejectedError) as rejection:
+        propose_checkpoint("second", 1, [2, 3])
+    assert rejection.value.duplicates == [2]
+    coordinator.commit(
+        transitions.freeze_survivors(coordinator.state, coordinator.run, {}, None, 0.0)
+    )
+    assert propose_checkpoint("first", 2, [0, 1, 2]) is None
+    with pytest.raises(CheckpointRejectedError):
+        propose_checkpoint("second", 2, [3])
+
+
+def test_abort_after_certificate_restricts_later_survivor_sets(coordinator):
+    coordinator.advance_to_reveal([0, 1, 2])
+    coordinator.commit(transitions.abort_for_deadline(coordinator.state, coordinator.run, 1.0))
+
+    assert find_retry_conflict(coordinator.view, [0, 1, 2]) == []
+    assert find_retry_conflict(coordinator.view, [0, 1, 2, 4]) == ["site-4"]
+    assert find_retry_conflict(coordinator.view, [0, 1, 3, 4]) == []
+    coordinator.commit(transitions.apply_command(coordinator.view, AllowRetry()))
+    assert find_retry_conflict(coordinator.view, [0, 1, 2, 4]) == []
+
+
+def test_publication_after_deadline_becomes_abort(coordinator):
+    coordinator.advance_to_reveal()
+    state, run = coordinator.state, coordinator.run
+
+    proposal = transitions.publish_version(
+        state,
+        run,
+        (state.head_manifest.model,) * 3,
+        error_bound=0.0,
+        metrics={},
+        scales=state.scales,
+        now=run.attempt.deadline,
+    )
+
+    assert proposal.state.head == state.head
+    assert proposal.state.last_attempt.abort_reason is AbortReason.DEADLINE_PASSED
+
+
+def test_membership_change_needs_authority_later_serial_and_same_indexes(coordinator):
+    membership = coordinator.membership
+    roster = replace(membership.roster, serial=1)
+    for key, document, expected_message in [
+        (derive_signing_key("other"), roster, "invalid roster signature"),
+        (membership.signing_key, replace(roster, serial=0, sites=roster.sites * 2), "serial=0"),
+        (membership.signing_key, replace(roster, sites=roster.sites[::-1]), "at its index"),
+    ]:
+        command = ChangeMembership(signed_roster=sign_document(key, document))
+        with pytest.raises((ProtocolError, ConfigurationError), match=expected_message):
+            transitions.apply_command(coordinator.view, command)
+
+
+def test_node_refuses_invalid_answers_and_ignores_late_ones(coordinator):
+    def assert_refused(position, answer, expected_message):
+        with pytest.raises(ProtocolError, match=expected_message):
+            accept_answer(coordinator.run, position, answer)
+
+    keys = coordinator.collect_answers([0])[0]
+    assert_refused(1, keys, "invalid keys signature")
+    payload = keys.run + bytes(32) + keys.share_key
+    signature = sign_payload(coordinator.membership.identity_keys[0], "keys", payload)
+    assert_refused(0, replace(keys, mask_key=bytes(32), signature=signature), "low order")
+    assert not accept_answer(coordinator.run, 0, replace(keys, run=bytes(32)))
+    coordinator.close_keys([0, 1, 2, 3])
+    assert not accept_answer(coordinator.run, 0, keys)
+    shares = coordinator.collect_answers([0])[0]
+    assert_refused(4, shares, "without posting keys")
+    assert_refused(1, shares, "does not commit to its mask key")
+    assert_refused(0, replace(shares, bundle=shares.bundle[:-1]), "bundle has")
+    coordinator.close_shares()
+    coordinator.close_upload()
+    assert_refused(0, Confirmation(keys.run, bytes(64)), "invalid statement signature")
+    coordinator.close_confirm()
+    assert_refused(0, RevealAnswer(keys.run, b""), "shares has 0 bytes")

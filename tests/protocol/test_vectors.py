@@ -1,0 +1,196 @@
+"""A second implementation of docs/protocol.md, and the committed vectors that both must produce.
+
+Only the standard library, AES, BLAKE3 and the curve operations are used for the expected values.
+A change to vectors.json is a change of the wire format.
+"""
+
+import hmac
+import json
+import math
+import struct
+from pathlib import Path
+from unittest import mock
+
+import numpy as np
+import pytest
+from blake3 import blake3
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from secagg.protocol.descriptor import Descriptor, RunContext, RunKind
+from secagg.protocol.encoding import Encoding, UploadFormat
+from secagg.protocol.keys import MaskSeeds, PrivateKey, derive_pairwise_seeds, derive_self_seed
+from secagg.protocol.manifest import Statement
+from secagg.protocol.masking import MaskedUpload
+from secagg.protocol.messages import Withdrawal, WithdrawalReason
+from secagg.protocol.participant import Participant
+from secagg.protocol.shares import ShareKind, create_bundle, get_self_mask_binding
+from secagg.protocol.signatures import sign_payload
+from secagg.protocol.wire import encode, pack_indexes
+from secagg.site.training import TrainedUpdate, TrainResult
+from tests.protocol.aggregation import read_upload
+from tests.protocol.membership_fixtures import get_membership
+
+VECTORS_PATH = Path(__file__).with_name("vectors.json")
+PRIME = 2**61 - 1
+MEMBERSHIP = get_membership(4, 3)
+SECRET, OTHER_SECRET = bytes(range(32)), bytes(range(32, 64))
+VALUES, SAMPLE_COUNT, LOSS, STEP = [1.5, -2.25, 0.0, 1000.0], 300, 0.75, 0.375
+POSITION, MODULUS_BITS, DROPPED_BITS = 1, 24, 3
+DESCRIPTOR = encode(
+    Descriptor(
+        federation_id="federation",
+        policy_digest=bytes([1] * 32),
+        roster_digest=bytes([2] * 32),
+        attempt=7,
+        kind=RunKind.MAIN,
+        base_version=3,
+        base_digest=bytes([3] * 32),
+        sample=pack_indexes(range(4)),
+    )
+)
+ENCODING = encode(
+    Encoding(
+        modulus_bits=MODULUS_BITS,
+        steps=(STEP,),
+        dropped_bits=bytes([0, DROPPED_BITS, 0, 0]),
+        metric_names=("loss",),
+    )
+)
+RUN, ENCODING_DIGEST = blake3(DESCRIPTOR).digest(), blake3(ENCODING).digest()
+
+
+def compute_production_values():
+    """Every random byte is 0x01 here, except in keys, which are `SECRET`."""
+    context = RunContext(DESCRIPTOR, MEMBERSHIP.policy, MEMBERSHIP.roster)
+    identity_key, model = MEMBERSHIP.identity_keys[POSITION], MEMBERSHIP.model
+    with mock.patch("os.urandom", lambda size: SECRET):
+        keys = Participant(context, POSITION, identity_key).answer_keys()
+    neighbor_keys = {0: PrivateKey(OTHER_SECRET).public_key}
+    seeds = derive_pairwise_seeds(PrivateKey(SECRET), RUN, POSITION, neighbor_keys)
+    seeds = MaskSeeds(derive_self_seed(SECRET, RUN, POSITION), seeds.subtracted)
+    result = TrainResult({"weight": np.array(VALUES)}, SAMPLE_COUNT, {"loss": LOSS})
+    binding = get_self_mask_binding(b"\x0f", ENCODING_DIGEST)
+    with mock.patch("os.urandom", lambda size: b"\x01" * size):
+        bundle = create_bundle(
+            context, ShareKind.SELF_MASK, POSITION, SECRET, {2: OTHER_SECRET}, binding
+        )
+        upload = MaskedUpload(
+            UploadFormat(context, ENCODING, model),
+            POSITION,
+            model,
+            TrainedUpdate(model, result),
+            seeds=seeds,
+            bundle=bundle,
+            calibration_seed=b"",
+        )
+        upload_bytes = bytes(read_upload(upload))
+    statement = Statement(RUN, b"\x0f", ENCODING_DIGEST, b"\x07")
+    return {
+        "descriptor": DESCRIPTOR,
+        "encoding": ENCODING,
+        "withdrawal": encode(Withdrawal(RUN, WithdrawalReason.RESTARTED)),
+        "run": context.digest,
+        "committee": bytes(context.committee),
+        "keys_signature": keys.signature,
+        "statement_signature": sign_payload(identity_key, "statement", statement.payload),
+        "self_seed": seeds.added,
+        "pairwise_seed": seeds.subtracted,
+        "self_mask_bundle": bundle,
+        "upload": upload_bytes,
+    }
+
+
+def derive_reference_key(secret, label, *positions):
+    info = b"secagg/1/" + label + b"\0" + b"".join(struct.pack("<I", item) for item in positions)
+    return hmac.digest(hmac.digest(RUN, secret, "sha256"), info + b"\x01", "sha256")[:16]
+
+
+def read_keystream(seed, block_index, size):
+    counter = modes.CTR(block_index.to_bytes(16, "big"))
+    return Cipher(algorithms.AES(seed), counter).encryptor().update(bytes(size))
+
+
+def create_reference_bundle(committee):
+    words, point = struct.unpack("<8I", SECRET), committee.index(2) + 1
+    limbs = [word % 2**30 for word in words]
+    limbs.append(sum(word >> 30 << 2 * index for index, word in enumerate(words)))
+    values = ((limb + 0x01010101 * (point + point**2)) % (2**31 - 1) for limb in limbs)
+    share, kind = struct.pack("<9I", *values), b"self-mask-share"
+    associated_data = RUN + kind + struct.pack("<2I", POSITION, 2)
+    associated_data += blake3(b"\x0f").digest() + ENCODING_DIGEST
+    cipher = AESGCM(derive_reference_key(OTHER_SECRET, kind, POSITION, 2))
+    entry = cipher.encrypt(bytes(12), share, associated_data)
+    entry += blake3(b"secagg/1/share-digest\0" + share).digest(8)
+    commitment = blake3(b"secagg/1/self-mask-commitment\0" + SECRET).digest()
+    return commitment + b"".join(entry if member == 2 else bytes(60) for member in committee)
+
+
+def create_reference_upload(added_seed, subtracted_seed, bundle):
+    seeds = blake3(b"secagg/1/checksum\0" + RUN + ENCODING_DIGEST).digest()
+    added, subtracted = (
+        struct.unpack("<4I", read_keystream(seed, 0, 16)) for seed in (added_seed, subtracted_seed)
+    )
+    coefficients = struct.unpack("<4Q", read_keystream(seeds[:16], 0, 32))
+    offset = (POSITION + 1) * (1 + math.sqrt(5)) / 2 % 1 - 0.5
+    width, half, vector, checksum = MODULUS_BITS - DROPPED_BITS, 2 ** (DROPPED_BITS - 1), 0, 0
+    for index, value in enumerate(VALUES):
+        integer = round(value * (SAMPLE_COUNT / STEP) + offset)
+        word = (integer + added[index] - subtracted[index] + half) % 2**MODULUS_BITS
+        vector |= word >> DROPPED_BITS << width * index
+        checksum += coefficients[index] % 2**61 * (integer + half - word % 2**DROPPED_BITS)
+
+    blinding = PRIME * int.from_bytes(b"\x01" * 16, "little")
+    fields = [
+        (SAMPLE_COUNT, 10),
+        (SAMPLE_COUNT * 1000 * 2**149, 45),
+        (SAMPLE_COUNT, 10),
+        (SAMPLE_COUNT * (int(LOSS * 2**64) + 2**127), 26),
+        (checksum % PRIME + blinding, 26),
+    ]
+    factors = struct.unpack("<5Q", blake3(seeds[16:]).digest(40))
+    own_checksum = sum(factor * value for factor, (value, _) in zip(factors, fields, strict=True))
+    fields.append((own_checksum % PRIME + blinding, 26))
+    trailer = int.from_bytes(
+        b"".join(item.to_bytes(size, "little") for item, size in fields), "little"
+    )
+    for sign, seed in ((1, added_seed), (-1, subtracted_seed)):
+        trailer += sign * int.from_bytes(read_keystream(seed, 2**46, 144), "little")
+    body = vector.to_bytes(math.ceil(4 * width / 8), "little")
+    body += (trailer % 2 ** (8 * 144)).to_bytes(144, "little") + bundle
+    return body + blake3(RUN + ENCODING_DIGEST + struct.pack("<I", POSITION) + body).digest()
+
+
+@pytest.fixture(scope="module")
+def vectors():
+    return {
+        name: bytes.fromhex(text) for name, text in json.loads(VECTORS_PATH.read_text()).items()
+    }
+
+
+def test_production_code_matches_vectors(vectors):
+    assert compute_production_values() == vectors
+
+
+def test_specification_matches_vectors(vectors):
+    key, other_key = map(X25519PrivateKey.from_private_bytes, (SECRET, OTHER_SECRET))
+    sign = MEMBERSHIP.identity_keys[POSITION].sign
+    self_seed = derive_reference_key(SECRET, b"self-mask", POSITION)
+    shared_secret = key.exchange(other_key.public_key())
+    pairwise_seed = derive_reference_key(shared_secret, b"pairwise-mask", 0, POSITION)
+    bundle = create_reference_bundle(list(vectors["committee"]))
+
+    expected = {
+        "run": blake3(vectors["descriptor"]).digest(),
+        "withdrawal": b"\x01\x83\xa4type\xaaWithdrawal\xa3run\xc4\x20%b\xa6reason\xa9restarted"
+        % RUN,
+        "keys_signature": sign(b"secagg/1/keys\0" + RUN + key.public_key().public_bytes_raw() * 2),
+        "statement_signature": sign(b"secagg/1/statement\0%b\x0f%b\x07" % (RUN, ENCODING_DIGEST)),
+        "self_seed": self_seed,
+        "pairwise_seed": pairwise_seed,
+        "self_mask_bundle": bundle,
+        "upload": create_reference_upload(self_seed, pairwise_seed, bundle),
+    }
+
+    assert expected == {name: vectors[name] for name in expected}

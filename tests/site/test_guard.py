@@ -1,0 +1,58 @@
+import asyncio
+
+import pytest
+
+from secagg.errors import ConfigurationError, ProtocolError
+from secagg.protocol.descriptor import RunKind
+from secagg.site.guard import open_guard
+from tests.protocol.membership_fixtures import get_membership
+
+MEMBERSHIP = get_membership(4, 3)
+
+
+def join_run(directory, **changes):
+    with open_guard(directory) as guard:
+        asyncio.run(guard.join_run(MEMBERSHIP.create_context(**changes)))
+
+
+def test_runs_must_increase_across_restarts(tmp_path):
+    join_run(tmp_path, attempt=2, kind=RunKind.CALIBRATION)
+    join_run(tmp_path, attempt=2)
+
+    for changes in ({"attempt": 2}, {"attempt": 2, "kind": RunKind.CALIBRATION}, {"attempt": 1}):
+        with pytest.raises(ProtocolError, match="run sequence number"):
+            join_run(tmp_path, **changes)
+
+
+def test_version_never_decreases(tmp_path):
+    with open_guard(tmp_path) as guard:
+        asyncio.run(guard.store_version(2, b"second"))
+        asyncio.run(guard.store_version(1, b"first"))
+
+    with pytest.raises(ProtocolError, match="base version is 1, expected at least 2"):
+        join_run(tmp_path, base_version=1)
+
+
+def test_failed_write_leaves_state_unchanged(tmp_path, monkeypatch):
+    def fail_fsync(_):
+        raise OSError("fsync failed")
+
+    with open_guard(tmp_path) as guard:
+        monkeypatch.setattr("os.fsync", fail_fsync)
+        with pytest.raises(OSError, match="fsync failed"):
+            asyncio.run(guard.join_run(MEMBERSHIP.create_context()))
+
+        assert guard.state.run_sequence_number == -1
+
+
+def test_second_process_is_refused(tmp_path):
+    with open_guard(tmp_path), pytest.raises(ConfigurationError, match="already runs the site"):
+        join_run(tmp_path)
+
+
+@pytest.mark.parametrize("content", [b"", b"\x01\xc1"])
+def test_damaged_guard_file_stops_site(tmp_path, content):
+    (tmp_path / "guard.bin").write_bytes(content)
+
+    with pytest.raises(ConfigurationError, match=r"cannot read .*guard\.bin"):
+        join_run(tmp_path)

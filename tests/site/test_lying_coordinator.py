@@ -1,0 +1,381 @@
+"""The production site against a mock coordinator that deviates from the protocol.
+
+tests/protocol/test_participant.py covers the deviations that need several cooperating sites.
+"""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from secagg.protocol import transitions
+from secagg.protocol.delta import Delta
+from secagg.protocol.manifest import Evidence
+from secagg.protocol.membership import sign_document
+from secagg.protocol.messages import (
+    ConfirmRequest,
+    KeysAnswer,
+    KeysRequest,
+    RevealRequest,
+    SharesRequest,
+    UploadRequest,
+    Withdrawal,
+    WithdrawalReason,
+)
+from secagg.protocol.requests import build_requests
+from secagg.protocol.shamir import SHARE_BYTES
+from secagg.protocol.shares import CIPHERTEXT_BYTES, ShareTable
+from secagg.protocol.wire import compute_digest, decode, encode, pack_indexes, pack_positions
+from tests.protocol.membership_fixtures import derive_signing_key
+from tests.protocol.memory_run import MemoryCoordinator, compute_mean, store_blob
+from tests.site.mock_coordinator import OTHER_SITES, MockCoordinator, wait_until
+
+
+class Scenario(MockCoordinator):
+    """Honest steps with the real site, and assertions on its refusals."""
+
+    def __init__(self, path, caplog):
+        super().__init__(path)
+        self._caplog = caplog
+
+    def run_script(self, script):
+        async def serve_script():
+            async with self.serve():
+                await script()
+
+        asyncio.run(serve_script())
+
+    def get_request(self, request_type):
+        return self.rounds.get_request(0, request_type)
+
+    async def exchange_phase(self):
+        answer = await self.exchange(*build_requests(self.rounds.run, 0, 0.0))
+        assert not isinstance(answer, Withdrawal), self._caplog.text
+        return answer
+
+    async def close_keys(self):
+        self.rounds.close_keys(OTHER_SITES, extra_answers={0: await self.exchange_phase()})
+
+    async def close_shares(self):
+        await self.close_keys()
+        self.rounds.close_shares(OTHER_SITES, extra_answers={0: await self.exchange_phase()})
+
+    async def close_upload(self):
+        await self.close_shares()
+        await self.send_requests(*build_requests(self.rounds.run, 0, 0.0))
+        await wait_until(lambda: self.uploads)
+        self.rounds.close_upload(OTHER_SITES, extra_uploads={0: self.uploads[0]})
+
+    def create_keys_request(self, *, policy=None, roster=None, key=None, **changes):
+        membership = self.membership
+        signed_policy, signed_roster = membership.signed_policy, membership.signed_roster
+        key = key or membership.signing_key
+        if policy:
+            signed_policy = sign_document(key, replace(membership.policy, **policy))
+        if roster:
+            signed_roster = sign_document(key, replace(membership.roster, **roster))
+        changes.setdefault("policy_digest", compute_digest(signed_policy))
+        roster_digest = store_blob(self.rounds.blobs, 0, signed_roster).digest
+        descriptor = membership.encode_descriptor(roster_digest=roster_digest, **changes)
+        return KeysRequest(descriptor, signed_policy, 60.0)
+
+    def change_head(self, **changes):
+        """Replace the newest manifest, and open an attempt on it."""
+        rounds = self.rounds
+        rounds.manifests[-1] = head = encode(replace(rounds.state.head_manifest, **changes))
+        rounds.commit(transitions.Proposal(replace(rounds.state, head=head, attempt=None)))
+        rounds.open_attempt()
+
+    async def restart_site(self):
+        await self.stop_site()
+        await self.start_site()
+
+    async def wait_for_log(self, text):
+        await wait_until(lambda: text in self._caplog.text)
+
+    async def assert_refused(self, request, expected_log):
+        events = self.list_audit_events()
+        answer = await self.exchange(request)
+        assert isinstance(answer, Withdrawal) and answer.reason is WithdrawalReason.REFUSED_REQUEST
+        refusal = f"refuses {type(request).__name__}"
+        assert any(refusal in line and expected_log in line for line in self._caplog.messages)
+        assert self.list_audit_events() == events
+
+
+@pytest.fixture
+def scenario(tmp_path, caplog):
+    return Scenario(tmp_path / "federation", caplog)
+
+
+def test_honest_round_counts_the_site(scenario):
+    async def script():
+        rounds = scenario.rounds
+        await scenario.close_upload()
+        await scenario.exchange_phase()
+        rounds.close_confirm(OTHER_SITES)
+        reveals = rounds.collect_reveals([1, 2])
+        member_index = rounds.run.context.topology.get_member_index(0)
+        reveals[member_index] = (await scenario.exchange_phase()).shares
+        rounds.publish_version(reveals)
+
+    scenario.run_script(script)
+
+    expected = compute_mean(range(4), 0, scenario.membership.model.get_values(0))
+    assert scenario.rounds.view.head_model.get_values(0) == pytest.approx(expected, abs=2e-5)
+    assert scenario.list_audit_events() == ["keys", "upload", "confirm", "reveal"]
+
+
+OTHER_KEY = derive_signing_key("coordinator")
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_log"),
+    [
+        ({"policy": {"min_organizations": 1}, "key": OTHER_KEY}, "invalid policy signature"),
+        ({"roster": {"serial": 9}, "key": OTHER_KEY}, "invalid roster signature"),
+        ({"policy_digest": bytes(32)}, "policy does not match"),
+        ({"federation_id": "other"}, "another federation"),
+        ({"sample": pack_indexes([0, 1, 1, 2])}, "3 distinct sites"),
+        ({"base_digest": bytes(32)}, "not the initial model"),
+    ],
+    ids=["lowered_policy", "forged_roster", "policy_digest", "federation", "sample", "genesis"],
+)
+def test_invalid_descriptor_is_refused(scenario, changes, expected_log):
+    request = scenario.create_keys_request(**changes)
+
+    scenario.run_script(lambda: scenario.assert_refused(request, expected_log))
+
+
+def test_roster_with_another_identity_key_is_refused(scenario):
+    first, *others = scenario.membership.roster.sites
+    sites = (replace(first, identity_key=OTHER_KEY.public_key().public_bytes_raw()), *others)
+    request = scenario.create_keys_request(roster={"serial": 1, "sites": sites})
+
+    scenario.run_script(lambda: scenario.assert_refused(request, "with its identity key"))
+
+
+def test_roster_that_differs_from_its_digest_is_refused(scenario):
+    request = scenario.create_keys_request(roster={"serial": 1})
+    blobs = scenario.rounds.blobs
+    blobs[next(reversed(blobs))] = scenario.membership.signed_roster
+
+    scenario.run_script(lambda: scenario.assert_refused(request, "roster does not match digest"))
+
+
+@pytest.mark.parametrize("document", ["policy", "roster"])
+def test_replayed_document_is_refused_after_restart(scenario, document):
+    async def script():
+        answer = await scenario.exchange(scenario.create_keys_request(**{document: {"serial": 1}}))
+        assert isinstance(answer, KeysAnswer)
+        await scenario.restart_site()
+        await scenario.assert_refused(
+            scenario.create_keys_request(attempt=2), f"{document} serial is 0, expected at least 1"
+        )
+
+    scenario.run_script(script)
+
+
+def test_descriptor_gets_one_set_of_keys_across_restart(scenario):
+    async def script():
+        request = scenario.create_keys_request(attempt=5)
+        answer = await scenario.exchange(request)
+        assert isinstance(answer, KeysAnswer) and await scenario.exchange(request) == answer
+        await scenario.restart_site()
+        for repeated in (request, scenario.create_keys_request(attempt=5, roster={"serial": 1})):
+            assert (await scenario.exchange(repeated)).reason is WithdrawalReason.RESTARTED
+        await scenario.assert_refused(scenario.create_keys_request(attempt=4), "sequence number")
+
+    scenario.run_script(script)
+    assert scenario.list_audit_events() == ["keys"]
+
+
+def test_substituted_key_is_refused(scenario):
+    async def script():
+        await scenario.close_keys()
+        request = scenario.get_request(SharesRequest)
+        keys = request.signed_keys
+        forged = replace(request, signed_keys=keys[:128] + keys[256:288] + keys[160:])
+        await scenario.assert_refused(forged, "invalid keys signature")
+
+    scenario.run_script(script)
+
+
+def test_withheld_key_stops_upload(scenario):
+    async def script():
+        await scenario.close_keys()
+        request = scenario.get_request(SharesRequest)
+        positions, signed_keys = pack_positions([0, 1, 2], 4), request.signed_keys[: 3 * 128]
+        answer = await scenario.exchange(SharesRequest(request.run, positions, signed_keys))
+        scenario.rounds.close_shares(OTHER_SITES, extra_answers={0: answer})
+        await scenario.assert_refused(scenario.get_request(UploadRequest), "no signed key")
+
+    scenario.run_script(script)
+    assert scenario.uploads == []
+
+
+def test_isolated_site_does_not_upload(scenario):
+    async def script():
+        await scenario.close_shares()
+        request = replace(scenario.get_request(UploadRequest), participants=pack_positions([0], 4))
+        await scenario.assert_refused(request, "survivor_count=1")
+
+    scenario.run_script(script)
+    assert scenario.uploads == []
+
+
+def test_second_participant_list_is_refused(scenario):
+    async def script():
+        await scenario.close_upload()
+        run = scenario.rounds.run.run
+        request = UploadRequest(run.digest, pack_positions([0, 1, 2], 4), run.encoding)
+        await scenario.assert_refused(request, "differs from the accepted one")
+
+    scenario.run_script(script)
+    assert len(set(map(bytes, scenario.uploads))) == 1
+
+
+@pytest.mark.parametrize("should_restart", [False, True])
+def test_second_survivor_set_is_refused(scenario, should_restart):
+    async def script():
+        await scenario.close_upload()
+        await scenario.exchange_phase()
+        request = scenario.get_request(ConfirmRequest)
+        statement = replace(request.statement, survivors=pack_positions([0, 1, 2], 4))
+        request = replace(request, statement=statement)
+        if should_restart:
+            await scenario.restart_site()
+            assert (await scenario.exchange(request)).reason is WithdrawalReason.RESTARTED
+        else:
+            await scenario.assert_refused(request, "statement differs")
+
+    scenario.run_script(script)
+
+
+def test_reveal_needs_certificate_and_opens_no_relabelled_or_reflected_share(scenario):
+    async def script():
+        rounds = scenario.rounds
+        await scenario.close_upload()
+        await scenario.exchange_phase()
+        rounds.close_confirm(OTHER_SITES)
+        request = scenario.get_request(RevealRequest)
+        get_member_index = rounds.run.context.topology.get_member_index
+        table = ShareTable(rounds.blobs[rounds.run.run.mask_key_shares.blob.digest], range(4))
+        relabelled = table.entries[get_member_index(0), 1, :CIPHERTEXT_BYTES].tobytes()
+        reflected = rounds.get_request(2, RevealRequest).ciphertexts[:CIPHERTEXT_BYTES]
+        first, last = (
+            request.ciphertexts[:CIPHERTEXT_BYTES],
+            request.ciphertexts[-CIPHERTEXT_BYTES:],
+        )
+
+        answer = await scenario.exchange(
+            replace(request, ciphertexts=first + relabelled + reflected + last)
+        )
+
+        assert answer.shares[SHARE_BYTES:-SHARE_BYTES] == bytes(2 * SHARE_BYTES)
+        assert any(answer.shares[:SHARE_BYTES]) and any(answer.shares[-SHARE_BYTES:])
+        statement = replace(request.statement, survivors=pack_positions([0, 2, 3], 4))
+        await scenario.assert_refused(replace(request, statement=statement), "invalid statement")
+
+    scenario.run_script(script)
+
+
+@pytest.mark.parametrize("fork_length", [1, 2, 6])
+def test_forked_version_is_refused_after_restart(scenario, fork_length):
+    scenario.rounds.complete_round()
+    fork = MemoryCoordinator(scenario.membership)
+    fork.open_attempt()
+    for _ in range(fork_length):
+        fork.complete_round(OTHER_SITES)
+
+    async def script():
+        await scenario.exchange_phase()
+        await scenario.stop_site()
+        scenario.rounds, scenario.heartbeat_seconds = fork, 0.5
+        await scenario.start_site()
+        await scenario.assert_refused(scenario.get_request(KeysRequest), "chain is forked")
+
+    scenario.run_script(script)
+
+
+def test_older_version_is_refused_after_restart(scenario):
+    scenario.rounds.complete_round()
+
+    async def script():
+        await scenario.exchange_phase()
+        await scenario.restart_site()
+        request = scenario.create_keys_request(attempt=9)
+        await scenario.assert_refused(request, "version 0 is older than version 1")
+
+    scenario.run_script(script)
+
+
+@pytest.mark.parametrize(
+    ("forgery", "expected_log"),
+    [
+        ("survivor_count", "not the certified one"),
+        ("survivors", "invalid statement signature"),
+        ("earlier_evidence", "chain is forked"),
+        ("evidence_digest", "evidence does not match"),
+    ],
+)
+def test_version_without_valid_certificate_is_refused(scenario, forgery, expected_log):
+    rounds, scenario.heartbeat_seconds = scenario.rounds, 0.5
+    rounds.complete_round()
+    earlier_evidence = rounds.state.head_manifest.evidence
+    rounds.complete_round()
+    evidence = decode(rounds.blobs[rounds.state.head_manifest.evidence.digest], Evidence)
+    if forgery == "survivor_count":
+        scenario.change_head(survivor_count=3)
+    elif forgery == "survivors":
+        statement = replace(evidence.statement, survivors=pack_positions(OTHER_SITES, 4))
+        blob = store_blob(rounds.blobs, 2, encode(replace(evidence, statement=statement)))
+        scenario.change_head(survivor_count=3, evidence=blob)
+    elif forgery == "earlier_evidence":
+        scenario.change_head(evidence=earlier_evidence)
+    else:
+        scenario.transform_blob = lambda part, data: rounds.blobs[earlier_evidence.digest]
+    request = scenario.get_request(KeysRequest)
+
+    scenario.run_script(lambda: scenario.assert_refused(request, expected_log))
+
+    assert scenario.trained_models == []
+
+
+@pytest.mark.parametrize("corrupt_part", ["model", "delta"])
+def test_corrupt_download_is_discarded_and_fetched_again(scenario, corrupt_part):
+    rounds, scenario.heartbeat_seconds = scenario.rounds, 0.5
+    models = [bytes(rounds.view.head_model.data)]
+
+    def flip_last_bit(part, data):
+        return data[:-1] + bytes([data[-1] ^ 1]) if part == corrupt_part else data
+
+    async def script():
+        if corrupt_part == "delta":
+            await scenario.exchange_phase()
+            await wait_until(lambda: scenario.trained_models)
+            rounds.complete_round()
+            models.append(bytes(rounds.view.head_model.data))
+        scenario.transform_blob = flip_last_bit
+        await scenario.exchange_phase()
+        await scenario.wait_for_log(f"{corrupt_part} of version {len(models) - 1} does not match")
+        assert scenario.trained_models == models[:-1]
+        scenario.transform_blob = lambda part, data: data
+        await wait_until(lambda: len(scenario.trained_models) == len(models))
+
+    scenario.run_script(script)
+    assert scenario.trained_models == models
+
+
+def test_delta_that_rebuilds_another_model_is_refused(scenario):
+    rounds, scenario.heartbeat_seconds = scenario.rounds, 0.5
+
+    async def script():
+        await scenario.exchange_phase()
+        await wait_until(lambda: scenario.trained_models)
+        rounds.complete_round()
+        scenario.change_head(delta=store_blob(rounds.blobs, 1, encode(Delta((0.0,), ((),)))))
+        await scenario.exchange_phase()
+        await scenario.wait_for_log("rebuilt model of version 1 does not match")
+
+    scenario.run_script(script)
+    assert len(scenario.trained_models) == 1

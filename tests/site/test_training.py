@@ -1,0 +1,102 @@
+import asyncio
+
+import ml_dtypes
+import numpy as np
+import pytest
+
+from secagg.protocol.model import Segment
+from secagg.site.training import (
+    InvalidResultError,
+    TrainContext,
+    TrainedUpdate,
+    TrainerRunner,
+    TrainResult,
+)
+from tests.protocol.membership_fixtures import create_model
+
+ARRAYS = {"weight": np.zeros(2, np.float32), "counter": np.zeros(2, np.uint8)}
+BASE = create_model(ARRAYS)
+CONTEXT = TrainContext("site", 0, 0.0)
+
+
+@pytest.mark.parametrize(
+    ("arrays", "expected_message"),
+    [
+        ({"extra": np.zeros(1)}, r"unknown tensors \['extra'\]"),
+        ({"weight": np.full((1, 2), 731.0)}, r"shape \(1, 2\), expected \(2,\)"),
+        ({"weight": np.array([731, np.nan])}, "NaN or infinity"),
+        ({"weight": np.array([731, -np.inf])}, "NaN or infinity"),
+        ({"weight": np.array([731, 1e300])}, "NaN or infinity"),
+        ({"weight": np.array([731, 1j])}, "dtype complex128"),
+        ({"weight": ["731", "1"]}, "dtype <U3"),
+        ({"weight": [[731], [1, 2]]}, "does not convert"),
+        ({"weight": None}, "shape"),
+        ({"counter": np.array([731, 1])}, "values that are not uint8"),
+        ({"counter": np.array([-1, 1])}, "values that are not uint8"),
+        ({"counter": np.array([0.731, 1])}, "values that are not uint8"),
+    ],
+)
+def test_invalid_tensor_is_refused_without_disclosing_values(arrays, expected_message):
+    with pytest.raises(InvalidResultError, match=expected_message) as refusal:
+        TrainedUpdate(BASE, TrainResult({**ARRAYS, **arrays}, 1))
+
+    assert "731" not in str(refusal.value)
+
+
+@pytest.mark.parametrize(
+    ("result", "expected_message"),
+    [
+        ((ARRAYS, 1), "trainer returned tuple"),
+        (TrainResult({"weight": ARRAYS["weight"]}, 1), r"lacks tensors \['counter'\]"),
+        *(
+            (TrainResult(ARRAYS, count), "sample_count")
+            for count in (0, -1, 1.5, 2**48 + 1, float("nan"), float("inf"), "3", None)
+        ),
+        *(
+            (TrainResult(ARRAYS, 1, metrics), "metrics")
+            for metrics in ({"loss": "high"}, {"loss": None}, {"loss": 10**400}, [1.0])
+        ),
+    ],
+)
+def test_invalid_result_is_refused(result, expected_message):
+    with pytest.raises(InvalidResultError, match=expected_message):
+        TrainedUpdate(BASE, result)
+
+
+@pytest.mark.parametrize(
+    "weight",
+    [
+        [1, -2],
+        np.array([1, -2], ">f4"),
+        np.array([1, -2], ml_dtypes.bfloat16),
+        np.array([-2.0, 0, 1])[::-2],
+    ],
+    ids=["list", "big_endian", "bfloat16", "strided_float64"],
+)
+def test_convertible_tensor_is_accepted(weight):
+    update = TrainedUpdate(BASE, TrainResult({**ARRAYS, "weight": weight}, np.int32(3)))
+    index, values = [tensor.name for tensor in BASE.tensors].index("weight"), np.empty(2)
+
+    update.read_segment(Segment(index, 0, 2, 0), values)
+
+    assert (values.tolist(), update.magnitudes[index], update.sample_count) == ([1, -2], 2, 3)
+
+
+def test_trainer_may_modify_its_arrays_without_changing_base():
+    def train(arrays, context):
+        arrays["weight"] += 4
+        return TrainResult(arrays, 1)
+
+    update = asyncio.run(TrainerRunner(train).produce_update(BASE, CONTEXT))
+
+    assert sorted(update.magnitudes) == [0, 4]
+    assert not BASE.copy_arrays()["weight"].any()
+
+
+@pytest.mark.parametrize("error_type", [ValueError, SystemExit, StopIteration])
+def test_trainer_exception_becomes_runtime_error(error_type):
+    def train(arrays, context):
+        raise error_type
+
+    with pytest.raises(RuntimeError, match=f"trainer raised {error_type.__name__}"):
+        asyncio.run(TrainerRunner(train).produce_update(BASE, CONTEXT))
