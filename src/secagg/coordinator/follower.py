@@ -88,7 +88,7 @@ class Follower:
 
     def is_followed_by_majority(self, leader_name: str, epoch: int) -> bool:
         """Whether the leader and the other replicas that still hear it form a majority."""
-        names = {name for name, followed in self._followed_epochs.items() if followed >= epoch}
+        names = {name for name, followed in self._followed_epochs.items() if followed >= epoch > 0}
         return bool(names) and len(names | {leader_name}) >= self._majority_size
 
     def get_leader_endpoint(self) -> Endpoint:
