@@ -53,8 +53,7 @@ class DiskModelCache:
         if self._held is None:
             for path in self._directory.glob("*.safetensors"):
                 version, _, digest = path.stem.partition("-")
-                data = map_file(path)
-                if compute_digest(data).hex() == digest:
+                if version.isdecimal() and compute_digest(data := map_file(path)).hex() == digest:
                     self._held = (int(version), bytes.fromhex(digest), Model(data))
         return self._held[:2] if self._held else None
 
@@ -89,7 +88,14 @@ class DiskModelCache:
             model = apply_delta(self.get_model(), delta)
         finally:
             path.unlink(missing_ok=True)
-        verify_blob(manifest.model, model.data, f"rebuilt model of version {manifest.version}")
+        try:
+            verify_blob(manifest.model, model.data, f"rebuilt model of version {manifest.version}")
+        except ProtocolError:
+            # The held file may have changed since it was verified, so the same delta would fail
+            # again. Without a held model, the next download is of the whole model.
+            self._held = None
+            self._delete_files(kept_path=None)
+            raise
         path.write_bytes(model.data)
         self._hold_file(manifest, path)
 
@@ -100,6 +106,9 @@ class DiskModelCache:
         path = self._directory / f"{manifest.version}-{manifest.model.digest.hex()}.safetensors"
         os.replace(source_path, path)
         self._held = (manifest.version, manifest.model.digest, Model(map_file(path)))
-        for other_path in self._directory.iterdir():
-            if other_path != path:
-                other_path.unlink()
+        self._delete_files(kept_path=path)
+
+    def _delete_files(self, kept_path: Path | None) -> None:
+        for path in self._directory.iterdir():
+            if path != kept_path and path.suffix in (".safetensors", ".part"):
+                path.unlink()

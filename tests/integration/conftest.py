@@ -1,0 +1,21 @@
+import contextlib
+import os
+
+import pytest
+
+pytest.register_assert_rewrite("tests.integration.base_case", "tests.integration.deployment")
+
+from tests.integration.deployment import Deployment  # noqa: E402 - after the registration
+
+
+@pytest.fixture
+def create_deployment(tmp_path, monkeypatch):
+    """Return a factory of running deployments, which are stopped after the test."""
+    monkeypatch.setenv("OPENBLAS_NUM_THREADS", "1")
+    with contextlib.ExitStack() as stack:
+
+        def create(*arguments, **options):
+            path = tmp_path / f"deployment-{len(os.listdir(tmp_path))}"
+            return stack.enter_context(Deployment(path, *arguments, **options))
+
+        yield create
