@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, NoReturn, TypeVar
 
@@ -11,6 +12,9 @@ from secagg.errors import UnavailableError
 logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
+
+RECANCEL_SECONDS = 5.0
+FIRST_RETRY_WARNING_SECONDS = 5.0
 
 
 class Notifier:
@@ -48,7 +52,9 @@ async def run_in_thread_to_completion(function: Callable[[], ResultT]) -> Result
     try:
         return await asyncio.shield(future)
     except asyncio.CancelledError:
-        await asyncio.wait([future])
+        while not future.done():
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.wait([future])
         raise
 
 
@@ -59,23 +65,50 @@ async def run_until_first_returns(*coroutines: Coroutine[Any, Any, ResultT]) -> 
         done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         return next(task for task in tasks if task in done).result()
     finally:
+        await _cancel_tasks(tasks)
+
+
+async def _cancel_tasks(tasks: list[asyncio.Task[ResultT]]) -> None:
+    """`gather` and `wait_for` drop a cancellation that coincides with a result, so it repeats."""
+    timer: asyncio.TimerHandle | None = None
+
+    def cancel_all() -> None:
+        nonlocal timer
         for task in tasks:
             task.cancel()
+        timer = asyncio.get_running_loop().call_later(RECANCEL_SECONDS, cancel_all)
+
+    cancel_all()
+    try:
         await asyncio.gather(*tasks, return_exceptions=True)
+    finally:
+        if timer is not None:
+            timer.cancel()
+
+
+def _raise_if_cancelling() -> None:
+    if (task := asyncio.current_task()) is not None and task.cancelling():
+        raise asyncio.CancelledError
 
 
 async def retry_until_available(
     operation: Callable[[], Awaitable[ResultT]], interval_seconds: float
 ) -> ResultT:
+    first_failure_time, warning_seconds = None, FIRST_RETRY_WARNING_SECONDS
     while True:
         try:
             return await operation()
         except UnavailableError as error:
-            logger.debug("retrying: %s", error)
+            first_failure_time = first_failure_time or time.monotonic()
+            if (seconds := time.monotonic() - first_failure_time) > warning_seconds:
+                logger.warning("still retrying after %.0f s: %s", seconds, error)
+                warning_seconds = 4 * seconds
+            delay_seconds = interval_seconds
         except OSError as error:
             logger.warning("retrying after a disk error: %s", error)
-            await asyncio.sleep(5.0)
-        await asyncio.sleep(interval_seconds)
+            delay_seconds = max(interval_seconds, 5.0)
+        _raise_if_cancelling()
+        await asyncio.sleep(delay_seconds)
 
 
 async def repeat_forever(
@@ -83,4 +116,5 @@ async def repeat_forever(
 ) -> NoReturn:
     while True:
         await retry_until_available(operation, interval_seconds)
+        _raise_if_cancelling()
         await asyncio.sleep(interval_seconds)

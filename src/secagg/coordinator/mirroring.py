@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 import aiohttp
 from aiohttp import web
 
+from secagg.concurrency import wait_for_event
 from secagg.configuration import NodeAddress
 from secagg.coordinator.follower import Follower
 from secagg.coordinator.http import (
@@ -139,8 +140,7 @@ class Mirroring:
         started_at, initial_size = time.monotonic(), upload.get_size() or 0
         is_slow, is_last_pass, mirrored_size = False, False, 0
         while not is_last_pass:
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(has_ended.wait(), settings.heartbeat_seconds)
+            await wait_for_event(has_ended, settings.heartbeat_seconds)
             is_last_pass, staged_size = has_ended.is_set(), upload.get_size() or 0
             elapsed_seconds = time.monotonic() - started_at
             repeat_seconds = elapsed_seconds * size / max(1, staged_size - initial_size)

@@ -1,0 +1,61 @@
+"""A dropped cancellation must not leave a task running."""
+
+import asyncio
+import contextlib
+import threading
+
+import pytest
+
+from secagg import concurrency
+from secagg.errors import UnavailableError
+
+
+def test_retry_ends_when_an_error_replaces_the_cancellation():
+    async def replace_cancellation():
+        with contextlib.suppress(asyncio.CancelledError):
+            await asyncio.Future()
+        raise UnavailableError("the peer failed at the same moment")
+
+    async def run_test():
+        task = asyncio.create_task(concurrency.retry_until_available(replace_cancellation, 0))
+        await asyncio.sleep(0)
+        task.cancel()
+        await asyncio.wait([task], timeout=30)
+        assert task.cancelled()
+
+    asyncio.run(run_test())
+
+
+def test_sibling_that_drops_its_cancellation_is_cancelled_again(monkeypatch):
+    monkeypatch.setattr(concurrency, "RECANCEL_SECONDS", 0.01)
+
+    async def drop_cancellation():
+        with contextlib.suppress(asyncio.CancelledError):
+            await asyncio.Future()
+        await asyncio.Future()
+
+    async def run_test():
+        async with asyncio.timeout(30):
+            return await concurrency.run_until_first_returns(
+                drop_cancellation(), asyncio.sleep(0, "first")
+            )
+
+    assert asyncio.run(run_test()) == "first"
+
+
+def test_thread_completes_despite_repeated_cancellation():
+    may_finish = threading.Event()
+
+    async def run_test():
+        task = asyncio.create_task(
+            concurrency.run_in_thread_to_completion(lambda: may_finish.wait(30))
+        )
+        for _ in range(3):
+            await asyncio.sleep(0.01)
+            task.cancel()
+        assert not task.done()
+        may_finish.set()
+        with pytest.raises(asyncio.CancelledError):
+            await task
+
+    asyncio.run(run_test())
