@@ -32,6 +32,8 @@ from secagg.protocol.wire import Flags, encode, list_positions, pack_indexes, pa
 
 _SETUP_PHASE_FRACTION = 0.2
 """Of the upload window: the deadline of the keys phase and of the shares phase."""
+_BUSY_SETUP_SILENCES = 2.0
+"""In units of `silence_seconds`: how long such a phase may last while answers keep arriving."""
 _CALIBRATION_GRACE_FRACTION = 0.1
 """Of the attempt's age: how long a calibration waits for more than the minimum of answers."""
 _MIN_CALIBRATION_GRACE_SECONDS = 1.0
@@ -67,9 +69,11 @@ class Leader:
 
     def _start_phase(self, now: float) -> None:
         run = self.view.run
+        self.presence.attempt_opened_at = run.attempt.opened_at if run else None
         self.collection = PhaseCollection(run, self.presence, now) if run else None
         self.should_flush = self._is_unmasking = False
-        self._tried_reveal_count = 0
+        self._tried_reveal_count = self._answer_count = 0
+        self._answered_at = now
         self._stalled_since: float | None = None
         self._sufficient_since: float | None = None
         self._flushing_since: float | None = None
@@ -119,6 +123,8 @@ class Leader:
 
     def _plan_setup(self, collection: PhaseCollection, now: float) -> Proposal | None:
         state, view = self.view.state, collection.view
+        if len(collection.answers) > self._answer_count:
+            self._answer_count, self._answered_at = len(collection.answers), now
         if not self._is_setup_overdue(collection, now) and self._has_awaited_site(collection, now):
             return None
         is_keys = view.run.phase is Phase.KEYS
@@ -131,7 +137,7 @@ class Leader:
         if is_keys:
             answers = _select_answers(collection, KeysAnswer)
             return transitions.close_keys(
-                state, view, answers, exclusions, self._announce_next_sample(), now
+                state, view, answers, exclusions, self._announce_next_sample(now), now
             )
         bundles = {
             position: answer.bundle
@@ -141,22 +147,27 @@ class Leader:
         return transitions.close_shares(state, view, bundles, exclusions, encoding, now)
 
     def _is_setup_overdue(self, collection: PhaseCollection, now: float) -> bool:
-        """A failover extends the phase, as long as each later phase keeps its share of time."""
+        """A failover or recent answers extend the phase, if later phases keep their time."""
         view = collection.view
         phase_seconds = _SETUP_PHASE_FRACTION * view.attempt.settings.upload_window_seconds
         if now < collection.started_at + phase_seconds:
             return False
         later_phase_count = 2 if view.run.phase is Phase.KEYS else 1
-        return now >= view.attempt.upload_deadline - later_phase_count * phase_seconds or not any(
+        if now >= view.attempt.upload_deadline - later_phase_count * phase_seconds:
+            return True
+        max_seconds = _BUSY_SETUP_SILENCES * view.attempt.settings.silence_seconds
+        if now < min(self._answered_at + phase_seconds, collection.started_at + max_seconds):
+            return False
+        return not any(
             self.presence.is_failing_over(view.context.sample[position], now)
             for position in collection.iterate_awaited(now)
         )
 
-    def _announce_next_sample(self) -> bytes | None:
+    def _announce_next_sample(self, now: float) -> bytes | None:
         state = self.view.state
         if state.next_sample or state.head_manifest.version + 1 == state.settings.max_versions:
             return state.next_sample
-        sample = draw_sample(self.view, self._generator, self.presence.connected)
+        sample = draw_sample(self.view, self._generator, self.presence.list_available_sites(now))
         return pack_indexes(sample) if sample else None
 
     def _plan_encoding(self, collection: PhaseCollection, now: float) -> Encoding:

@@ -14,6 +14,8 @@ _EMPTY_REPORT = Report()
 class Departure(StrEnum):
     STOPPED = "stopped"
     SILENT = "silent"
+    CLOSED = "closed"
+    """The site's end sent a FIN without a close frame, as when its process is killed."""
     BROKEN = "broken"
     LINK_LOST = "link_lost"
 
@@ -23,9 +25,14 @@ class Departure(StrEnum):
 _GRACE_BY_DEPARTURE = {
     Departure.STOPPED: 0.0,
     Departure.SILENT: 0.5,
+    Departure.CLOSED: 1.0,
     Departure.BROKEN: 1.0,
     Departure.LINK_LOST: 2.0,
 }
+# A live site whose connection a middlebox closed returns within a few round trips. The wait for it
+# is limited to this fraction of the attempt's age, so that killed sites do not dominate the round.
+_CLOSED_GRACE_FRACTION = 0.25
+_MIN_CLOSED_GRACE_SECONDS = 0.4
 _FAILOVER_SILENCES = 1.6
 """From a node's last sign of life until even its idle sites have answered through another node."""
 
@@ -34,6 +41,7 @@ class Presence:
     def __init__(self, silence_seconds: float, now: float, *, is_takeover: bool) -> None:
         self.silence_seconds = silence_seconds
         self.last_arrival_at = now
+        self.attempt_opened_at: float | None = None
         self._links_by_site: dict[int, set[str]] = {}
         self._sites_by_link: dict[str, set[int]] = {}
         self._reports: dict[int, Report] = {}
@@ -68,7 +76,14 @@ class Presence:
         if not self._links_by_site[index]:
             del self._links_by_site[index]
             self._departed_at[index] = now
-            self._awaited_until[index] = now + _GRACE_BY_DEPARTURE[departure] * self.silence_seconds
+            self._awaited_until[index] = now + self._get_grace_seconds(departure, now)
+
+    def _get_grace_seconds(self, departure: Departure, now: float) -> float:
+        seconds = _GRACE_BY_DEPARTURE[departure] * self.silence_seconds
+        if departure is not Departure.CLOSED or self.attempt_opened_at is None:
+            return seconds
+        age_seconds = now - self.attempt_opened_at
+        return min(seconds, max(_CLOSED_GRACE_FRACTION * age_seconds, _MIN_CLOSED_GRACE_SECONDS))
 
     def disconnect_link(self, link: str, now: float) -> None:
         for index in list(self._sites_by_link.get(link, ())):
@@ -101,6 +116,11 @@ class Presence:
         return index in self._links_by_site or now < self._awaited_until.get(
             index, self._unknown_awaited_until
         )
+
+    def list_available_sites(self, now: float) -> set[int]:
+        """Include reconnecting sites, or a draw would favor links with short round trips."""
+        reconnecting = (index for index, until in self._awaited_until.items() if now < until)
+        return {*self._links_by_site, *reconnecting}
 
     def has_departed_since(self, index: int, time: float) -> bool:
         return self._departed_at.get(index, float("-inf")) >= time

@@ -36,6 +36,7 @@ ResultT = TypeVar("ResultT")
 
 _MAX_NODE_MESSAGE_BYTES = 16 * 2**20
 _MAX_MISSED_REPLIES = 1
+_FIRST_HEDGE_SECONDS = 0.5
 _MAX_REQUEST_FAILURES = 3
 _MAX_QUEUED_REQUESTS = 64
 _UNACKNOWLEDGED_DATA_MILLISECONDS = 45_000
@@ -50,6 +51,12 @@ def create_socket(address_info: Any, socket_factory: SocketFactory | None) -> so
             socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _UNACKNOWLEDGED_DATA_MILLISECONDS
         )
     return sock
+
+
+async def _close_websocket(websocket: aiohttp.ClientWebSocketResponse, code: int) -> None:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(0.2):
+            await websocket.close(code=code)
 
 
 class Connection:
@@ -98,7 +105,10 @@ class Connection:
     def move_to_next_node(self) -> None:
         """Choose the node that has gone longest without failing or being reported absent."""
         self._suspected_at[self._endpoint.name] = time.monotonic()
-        self._move_to(min(self._endpoints, key=lambda item: self._suspected_at.get(item.name, 0)))
+        self._move_to(self._list_nodes_by_suspicion()[0])
+
+    def _list_nodes_by_suspicion(self) -> list[Endpoint]:
+        return sorted(self._endpoints, key=lambda item: self._suspected_at.get(item.name, 0))
 
     def _move_to(self, endpoint: Endpoint) -> None:
         self._endpoint, self._move_count = endpoint, self._move_count + 1
@@ -153,7 +163,9 @@ class Connection:
         while True:
             move_count, started_at = self._move_count, time.monotonic()
             try:
-                await self._use_node(self._endpoint)
+                websocket = await self._connect()
+                move_count = self._move_count
+                await self._use_node(self._endpoint, websocket)
                 # A connection that merely broke is tried again first, to keep the staged upload.
                 if time.monotonic() - started_at > self.heartbeat_seconds / 5:
                     failure_count = refusal_count = 0
@@ -177,15 +189,48 @@ class Connection:
                 delay_seconds = min(0.1 * 2 ** min(cycle_count, 10), self._reply_seconds, 3.0)
                 await asyncio.sleep(delay_seconds * random.uniform(0.5, 1.0))
 
-    async def _use_node(self, endpoint: Endpoint) -> None:
+    async def _connect(self) -> aiohttp.ClientWebSocketResponse:
+        """While the current node is silent, also try the others. The first answer wins."""
+        first = self._endpoint
+        others = [item for item in self._list_nodes_by_suspicion() if item.name != first.name]
+        hedge_seconds = self._reply_seconds if self.status else _FIRST_HEDGE_SECONDS
+        sessions: list[tuple[Endpoint, aiohttp.ClientWebSocketResponse]] = []
+
+        async def open_session(endpoint: Endpoint) -> None:
+            websocket = await self.client.connect_websocket(
+                endpoint,
+                "/v1/session",
+                timeout_seconds=max(2.0, 3 * self._reply_seconds) if self.status else 15.0,
+                max_message_bytes=_MAX_NODE_MESSAGE_BYTES,
+            )
+            sessions.append((endpoint, websocket))
+
+        async def open_later(endpoint: Endpoint, delay_seconds: float) -> None:
+            await asyncio.sleep(delay_seconds)
+            try:
+                await open_session(endpoint)
+            except (UnavailableError, RequestError):
+                await asyncio.Future()  # Only a failure of `first` is raised.
+
+        try:
+            await run_until_first_returns(
+                open_session(first),
+                *(open_later(item, index * hedge_seconds) for index, item in enumerate(others, 1)),
+            )
+            endpoint, websocket = sessions.pop(0)
+        finally:
+            for _, unused_websocket in sessions:
+                await _close_websocket(unused_websocket, aiohttp.WSCloseCode.OK)
+        if endpoint != self._endpoint:
+            self._suspected_at[first.name] = time.monotonic()
+            self._move_to(endpoint)
+        return websocket
+
+    async def _use_node(
+        self, endpoint: Endpoint, websocket: aiohttp.ClientWebSocketResponse
+    ) -> None:
         """Return if the connection broke or the site moved; raise if the node is at fault."""
         move_count = self._move_count
-        websocket = await self.client.connect_websocket(
-            endpoint,
-            "/v1/session",
-            timeout_seconds=max(2.0, 3 * self._reply_seconds) if self.status else 15.0,
-            max_message_bytes=_MAX_NODE_MESSAGE_BYTES,
-        )
         self._websocket, watchdog = websocket, Watchdog(endpoint.name)
         self._observer.on_connected(endpoint.name)
         self.changed.notify()
@@ -202,8 +247,7 @@ class Connection:
             raise
         finally:
             self._websocket = None
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(websocket.close(code=close_code), 0.2)
+            await _close_websocket(websocket, close_code)
 
     async def _send_heartbeats(self, watchdog: Watchdog) -> NoReturn:
         def is_interval_shorter() -> bool:
