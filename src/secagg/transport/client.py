@@ -4,12 +4,12 @@ import asyncio
 import contextlib
 import socket
 import ssl
-import urllib.request
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterator, Mapping
 from typing import Any, Self
 
 import aiohttp
 import msgspec
+from yarl import URL
 
 from secagg.configuration import ClientDirectory, format_url
 from secagg.errors import ProtocolError, UnavailableError
@@ -17,6 +17,7 @@ from secagg.identity.tls import create_client_context
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.wire import BytesLike
 from secagg.transport.errors import ErrorCode, RequestError
+from secagg.transport.proxy import ProxyConnector, select_proxy
 
 CHUNK_BYTES = 256 * 1024
 """The size of one write. Larger writes cost more CPU per byte in the TLS layer."""
@@ -67,13 +68,13 @@ class HttpClient:
         self,
         ssl_context: ssl.SSLContext,
         *,
-        get_proxy: Callable[[Endpoint], str | None] = lambda endpoint: None,
+        get_proxy: Callable[[Endpoint], URL | None] = lambda endpoint: None,
         socket_factory: SocketFactory | None = None,
     ) -> None:
         self.ssl_context = ssl_context
         self._get_proxy = get_proxy
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(
+            connector=ProxyConnector(
                 ssl=ssl_context, limit=0, keepalive_timeout=30, socket_factory=socket_factory
             ),
             cookie_jar=aiohttp.DummyCookieJar(),
@@ -176,13 +177,6 @@ async def _read_error(endpoint: Endpoint, response: aiohttp.ClientResponse) -> E
     return RequestError(error.code, error.message)
 
 
-def _find_environment_proxy(endpoint: Endpoint) -> str | None:
-    is_loopback = endpoint.host in ("localhost", "127.0.0.1", "::1")
-    if is_loopback or urllib.request.proxy_bypass(endpoint.host):
-        return None
-    return urllib.request.getproxies().get("https")
-
-
 class NodeClient(HttpClient):
     """The client of a site or an operator. Without `proxy`, HTTPS_PROXY and NO_PROXY apply."""
 
@@ -194,8 +188,10 @@ class NodeClient(HttpClient):
         socket_factory: SocketFactory | None = None,
     ) -> None:
         self.endpoints = directory.config.endpoints
+        for endpoint in self.endpoints:
+            select_proxy(endpoint, proxy)  # An invalid URL fails here, not in a retry loop.
         super().__init__(
             create_client_context(directory),
-            get_proxy=lambda endpoint: proxy or _find_environment_proxy(endpoint),
+            get_proxy=lambda endpoint: select_proxy(endpoint, proxy),
             socket_factory=socket_factory,
         )
