@@ -107,7 +107,7 @@ class _RunningSum:
     def add_staged_uploads(self) -> bool:
         """Add one batch, and return whether more may be waiting."""
         staging, run = self._services.staging, self.run
-        positions = []
+        positions: list[int] = []
         for position, is_complete in staging.list_uploads(run).items():
             if position in self._uncommitted:
                 continue

@@ -1,7 +1,7 @@
 """Serialization shared by the wire and the disk: one format version byte, then MessagePack."""
 
 from collections.abc import Iterable
-from typing import Annotated, Any, TypeVar, cast, overload
+from typing import Annotated, Any, TypeVar, overload
 
 import msgspec
 import numpy as np
@@ -85,7 +85,8 @@ def unpack_flags(bitmap: bytes, size: int) -> Flags:
 
 
 def list_positions(flags: Flags) -> list[int]:
-    return cast(list[int], np.flatnonzero(flags).tolist())
+    positions: list[int] = np.flatnonzero(flags).tolist()
+    return positions
 
 
 def pack_indexes(indexes: Iterable[int]) -> bytes:
@@ -95,4 +96,5 @@ def pack_indexes(indexes: Iterable[int]) -> bytes:
 def unpack_indexes(data: bytes) -> list[int]:
     if len(data) % 4:
         raise ProtocolError(f"index array has {len(data)} bytes, expected a multiple of 4")
-    return np.frombuffer(data, dtype="<u4").tolist()
+    indexes: list[int] = np.frombuffer(data, dtype="<u4").tolist()
+    return indexes
