@@ -1,0 +1,1 @@
+"""`secagg dashboard`: a read-only page on loopback."""

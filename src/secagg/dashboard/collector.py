@@ -1,0 +1,146 @@
+"""Polls the cluster for the page. The cost to the cluster does not grow with the open pages."""
+
+import time
+from collections import Counter, defaultdict, deque
+from collections.abc import Awaitable, Callable, Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, NoReturn
+
+from secagg.administration.client import MAX_ATTEMPT_COUNT, ClusterClient
+from secagg.administration.report import ExcludedSite, StatusReport, collect_report
+from secagg.concurrency import Notifier, run_until_first_returns
+from secagg.dashboard.history import VersionHistory
+from secagg.errors import SecaggError
+from secagg.protocol import chain, wire
+from secagg.protocol.manifest import Evidence
+from secagg.protocol.operations import AttemptRecord
+
+POLL_SECONDS = 1.0
+REQUEST_TIMEOUT_SECONDS = 3.0
+VERSION_PAGE_SIZE = 10
+MAX_ORGANIZATION_COUNT = 10
+
+
+@dataclass(frozen=True)
+class OrganizationCutOffs:
+    organization: str
+    count: int
+    site_ids: list[str]
+    reasons: dict[str, int]
+
+
+def group_cut_offs(sites: Iterable[ExcludedSite]) -> list[OrganizationCutOffs]:
+    """Return the organizations with the most cut-offs first."""
+    site_ids: dict[str, list[str]] = defaultdict(list)
+    reasons: dict[str, Counter[str]] = defaultdict(Counter)
+    for site in sites:
+        site_ids[site.organization].append(site.site_id)
+        reasons[site.organization].update(site.reasons)
+    groups = [
+        OrganizationCutOffs(name, counts.total(), site_ids[name], dict(counts.most_common()))
+        for name, counts in reasons.items()
+    ]
+    return sorted(groups, key=lambda group: (-group.count, group.organization))
+
+
+class _PollingClient(ClusterClient):
+    """Fetches each attempt record once, instead of the last 1,000 at every poll."""
+
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory, timeout_seconds=REQUEST_TIMEOUT_SECONDS)
+        self._records: deque[AttemptRecord] = deque(maxlen=MAX_ATTEMPT_COUNT)
+
+    async def list_attempts(
+        self, start: int = 0, limit: int = MAX_ATTEMPT_COUNT
+    ) -> list[AttemptRecord]:
+        next_attempt = self._records[-1].attempt + 1 if self._records else 0
+        self._records += await super().list_attempts(next_attempt)
+        return [record for record in self._records if record.attempt >= start][:limit]
+
+
+class Collector:
+    """`client` must be entered before `run`."""
+
+    def __init__(self, directory: Path) -> None:
+        self.client = _PollingClient(directory)
+        self._directory, self._history = directory, VersionHistory()
+        self._report: StatusReport | None = None
+        self._reported_at = 0.0
+        self._report_changed = Notifier()
+        self._cut_offs: list[OrganizationCutOffs] = []
+        self._recorded_attempt_count = 0
+        self._errors: dict[str, str] = {}
+
+    async def run(self) -> None:
+        await run_until_first_returns(
+            self._poll_forever("status", self._update_report),
+            self._poll_forever("versions", self._update_history),
+        )
+
+    async def _poll_forever(self, name: str, update: Callable[[], Awaitable[None]]) -> NoReturn:
+        while True:
+            try:
+                await update()
+                self._errors.pop(name, None)
+            except (SecaggError, OSError) as error:
+                self._errors[name] = f"cannot read the {name}: {error}"
+            await self._report_changed.wait(POLL_SECONDS)
+
+    async def _update_report(self) -> None:
+        try:
+            report = await collect_report(self.client, self._directory)
+        except (SecaggError, OSError):
+            self._report = None
+            raise
+        if report.error is None:
+            self._cut_offs = group_cut_offs(report.excluded_sites)
+            self._recorded_attempt_count = report.recorded_attempt_count
+        report.excluded_sites = []
+        self._report, self._reported_at = report, time.monotonic()
+        self._report_changed.notify()
+
+    async def _update_history(self) -> None:
+        next_version, report = len(self._history.items), self._report
+        if report and report.head_version is not None and report.head_version >= next_version:
+            self._history.append_versions(await self.client.list_manifests(next_version))
+
+    def build_overview(self) -> dict[str, Any]:
+        return {
+            "name": self._directory.resolve().name,
+            "report": self._report,
+            "report_age_seconds": time.monotonic() - self._reported_at,
+            "errors": list(self._errors.values()),
+            "curves": self._history.curves,
+            "cut_offs": self._cut_offs[:MAX_ORGANIZATION_COUNT],
+            "unlisted_organization_count": len(self._cut_offs[MAX_ORGANIZATION_COUNT:]),
+            "recorded_attempt_count": self._recorded_attempt_count,
+        }
+
+    def list_versions(self, last_version: int | None) -> list[dict[str, Any]]:
+        """Return one page, newest first. None selects the newest page."""
+        items = self._history.items
+        stop = len(items) if last_version is None else min(last_version + 1, len(items))
+        return [
+            {
+                "version": item.manifest.version,
+                "published_at": item.manifest.published_at,
+                "survivor_count": item.manifest.survivor_count,
+                "error_bound": item.manifest.error_bound,
+                "metrics": item.manifest.metrics,
+                "digest": item.manifest.model.digest.hex(),
+            }
+            for item in reversed(items[max(stop - VERSION_PAGE_SIZE, 0) : stop])
+        ]
+
+    async def fetch_survivors(self, version: int) -> list[tuple[str, list[str]]] | None:
+        """Return organizations with their site IDs, or None for an unknown version."""
+        if version >= len(self._history.items):
+            return None
+        site_ids: dict[str, list[str]] = defaultdict(list)
+        async for _, data in self.client.iterate_evidence([self._history.items[version]]):
+            roster = await self.client.get_roster(chain.get_roster_digest(data))
+            for site_id in chain.list_survivor_ids(wire.decode(data, Evidence), roster):
+                entry = roster.sites[roster.index_by_site_id[site_id]]
+                site_ids[entry.organization].append(site_id)
+        return sorted(site_ids.items())

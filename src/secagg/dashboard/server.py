@@ -1,0 +1,99 @@
+"""The dashboard's HTTP server. It has only GET routes and listens only on loopback."""
+
+import re
+from collections.abc import Callable
+from importlib.resources import files
+from pathlib import Path
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from secagg.administration.ports import LOOPBACK_HOST
+from secagg.dashboard.collector import Collector
+from secagg.errors import ConfigurationError, SecaggError
+
+_ASSETS = {
+    "/": ("index.html", "text/html"),
+    "/style.css": ("style.css", "text/css"),
+    "/icon.svg": ("icon.svg", "image/svg+xml"),
+    "/app.js": ("app.js", "text/javascript"),
+    "/charts.js": ("charts.js", "text/javascript"),
+    "/elements.js": ("elements.js", "text/javascript"),
+}
+_RESPONSE_HEADERS = {
+    "Content-Security-Policy": "default-src 'self'; base-uri 'none'; form-action 'none'; "
+    "frame-ancestors 'none'; require-trusted-types-for 'script'",
+    "X-Content-Type-Options": "nosniff",
+    "Cross-Origin-Resource-Policy": "same-origin",
+    "Cache-Control": "no-store",
+}
+_HOST_PATTERN = re.compile(r"(127\.0\.0\.1|localhost|\[::1\])(:[0-9]+)?", re.IGNORECASE)
+"""Any port is accepted, because an SSH tunnel may change it."""
+
+
+@web.middleware
+async def _guard_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+    # Another site can point its own DNS name at 127.0.0.1; its requests then carry that name.
+    if not _HOST_PATTERN.fullmatch(request.headers.get("Host", "")):
+        raise web.HTTPForbidden(text="invalid Host header: expected 127.0.0.1 or localhost")
+    try:
+        response = await handler(request)
+    except SecaggError as error:
+        response = web.Response(status=503, text=str(error))
+    response.headers.update(_RESPONSE_HEADERS)
+    return response
+
+
+def _create_json_response(value: object) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), content_type="application/json")
+
+
+def _create_application(collector: Collector) -> web.Application:
+    async def send_asset(request: web.Request) -> web.Response:
+        name, content_type = _ASSETS[request.path]
+        body = files("secagg.dashboard").joinpath("static", name).read_bytes()
+        return web.Response(body=body, content_type=content_type, charset="utf-8")
+
+    async def send_overview(request: web.Request) -> web.Response:
+        return _create_json_response(collector.build_overview())
+
+    async def send_versions(request: web.Request) -> web.Response:
+        text = request.match_info["last"]
+        return _create_json_response(collector.list_versions(None if text == "head" else int(text)))
+
+    async def send_survivors(request: web.Request) -> web.Response:
+        version = int(request.match_info["version"])
+        if (survivors := await collector.fetch_survivors(version)) is None:
+            raise web.HTTPNotFound(text=f"version={version} is not published")
+        return _create_json_response(survivors)
+
+    application = web.Application(middlewares=[_guard_request])
+    application.add_routes(
+        [
+            *(web.get(path, send_asset) for path in _ASSETS),
+            web.get("/api/overview", send_overview),
+            web.get("/api/versions/{last:head|[0-9]{1,15}}", send_versions),
+            web.get("/api/survivors/{version:[0-9]{1,15}}", send_survivors),
+        ]
+    )
+    return application
+
+
+async def serve_dashboard(directory: Path, port: int, report_url: Callable[[str], None]) -> None:
+    """Serve until cancelled. Port 0 selects a free port."""
+    collector = Collector(directory)
+    runner = web.AppRunner(_create_application(collector), access_log=None, shutdown_timeout=0.1)
+    async with collector.client:
+        await runner.setup()
+        try:
+            try:
+                await web.TCPSite(runner, LOOPBACK_HOST, port).start()
+            except OSError as error:
+                raise ConfigurationError(
+                    f"cannot listen on port={port}: {error.strerror}; pass another --port"
+                ) from None
+            report_url(f"http://{LOOPBACK_HOST}:{runner.addresses[0][1]}/")
+            await collector.run()
+        finally:
+            await runner.cleanup()

@@ -1,0 +1,288 @@
+import { createCurve, createLegend, createStackedBar } from "./charts.js";
+import {
+  createElement,
+  createNote,
+  createTable,
+  formatCount,
+  formatDuration,
+  formatLabel,
+  formatQuantity,
+  formatValue,
+  renderSection,
+} from "./elements.js";
+
+const POLL_MILLISECONDS = 1000;
+const REQUEST_TIMEOUT_MILLISECONDS = 10_000;
+const VERSION_PAGE_SIZE = 10;
+const MIN_CURVE_WIDTH = 300;
+const PHASES = ["keys", "shares", "upload", "confirm", "reveal"];
+const ACTIVE_STATES = ["committed", "uploading", "training", "downloading", "connected"];
+
+const getElement = (id) => document.getElementById(id);
+const dialog = document.querySelector("dialog");
+let headVersion = 0;
+let lastVersion = null; // The first row of the version table; null follows the head.
+let survivorVersion = null;
+
+async function fetchJson(path) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS) });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+function createBadge([severity, text]) {
+  return createElement("span", { class: `badge ${severity}` }, text);
+}
+
+function createAlerts(alerts) {
+  return alerts.map(([severity, title, detail]) =>
+    createElement("p", { class: `alert ${severity}` }, createElement("b", {}, `${title} `), detail),
+  );
+}
+
+function isNodeUp(node) {
+  return node.state === "leader" || node.state === "following";
+}
+
+function getHealth({ report, errors }) {
+  if (!report) return errors.length ? ["bad", "Status unknown"] : ["neutral", "Connecting"];
+  if (!report.leader) return ["bad", "No leader"];
+  const downCount = report.nodes.filter((node) => !isNodeUp(node)).length;
+  if (downCount) return ["warning", `${downCount} of ${report.nodes.length} nodes down`];
+  return report.settings.paused ? ["warning", "Paused"] : ["good", "Healthy"];
+}
+
+function listAlerts({ report, errors }) {
+  const alerts = errors.map((error) => ["bad", "Error:", error]);
+  if (report?.error) {
+    const title = report.leader ? "Incomplete status:" : "No leader: no version can be published.";
+    alerts.unshift(["bad", title, `\n${report.error}`]);
+  }
+  return [...alerts, ...(report?.warnings ?? []).map((text) => ["warning", "Warning:", text])];
+}
+
+function listSummaryItems(report, head) {
+  const replicas = report?.nodes.filter((node) => node.role === "replica") ?? [];
+  const upCount = replicas.filter(isNodeUp).length;
+  const settings = report?.settings;
+  return [
+    [
+      "Head version",
+      formatCount(report?.head_version),
+      report && head && `published ${formatDuration(report.time - head.published_at)} ago`,
+    ],
+    [
+      "Survivors",
+      formatCount(head?.version ? head.survivor_count : null),
+      settings && `sample of ${settings.sample_size}, minimum ${settings.min_survivors}`,
+    ],
+    [
+      "Connected sites",
+      formatCount(report?.connected_site_count),
+      settings && `of ${formatCount(report.enrolled_site_count)} enrolled`,
+    ],
+    [
+      "Leader",
+      report ? (report.leader ?? "none") : "–",
+      settings && `${upCount} of ${replicas.length} replicas up`,
+    ],
+  ];
+}
+
+function createSummary(items) {
+  return items.map(([label, value, detail]) =>
+    createElement(
+      "div",
+      {},
+      createElement("dt", {}, label),
+      createElement("dd", {}, createElement("b", {}, value), detail ?? ""),
+    ),
+  );
+}
+
+function createAttempt(attempt, now) {
+  const createPhase = (phase, index) => {
+    const offset = index - PHASES.indexOf(attempt.phase);
+    const attributes = offset ? { class: offset < 0 ? "done" : "" } : { "aria-current": "step" };
+    return createElement("li", attributes, phase);
+  };
+  const counts = [...new Set([...ACTIVE_STATES, ...Object.keys(attempt.site_counts).sort()])]
+    .map((state) => [state, attempt.site_counts[state]])
+    .filter(([, count]) => count);
+  const total = counts.reduce((sum, [, count]) => sum + count, 0);
+  const uploadSeconds = attempt.upload_deadline - now;
+  const acceptsUploads = uploadSeconds > 0 && PHASES.indexOf(attempt.phase) <= PHASES.indexOf("upload");
+  const createCaption = (label, detail) =>
+    createElement("div", { class: "caption" }, label, createElement("span", {}, detail));
+  return [
+    createElement("ol", { class: "phases" }, PHASES.map(createPhase)),
+    createCaption("Sites", `${formatCount(total)} sampled`),
+    createStackedBar(counts, total),
+    createLegend(counts),
+    createCaption(
+      `Deadline in ${formatDuration(attempt.deadline - now)}`,
+      acceptsUploads ? `uploads close in ${formatDuration(uploadSeconds)}` : "uploads are closed",
+    ),
+    createElement("progress", {
+      "aria-label": "Elapsed time",
+      max: attempt.deadline - attempt.opened_at,
+      value: now - attempt.opened_at,
+    }),
+  ];
+}
+
+function createRound({ report, now }) {
+  const { attempt, last_abort: abort } = report ?? {};
+  const target = attempt?.run_kind === "main" ? "for" : "calibrating for";
+  const subtitle = attempt
+    ? `attempt ${formatCount(attempt.attempt)}, ${target} version ${formatCount(report.head_version + 1)}`
+    : "";
+  const idleText = report?.leader
+    ? `No attempt is open: ${report.waiting_reason ?? "the next one is about to open"}.`
+    : "The state of the round is unknown without a leader.";
+  return [
+    createElement("h2", {}, "Live round ", createElement("small", {}, subtitle)),
+    attempt ? createAttempt(attempt, now) : createNote(idleText),
+    abort
+      ? createNote(
+          `Last abort: attempt ${abort.attempt}, ${formatDuration(now - abort.ended_at)} ago: ` +
+            (abort.message ?? formatLabel(abort.reason)),
+        )
+      : null,
+  ];
+}
+
+function createNodes(nodes) {
+  const severities = { leader: "primary", following: "good", reachable: "warning" };
+  const listCells = (node) => [
+    [node.name, createElement("small", {}, [node.role, node.supervisor].filter(Boolean).join(" · "))],
+    createBadge([severities[node.state] ?? "bad", node.state]),
+    formatCount(node.head_version),
+    formatCount(node.site_count),
+  ];
+  return createTable(["Node", "State", "Version", "Sites"], nodes.map(listCells));
+}
+
+function createCutOffs([groups, unlistedCount, attemptCount]) {
+  const subtitle = attemptCount ? `last ${formatQuantity(attemptCount, "attempt")}` : "";
+  const heading = createElement("h2", {}, "Cut-offs by organization ", createElement("small", {}, subtitle));
+  if (!groups.length) {
+    return [heading, createNote(attemptCount ? "No sampled site was left out." : "No attempt is recorded.")];
+  }
+  const reasons = new Set(groups.flatMap((group) => Object.keys(group.reasons)).sort());
+  const createRow = (group) => [
+    createElement("span", { title: `${group.organization}: ${group.site_ids.join(", ")}` }, group.organization),
+    createStackedBar(Object.entries(group.reasons).sort(), groups[0].count),
+    createElement("b", {}, formatCount(group.count)),
+  ];
+  return [
+    heading,
+    createElement("div", { class: "ranking" }, groups.map(createRow)),
+    createLegend([...reasons].map((reason) => [reason, null])),
+    unlistedCount > 0 && createNote(`secagg status --json lists ${formatQuantity(unlistedCount, "more organization")}.`),
+  ];
+}
+
+function createCurves([curves, sectionWidth]) {
+  const columnCount = curves.length > 1 && sectionWidth > 2 * MIN_CURVE_WIDTH ? 2 : 1;
+  const width = Math.floor(sectionWidth / columnCount);
+  return curves.length
+    ? curves.map((curve) => createCurve(curve, width))
+    : createNote("No version has metrics yet. A trainer returns them in TrainResult.metrics.");
+}
+
+function createVersions(versions) {
+  const metricNames = [...new Set(versions.flatMap((item) => Object.keys(item.metrics)))];
+  const listCells = (item) => [
+    createElement("b", {}, formatCount(item.version)),
+    new Date(item.published_at * 1000).toISOString().slice(0, 19).replace("T", " "),
+    item.version
+      ? createElement(
+          "button",
+          { class: "link", onclick: () => showSurvivors(item.version) },
+          `${formatCount(item.survivor_count)} sites`,
+        )
+      : "initial model",
+    ...metricNames.map((name) => formatValue(item.metrics[name])),
+    item.version ? item.error_bound?.toExponential(1) : null,
+    createElement("code", { title: item.digest }, item.digest.slice(0, 16)),
+  ];
+  return createTable(
+    ["Version", "Published (UTC)", "Survivors", ...metricNames, "Error bound", "Model digest"],
+    versions.map(listCells),
+  );
+}
+
+async function showSurvivors(version) {
+  survivorVersion = version;
+  getElement("survivor-title").textContent = `Survivors of version ${formatCount(version)}`;
+  getElement("survivors").replaceChildren(createNote("Loading"));
+  dialog.showModal();
+  let content;
+  try {
+    const groups = await fetchJson(`api/survivors/${version}`);
+    const rows = groups.map(([organization, siteIds]) => [organization, siteIds.join(", ")]);
+    content = createTable(["Organization", "Sites"], rows);
+  } catch (error) {
+    content = createNote(`Cannot read the survivors: ${error.message}`);
+  }
+  if (survivorVersion === version) getElement("survivors").replaceChildren(content);
+}
+
+async function updateVersions(newestPage) {
+  const requestedVersion = lastVersion;
+  const versions = lastVersion === null && newestPage
+    ? newestPage
+    : await fetchJson(`api/versions/${lastVersion ?? "head"}`);
+  if (requestedVersion !== lastVersion) return;
+  renderSection("versions", versions, createVersions);
+  getElement("newest").disabled = getElement("newer").disabled = lastVersion === null;
+  getElement("older").disabled = !versions.at(-1)?.version;
+}
+
+function selectPage(version) {
+  lastVersion = version < headVersion ? Math.max(0, Math.floor(version)) : null;
+  updateVersions().catch(showDisconnection);
+}
+
+function showStatus(health, alerts) {
+  renderSection("health", health, createBadge);
+  renderSection("alerts", alerts, createAlerts);
+  document.title = `${health[1]} · secagg`;
+}
+
+function showDisconnection(error) {
+  const detail = `Check that secagg dashboard is running (${error.message}).`;
+  showStatus(["bad", "Disconnected"], [["bad", "This page is out of date.", detail]]);
+  document.body.classList.add("stale");
+}
+
+async function updatePage() {
+  const [overview, newestPage] = await Promise.all(["api/overview", "api/versions/head"].map(fetchJson));
+  const { report } = overview;
+  headVersion = newestPage[0]?.version ?? 0;
+  document.body.classList.remove("stale");
+  showStatus(getHealth(overview), listAlerts(overview));
+  renderSection("name", overview.name, (name) => name);
+  renderSection("summary", listSummaryItems(report, newestPage[0]), createSummary);
+  renderSection("round", { report, now: report?.time + overview.report_age_seconds }, createRound);
+  renderSection("nodes", report?.nodes ?? [], createNodes);
+  renderSection("curves", [overview.curves, getElement("curves").clientWidth - 1], createCurves);
+  renderSection(
+    "cut-offs",
+    [overview.cut_offs, overview.unlisted_organization_count, overview.recorded_attempt_count],
+    createCutOffs,
+  );
+  await updateVersions(newestPage);
+}
+
+getElement("newest").onclick = () => selectPage(Infinity);
+getElement("newer").onclick = () => selectPage((lastVersion ?? headVersion) + VERSION_PAGE_SIZE);
+getElement("older").onclick = () => selectPage((lastVersion ?? headVersion) - VERSION_PAGE_SIZE);
+getElement("last-version").onchange = (event) => selectPage(event.target.valueAsNumber);
+getElement("close").onclick = () => dialog.close();
+
+for (;;) {
+  await updatePage().catch(showDisconnection);
+  await new Promise((resolve) => setTimeout(resolve, POLL_MILLISECONDS));
+}

@@ -1,0 +1,119 @@
+import {
+  createElement,
+  createSvgElement,
+  formatCount,
+  formatLabel,
+  formatValue,
+} from "./elements.js";
+
+const HEIGHT = 200;
+const PLOT = { left: 56, rightMargin: 22, top: 10, bottom: HEIGHT - 22 };
+
+// `counts` holds [state, count] pairs. The bar is full at `total`.
+export function createStackedBar(counts, total) {
+  const createSegment = ([state, count]) =>
+    createElement("span", {
+      "data-state": state,
+      title: `${formatLabel(state)}: ${formatCount(count)}`,
+      style: { width: `${(100 * count) / total}%` },
+    });
+  return createElement("div", { class: "bar" }, counts.map(createSegment));
+}
+
+export function createLegend(counts) {
+  const createItem = ([state, count]) =>
+    createElement(
+      "li",
+      {},
+      createElement("i", { "data-state": state }),
+      count !== null && createElement("b", {}, `${formatCount(count)} `),
+      formatLabel(state),
+    );
+  return createElement("ul", { class: "legend" }, counts.map(createItem));
+}
+
+// Multiples of 1, 2 or 5 times a power of ten.
+function listTicks(min, max, minStep) {
+  const exactStep = Math.max((max - min) / 5, minStep);
+  const power = 10 ** Math.floor(Math.log10(exactStep));
+  const step = power * [1, 2, 5, 10].find((factor) => factor * power >= exactStep);
+  const first = Math.ceil(min / step);
+  const length = Math.floor(max / step) - first + 1;
+  return Array.from({ length }, (_, index) => Number(((first + index) * step).toPrecision(12)));
+}
+
+function createScale(min, max, start, end) {
+  return (value) =>
+    max === min ? (start + end) / 2 : start + ((value - min) / (max - min)) * (end - start);
+}
+
+// All ticks of an axis get the same number of decimals.
+function formatTick(value, ticks) {
+  if (ticks.some((tick) => !/^[-.\d]{1,7}$/.test(tick))) return value.toExponential(2);
+  return value.toFixed(Math.max(...ticks.map((tick) => String(tick).split(".")[1]?.length ?? 0)));
+}
+
+export function createCurve(curve, width) {
+  const right = width - PLOT.rightMargin;
+  const points = curve.points.map(([first, last, mean, min, max]) => ({
+    first, last, mean, min, max, version: (first + last) / 2,
+  }));
+  const min = Math.min(...points.map((point) => point.min));
+  const max = Math.max(...points.map((point) => point.max));
+  const padding = Math.max((max - min) * 0.08, Math.abs(max) * 1e-3) || 1;
+  const getX = createScale(points[0].first, curve.latest_version, PLOT.left, right);
+  const getY = createScale(min - padding, max + padding, PLOT.bottom, PLOT.top);
+  const listCoordinates = (key) =>
+    points.map((point) => `${getX(point.version)},${getY(point[key])}`);
+
+  const readout = createElement("span");
+  const marker = createSvgElement("circle", { r: 3.5 });
+  const showValue = (first, last, value) => {
+    const range =
+      first === last
+        ? `version ${formatCount(last)}`
+        : `mean of ${formatCount(first)} to ${formatCount(last)}`;
+    readout.replaceChildren(createElement("b", {}, formatValue(value)), ` ${range}`);
+    marker.setAttribute("cx", getX((first + last) / 2));
+    marker.setAttribute("cy", getY(value));
+  };
+  const showLatest = () => showValue(curve.latest_version, curve.latest_version, curve.latest_value);
+  const showNearest = (event) => {
+    const box = event.currentTarget.getBoundingClientRect();
+    const x = ((event.clientX - box.left) / box.width) * width;
+    const getDistance = (point) => Math.abs(getX(point.version) - x);
+    const nearest = points.reduce((best, point) =>
+      getDistance(point) < getDistance(best) ? point : best,
+    );
+    showValue(nearest.first, nearest.last, nearest.mean);
+  };
+  showLatest();
+
+  const chart = createSvgElement(
+    "svg",
+    {
+      viewBox: `0 0 ${width} ${HEIGHT}`,
+      role: "img",
+      "aria-label": `${curve.name} by version`,
+      onpointermove: showNearest,
+      onpointerleave: showLatest,
+    },
+    listTicks(min - padding, max + padding, Number.MIN_VALUE).map((value, _, ticks) => {
+      const y = getY(value);
+      return [
+        createSvgElement("line", { x1: PLOT.left, x2: right, y1: y, y2: y }),
+        createSvgElement("text", { x: PLOT.left - 8, y: y + 4, "text-anchor": "end" }, formatTick(value, ticks)),
+      ];
+    }),
+    listTicks(points[0].first, curve.latest_version, 1).map((version) =>
+      createSvgElement("text", { x: getX(version), y: HEIGHT - 4, "text-anchor": "middle" }, formatCount(version)),
+    ),
+    createSvgElement("polygon", {
+      points: [...listCoordinates("min"), ...listCoordinates("max").reverse()].join(" "),
+    }),
+    createSvgElement("polyline", { points: listCoordinates("mean").join(" ") }),
+    marker,
+  );
+  const caption = createElement("figcaption", {}, createElement("strong", {}, curve.name), readout);
+  return createElement("figure", { style: { width: `${width}px` } }, caption, chart);
+}

@@ -1,0 +1,76 @@
+// DOM construction. Strings become text nodes; no string is ever parsed as HTML.
+
+function fillElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (name.startsWith("on")) element.addEventListener(name.slice(2), value);
+    else if (name === "style") Object.assign(element.style, value);
+    else element.setAttribute(name, value);
+  }
+  element.append(...flattenChildren(children));
+  return element;
+}
+
+function flattenChildren(children) {
+  return [children].flat(Infinity).filter((child) => child !== null && child !== false);
+}
+
+export function createElement(tag, attributes = {}, ...children) {
+  return fillElement(document.createElement(tag), attributes, children);
+}
+
+export function createSvgElement(tag, attributes = {}, ...children) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  return fillElement(element, attributes, children);
+}
+
+export function createTable(headers, rows) {
+  const createRow = (tag, cells) =>
+    createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell ?? "–")));
+  return createElement(
+    "table",
+    {},
+    createElement("thead", {}, createRow("th", headers)),
+    createElement("tbody", {}, rows.map((cells) => createRow("td", cells))),
+  );
+}
+
+export function createNote(text) {
+  return createElement("p", { class: "note" }, text);
+}
+
+const renderedInputs = new Map();
+
+// An unchanged section keeps its nodes, and with them the focus and the text selection.
+export function renderSection(id, input, createContent) {
+  const serializedInput = JSON.stringify(input);
+  if (renderedInputs.get(id) === serializedInput) return;
+  renderedInputs.set(id, serializedInput);
+  document.getElementById(id).replaceChildren(...flattenChildren(createContent(input)));
+}
+
+export function formatCount(count) {
+  return count?.toLocaleString("en-US") ?? "–";
+}
+
+export function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+export function formatValue(value) {
+  if (typeof value !== "number") return "–";
+  const magnitude = Math.abs(value);
+  return value && (magnitude < 1e-3 || magnitude >= 1e4)
+    ? value.toExponential(2)
+    : value.toPrecision(4);
+}
+
+export function formatDuration(seconds) {
+  const total = Math.max(0, Math.round(seconds));
+  if (total < 60) return `${total} s`;
+  if (total < 3600) return `${Math.floor(total / 60)} min ${total % 60} s`;
+  return `${Math.floor(total / 3600)} h ${Math.floor(total / 60) % 60} min`;
+}
+
+export function formatLabel(identifier) {
+  return identifier.replaceAll("_", " ");
+}
