@@ -4,11 +4,13 @@ Limits apply to each client in each worker process.
 """
 
 import asyncio
+import logging
 import time
 from dataclasses import dataclass, field
-from typing import cast
+from typing import Any, cast
 
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler, Middleware
 
 from secagg.coordinator.follower import Follower
@@ -18,9 +20,14 @@ from secagg.identity.certificates import ClientIdentity, read_client_identity
 from secagg.protocol.membership import Roster
 from secagg.transport.errors import ErrorCode, RequestError
 
+logger = logging.getLogger(__name__)
+
 MAX_CONNECTIONS_PER_CLIENT = 16
+FIRST_REQUEST_TIMEOUT_SECONDS = 10.0
 MAX_REQUESTS_PER_SECOND = 200.0
 MAX_REQUEST_BURST = 2000.0
+MAX_QUERY_BYTES_PER_SECOND = 2**20
+MAX_QUERY_BURST_BYTES = 16 * 2**20
 
 
 @dataclass
@@ -30,6 +37,7 @@ class ClientQuota:
     transports: list[asyncio.Transport] = field(default_factory=list)
     tokens: float = MAX_REQUEST_BURST
     refilled_at: float = field(default_factory=time.monotonic)
+    query_allowed_at: float = float("-inf")
 
     def consume_token(self) -> None:
         now = time.monotonic()
@@ -41,6 +49,16 @@ class ClientQuota:
             )
         self.tokens -= 1
 
+    async def wait_for_query_budget(self) -> None:
+        """Delay instead of refusing, because a site that reads a long chain must get all of it."""
+        while (delay_seconds := self.query_allowed_at - time.monotonic()) > 0:
+            await asyncio.sleep(delay_seconds)
+
+    def charge_query(self, byte_count: int) -> None:
+        earliest = time.monotonic() - MAX_QUERY_BURST_BYTES / MAX_QUERY_BYTES_PER_SECOND
+        self.query_allowed_at = max(self.query_allowed_at, earliest)
+        self.query_allowed_at += byte_count / MAX_QUERY_BYTES_PER_SECOND
+
 
 class ClientConnection(web.RequestHandler):
     """Reads the client's identity once, after the TLS handshake."""
@@ -51,6 +69,7 @@ class ClientConnection(web.RequestHandler):
     def __init__(self, server: web.Server, quotas: dict[ClientIdentity, ClientQuota]) -> None:
         super().__init__(server, loop=asyncio.get_running_loop(), **HANDLER_OPTIONS)
         self._quotas = quotas
+        self._request_timer: asyncio.TimerHandle | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -66,6 +85,25 @@ class ClientConnection(web.RequestHandler):
         if len(transports) >= MAX_CONNECTIONS_PER_CLIENT:
             transports.pop(0).abort()
         self.quota.transports = [*transports, cast(asyncio.Transport, transport)]
+        self._request_timer = asyncio.get_running_loop().call_later(
+            FIRST_REQUEST_TIMEOUT_SECONDS, self.force_close
+        )
+
+    def connection_lost(self, exc: BaseException | None) -> None:
+        self.cancel_request_timer()
+        super().connection_lost(exc)
+
+    def cancel_request_timer(self) -> None:
+        if self._request_timer is not None:
+            self._request_timer.cancel()
+            self._request_timer = None
+
+    def log_exception(self, *args: Any, **kw: Any) -> None:
+        """Malformed HTTP bypasses the rate limit, so it must not fill the log with tracebacks."""
+        if isinstance(kw.get("exc_info"), HttpProcessingError):
+            logger.debug("%s sent a malformed request", self.identity.name)
+        else:
+            super().log_exception(*args, **kw)
 
 
 def get_connection(request: web.Request) -> ClientConnection:
@@ -107,6 +145,7 @@ class Admission:
         @web.middleware
         async def admit_request(request: web.Request, handler: Handler) -> web.StreamResponse:
             connection = get_connection(request)
+            connection.cancel_request_timer()
             connection.quota.consume_token()
             if connection.identity.role != "operator":
                 self.get_site_index(request)

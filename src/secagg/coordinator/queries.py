@@ -3,6 +3,7 @@
 import asyncio
 
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from secagg.coordinator.admission import get_connection
 from secagg.coordinator.http import (
@@ -23,6 +24,24 @@ from secagg.transport.errors import ErrorCode, RequestError
 MAX_COMMAND_BYTES = 32 * 2**20
 MAX_PAGE_SIZE = 1000
 MAX_EVIDENCE_PAGE_SIZE = 100
+_MIN_QUERY_BYTES = 64 * 1024
+"""What a query with a smaller response counts as."""
+
+
+def _pace_queries(handler: Handler) -> Handler:
+    """Bound the work that one site causes in a core process, which also drives the round."""
+
+    async def handle_query(request: web.Request) -> web.StreamResponse:
+        connection = get_connection(request)
+        if connection.identity.role == "operator":
+            return await handler(request)
+        await connection.quota.wait_for_query_budget()
+        connection.quota.charge_query(_MIN_QUERY_BYTES)
+        response = await handler(request)
+        connection.quota.charge_query(max(0, (response.content_length or 0) - _MIN_QUERY_BYTES))
+        return response
+
+    return handle_query
 
 
 class QueryHandlers:
@@ -32,12 +51,12 @@ class QueryHandlers:
     def list_routes(self) -> list[web.RouteDef]:
         return [
             web.get("/v1/head", self.send_head),
-            web.get("/v1/versions", self.send_manifests),
+            web.get("/v1/versions", _pace_queries(self.send_manifests)),
             web.get("/v1/versions/{version}/{part:model|delta|evidence}", self.send_version_part),
-            web.get("/v1/evidence", self.send_evidence_page),
+            web.get("/v1/evidence", _pace_queries(self.send_evidence_page)),
             web.get("/v1/rosters/{digest}", self.send_roster),
-            web.get("/v1/attempts", self.send_attempts),
-            web.get("/v1/status", self.send_status),
+            web.get("/v1/attempts", _pace_queries(self.send_attempts)),
+            web.get("/v1/status", _pace_queries(self.send_status)),
             web.post("/v1/commands", self.forward_command),
         ]
 
