@@ -11,7 +11,19 @@ from typing import Annotated
 
 import typer
 
-from secagg.cli import authority, control, demo, initialize, models, nodes, simulate, sites, status
+from secagg.cli import (
+    authority,
+    control,
+    dashboard,
+    demo,
+    initialize,
+    models,
+    nodes,
+    simulate,
+    sites,
+    status,
+)
+from secagg.cli.backup import accept_loss, back_up_cluster, restore_cluster
 from secagg.cli.options import LogFormat, LogLevel, create_group
 from secagg.cli.output import print_error
 from secagg.cli.site_check import check_site
@@ -22,9 +34,13 @@ app = create_group("Replicated, dropout-tolerant secure aggregation for federate
 app.command("demo")(demo.start_demo)
 app.command("init")(initialize.initialize_federation)
 app.command("status")(status.show_status)
+app.command("dashboard")(dashboard.run_dashboard)
 app.command("simulate")(simulate.simulate_scenario)
 app.command("pause")(control.pause_training)
 app.command("resume")(control.resume_training)
+app.command("backup")(back_up_cluster)
+app.command("restore")(restore_cluster)
+app.command("accept-loss")(accept_loss)
 app.add_typer(nodes.cluster_app, name="cluster")
 app.add_typer(nodes.coordinator_app, name="coordinator")
 app.add_typer(nodes.aggregator_app, name="aggregator")

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from secagg.cli.backup import print_restart_steps
 from secagg.cli.enrollment import install_and_report, write_request
 from secagg.cli.options import (
     CertificatePath,
@@ -94,18 +95,19 @@ def recover_cluster(
     yes: Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")] = False,
 ) -> None:
     """Restart the cluster from this stopped replica's disk, after a majority of disks was lost."""
-    from secagg.cluster.guarded_disk import accept_local_state
+    import asyncio
+
+    from secagg.administration.restore import recover_from_disk
     from secagg.configuration import NodeDirectory
 
-    node = NodeDirectory(directory)
+    node = NodeDirectory(directory.absolute())
     question = (
         f"Every other replica will discard its log, and versions that {node.config.name} does not "
         "hold will be lost. Continue?"
     )
     if not yes:
         typer.confirm(question, abort=True, err=True)
-    accept_local_state(node)
-    print_line(f"Start {node.config.name}, then the other replicas. They will rejoin it.")
+    print_restart_steps(node.config.name, asyncio.run(recover_from_disk(node)))
 
 
 @aggregator_app.command("add")

@@ -77,7 +77,9 @@ class BlobUpkeep:
         async for page in self._iterate_pages(start, head_version):
             for manifest in page:
                 kept[manifest.model.attempt] = [blob.digest for blob in manifest.blobs]
-        first_attempt = max(1, min(kept)) if is_replica else 1
+        first_attempt = max(
+            self._get_state().first_prunable_attempt, min(kept) if is_replica else 1
+        )
 
         def prune() -> None:
             is_full_pass = self._pruned_attempt < 0 or not is_replica

@@ -93,6 +93,8 @@ class ClusterState(Document, frozen=True, kw_only=True):
     attempt: Attempt | None = None
     last_attempt: AttemptRecord | None = None
     attempt_count: int = 0
+    first_prunable_attempt: int = 1
+    """Raised by a restore. Blobs of earlier attempts may be the last copies of lost versions."""
     abort_count: int = 0
     """Consecutive aborts since the last version."""
     slot_at: float | None = None

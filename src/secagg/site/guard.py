@@ -73,6 +73,10 @@ class Guard:
         if version > self.state.version:
             await self._store(version=version, version_digest=digest)
 
+    async def reset_version(self, version: int, digest: bytes) -> None:
+        """Only for the site's owner, who accepts the loss of versions; never for a coordinator."""
+        await self._store(version=version, version_digest=digest)
+
 
 @contextlib.contextmanager
 def open_guard(data_directory: Path) -> Iterator[Guard]:

@@ -1,0 +1,121 @@
+"""`secagg backup`, `secagg restore` and `secagg accept-loss`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from secagg.cli.options import DEFAULT_TIMEOUT_SECONDS, AsJson, ClientPath, Timeout
+from secagg.cli.output import format_time, print_json, print_line, print_notes, show_progress
+from secagg.cli.session import run_with_client
+from secagg.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from secagg.administration.restore import RestoreReport
+
+BackupPath = Annotated[Path, typer.Argument(metavar="BACKUP_DIRECTORY")]
+Confirmed = Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")]
+
+
+def back_up_cluster(
+    directory: ClientPath,
+    backup_path: BackupPath,
+    is_full: Annotated[
+        bool, typer.Option("--full", help="Also reread the stored files, and repair corrupt ones.")
+    ] = False,
+    as_json: AsJson = False,
+    timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Copy the versions that BACKUP_DIRECTORY lacks, the rosters, the policy and the settings."""
+    from secagg.administration.backup import update_backup
+
+    with show_progress("Copying versions") as report_progress:
+        report = run_with_client(
+            directory,
+            timeout,
+            lambda client: update_backup(
+                client, backup_path, is_full=is_full, report_progress=report_progress
+            ),
+        )
+    if as_json:
+        print_json(report)
+        return
+    print_line(
+        f"{backup_path} holds versions 0 to {report.head_version}; "
+        f"{report.downloaded_blob_count} file(s) were downloaded."
+    )
+    if not report.has_current_settings:
+        print_notes(["No leader answered, so the settings, roster and policy may be out of date."])
+
+
+def restore_cluster(
+    backup_path: BackupPath,
+    directory: Annotated[
+        Path | None, typer.Argument(metavar="[NODE_DIRECTORY]", help="One stopped replica.")
+    ] = None,
+    is_dry_run: Annotated[bool, typer.Option("--dry-run", help="Only verify the backup.")] = False,
+    is_confirmed: Confirmed = False,
+) -> None:
+    """Restart the cluster from a backup, after the disks of all replicas were lost."""
+    import asyncio
+
+    from secagg.administration.backup import Backup
+    from secagg.administration.restore import restore_backup
+    from secagg.configuration import NodeDirectory
+
+    backup = Backup(backup_path)
+    index = backup.read_index()
+    description = f"versions 0 to {index.head_version} as of {format_time(index.created_at)}"
+    if is_dry_run:
+        with show_progress("Verifying") as report_progress:
+            backup.verify_files(index, report_progress)
+        print_line(f"Verified {description}.")
+        return
+    if directory is None:
+        raise ConfigurationError("pass the NODE_DIRECTORY of a stopped replica, or --dry-run")
+    node = NodeDirectory(directory.absolute())
+    if not is_confirmed:
+        question = f"Every replica will hold only {description}, and lose later ones. Continue?"
+        typer.confirm(question, abort=True, err=True)
+    with show_progress("Restoring") as report_progress:
+        report = asyncio.run(restore_backup(backup_path, node, report_progress))
+    print_restart_steps(node.config.name, report)
+
+
+def print_restart_steps(name: str, report: "RestoreReport") -> None:
+    version, digest = report.head.manifest.version, report.head.digest.hex()
+    print_line(f"{name} is at version {version}, and training is paused. Next:")
+    print_line(f"  1. Start {name}, then the other replicas. They will rejoin it.")
+    print_line("  2. In each site or operator directory that has seen a later version:")
+    print_line(f"     secagg accept-loss DIRECTORY --version {version} --digest {digest}")
+    print_line("  3. Run `secagg authority sync DIRECTORY`, then `secagg resume DIRECTORY`.")
+    if report.replaced_path:
+        print_notes([f"The previous data is in {report.replaced_path}."])
+    if not report.has_head_blobs:
+        note = (
+            f"This disk lacks files of version {version}. If no other disk and no backup has "
+            "them, the cluster cannot continue from it; run `secagg restore` instead."
+        )
+        print_notes([note])
+
+
+def accept_loss(
+    directory: ClientPath,
+    version: Annotated[int, typer.Option(min=0, help="The version that was restored.")],
+    digest: Annotated[str, typer.Option(help="Its manifest digest, from the operator.")],
+) -> None:
+    """Forget the versions after VERSION, which a restored cluster has lost. Stop the site first."""
+    import asyncio
+    import re
+
+    from secagg.administration.directories import find_client_directory
+    from secagg.administration.restore import accept_lost_versions
+
+    if not re.fullmatch(r"[0-9a-fA-F]{64}", digest):
+        raise ConfigurationError(f"digest={digest!r} is invalid: expected 64 hexadecimal digits")
+    client = find_client_directory(directory)
+    previous_version = asyncio.run(accept_lost_versions(client, version, bytes.fromhex(digest)))
+    print_line(
+        f"{client.config.name} had seen version {previous_version}, and now follows the chain "
+        f"through version {version}."
+    )

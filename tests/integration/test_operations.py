@@ -1,0 +1,237 @@
+"""The procedures of docs/operations.md, step by step through the command line."""
+
+import json
+import re
+import shlex
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from secagg.administration.backup import Backup
+from secagg.administration.restore import advance_counters
+from secagg.errors import ConfigurationError, ProtocolError
+from secagg.protocol.settings import Settings
+from secagg.protocol.state import ClusterState
+from secagg.protocol.wire import BlobRef
+from secagg.site.guard import Guard
+from secagg.storage.blobs import BlobStore
+from tests.integration.base_case import ALL_SITES, SITE_A, SITE_D, assert_version
+from tests.support.commands import read_error_output, read_json_output, run_command
+from tests.support.federations import create_small_federation
+from tests.support.replica_group import wait_until
+
+
+def train_until(deployment, version, site_ids=ALL_SITES):
+    deployment.change_settings(max_versions=version)
+    return assert_version(deployment, version, site_ids)
+
+
+def replace_machines(deployment, *names):
+    deployment.cluster.kill_nodes(*names)
+    for name in names:
+        shutil.rmtree(deployment.cluster.nodes[name].path)
+        run_command("coordinator", "replace", deployment.path, name)
+
+
+def accept_loss(restart_output, directory):
+    """Run the command that `restore` or `recover` printed."""
+    arguments = shlex.split(re.search(r"secagg (accept-loss .*)", restart_output)[1])
+    return run_command(*(directory if item == "DIRECTORY" else item for item in arguments))
+
+
+def resume_training(deployment):
+    assert deployment.get_status().settings.paused
+    run_command("authority", "sync", deployment.path)
+    run_command("resume", deployment.path)
+
+
+def test_replica_replacement(create_deployment):
+    deployment = create_deployment(replica_count=3, max_versions=2)
+    deployment.start_training()
+    assert_version(deployment, 2, ALL_SITES)
+
+    # In the end no original disk is left.
+    for version, name in enumerate(deployment.cluster.nodes, 3):
+        replace_machines(deployment, name)
+        train_until(deployment, version)
+        deployment.cluster.start_nodes(name)
+        deployment.wait_until_complete(name)
+
+    assert read_json_output("model", "verify", deployment.path)["model_count"] == 6
+
+
+def test_quorum_loss_with_a_current_disk_needs_no_step_at_the_sites(create_deployment, tmp_path):
+    deployment = create_deployment(replica_count=3, max_versions=2)
+    deployment.start_training()
+    expected = assert_version(deployment, 2, ALL_SITES)
+    survivor, *lost_names = deployment.cluster.nodes
+    deployment.wait_until_complete(survivor)
+    replace_machines(deployment, *lost_names)
+
+    report = read_json_output("backup", deployment.path, tmp_path / "backup", "--timeout", 5)
+    assert (report["head_version"], report["has_current_settings"]) == (2, False)
+    arguments = ("coordinator", "recover", deployment.cluster.nodes[survivor].path, "--yes")
+    assert "already running" in read_error_output(*arguments)
+    deployment.cluster.stop_nodes(survivor)
+    assert "is at version 2" in run_command(*arguments).stdout
+    deployment.cluster.start_all_nodes()
+    resume_training(deployment)
+
+    train_until(deployment, 3)
+    assert deployment.list_versions(2)[0] == expected
+    assert "versions 0 to 2" in run_command("restore", tmp_path / "backup", "--dry-run").stdout
+
+
+def test_quorum_loss_with_an_old_disk_keeps_files_and_needs_consent(create_deployment, caplog):
+    deployment = create_deployment(replica_count=3)
+    cluster = deployment.cluster
+    deployment.start_training()
+    deployment.wait_for_version(1)
+    survivor, returning, lost = cluster.nodes
+    deployment.wait_until_complete(survivor)
+    cluster.stop_nodes(survivor)
+    lost_version = train_until(deployment, 3)
+    cluster.kill_nodes(returning)
+    replace_machines(deployment, lost)
+
+    output = run_command("coordinator", "recover", cluster.nodes[survivor].path, "--yes").stdout
+    cluster.start_all_nodes()
+
+    assert "is at version 1" in output
+    assert (
+        "records version 3"
+        in wait_until(
+            lambda: re.search(".*records version.*", read_list_error(deployment)),
+            "a replica answers",
+        )[0]
+    )
+    accept_loss(output, deployment.path)
+    consenting_sites = [site_id for site_id in ALL_SITES if site_id != SITE_D]
+    deployment.stop_sites(*consenting_sites)
+    for site_id in consenting_sites:
+        accept_loss(output, deployment.get_site_directory(site_id).path)
+        deployment.start_site_thread(site_id)
+    guard_path = deployment.get_site_directory(SITE_D).data_directory / "guard.bin"
+    guard_state = Guard(guard_path).state
+    resume_training(deployment)
+    train_until(deployment, 4, consenting_sites)
+
+    # D has not consented, so it refuses the new chain even now that it is longer.
+    deployment.change_settings(max_versions=5)
+    assert_version(deployment, 5, consenting_sites)
+    assert Guard(guard_path).state == guard_state
+    assert "the version chain is forked" in caplog.text
+    assert BlobStore(cluster.nodes[returning].blob_directory).has_blob(lost_version.manifest.model)
+    kept_directory = deployment.get_site_directory(SITE_A).data_directory / "lost-versions"
+    assert [path.name[:2] for path in kept_directory.iterdir()] == ["2-"]
+
+    deployment.stop_sites(SITE_D)
+    accept_loss(output, deployment.get_site_directory(SITE_D).path)
+    deployment.start_training()
+    train_until(deployment, 6)
+
+
+def read_list_error(deployment):
+    return read_error_output("model", "list", deployment.path, "--timeout", 1)
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_backup_and_restore(create_deployment, tmp_path, replica_count):
+    deployment = create_deployment(5, replica_count=replica_count, max_versions=2)
+    cluster, backup_path = deployment.cluster, tmp_path / "backup"
+    deployment.start_training()
+    deployment.wait_for_version(1)
+    first_report = read_json_output("backup", deployment.path, backup_path)
+    train_until(deployment, 3, deployment.site_ids)
+    report = read_json_output("backup", deployment.path, backup_path)
+    assert report["downloaded_blob_count"] == 3 * (3 - first_report["head_version"])
+    expected_versions = deployment.list_versions()
+    # The backup lacks this roster, which sites then see in an attempt that is never published.
+    deployment.stop_sites("site-5")
+    run_command("authority", "revoke", deployment.path, "site-5", "--set", "sample_size=4")
+
+    for restore_count in (1, 2):
+        if restore_count == 1:
+            replace_machines(deployment, *cluster.nodes)
+        else:
+            cluster.stop_nodes(*cluster.nodes)
+        node = list(cluster.nodes.values())[-1]
+        output = run_command("restore", backup_path, node.path, "--yes").stdout
+        cluster.start_all_nodes()
+        if restore_count == 2:
+            # Version 4 is lost, and the sites have seen the attempts after the first restore.
+            [replaced_path] = node.data_directory.glob("replaced-*")
+            assert str(replaced_path) in output
+            site_path = deployment.get_site_directory(SITE_A).path
+            options = ("--version", 3, "--digest", report["head_manifest_digest"])
+            assert "stop it first" in read_error_output("accept-loss", site_path, *options)
+            deployment.stop_sites(*ALL_SITES)
+            accept_loss(output, deployment.path)
+            for site_id in ALL_SITES:
+                accept_loss(output, deployment.get_site_directory(site_id).path)
+                deployment.start_site_thread(site_id)
+            arguments = ("backup", deployment.path, tmp_path / "later", "--timeout", 90)
+            assert "Keep this backup" in read_error_output(*arguments)
+        assert deployment.list_versions() == expected_versions
+        assert deployment.get_status().settings.max_versions == 3
+        resume_training(deployment)
+        deployment.wait_for_connected_sites(4)
+        train_until(deployment, 4)
+        assert [record.version for record in deployment.list_attempts()] == [4]
+        for name in cluster.nodes:
+            deployment.wait_until_complete(name)
+        if restore_count == 1:
+            run_command("backup", deployment.path, tmp_path / "later")
+
+    assert read_json_output("model", "verify", deployment.path)["model_count"] == 5
+
+
+def test_damaged_or_foreign_backup_is_refused_and_can_be_repaired(create_deployment, tmp_path):
+    deployment = create_deployment(max_versions=2)
+    backup_path, [node] = tmp_path / "backup", deployment.cluster.nodes.values()
+    deployment.start_training()
+    deployment.wait_for_version(2)
+    run_command("backup", deployment.path, backup_path)
+    assert "already running" in read_error_output("restore", backup_path, node.path, "--yes")
+    assert "neither empty" in read_error_output("backup", deployment.path, deployment.path)
+    foreign = create_small_federation(tmp_path / "foreign")
+    assert "another federation" in read_error_output("backup", foreign.path, backup_path)
+    arguments = ("restore", backup_path, foreign.node_directories[0].path, "--yes")
+    assert "another federation" in read_error_output(*arguments)
+
+    paths = sorted(backup_path.glob("*/*/*"))
+    assert len(paths) == 3 + 7 + 1  # Manifests, the blobs of the versions, and the roster.
+    backup = Backup(backup_path)
+    for path in paths:
+        data = path.read_bytes()
+        path.write_bytes(data[:-1] + bytes([data[-1] ^ 1]))
+        with pytest.raises(ProtocolError, match=path.name):
+            backup.verify_files(backup.read_index())
+        path.write_bytes(data)
+    for path in paths:
+        path.write_bytes(bytes(path.stat().st_size))
+    deployment.cluster.stop_nodes(node.config.name)
+    assert "corrupt" in read_error_output("restore", backup_path, node.path, "--yes")
+    assert not list(node.data_directory.glob("replaced-*"))
+    deployment.cluster.start_all_nodes()
+    run_command("backup", deployment.path, backup_path, "--full", "--timeout", 90)
+    run_command("restore", backup_path, "--dry-run")
+
+    index = json.loads(backup.index_path.read_text())
+    backup.index_path.write_text(json.dumps(index | {"format_version": 2}))
+    assert "format_version=2" in read_error_output("restore", backup_path, "--dry-run")
+
+
+def test_counters_pass_those_of_an_earlier_restore_unless_the_clock_is_behind():
+    roster = BlobRef(0, bytes(32), 1)
+    state = ClusterState(head=b"", signed_policy=b"", roster=roster, settings=Settings())
+    first = advance_counters(state, created_at=1000, now=2000)
+    lost = replace(first, attempt_count=first.attempt_count + 60 * 50)
+
+    second = advance_counters(state, created_at=1000, now=2060)
+
+    assert second.attempt_count > lost.attempt_count
+    assert second.sequence_number > first.sequence_number and second.epoch > first.epoch
+    with pytest.raises(ConfigurationError, match="clock"):
+        advance_counters(lost, created_at=1000, now=2000)
