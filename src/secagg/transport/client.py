@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import socket
 import ssl
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterator, Mapping
@@ -26,6 +27,16 @@ MAX_RESPONSE_BYTES = 64 * 2**20
 SocketFactory = Callable[[Any], socket.socket]
 Body = BytesLike | AsyncIterable[BytesLike] | None
 Params = Mapping[str, str | int] | None
+
+
+def _is_worth_logging(record: logging.LogRecord) -> bool:
+    """uvloop logs an error if a connection is cancelled just as its TLS handshake completes."""
+    error = record.exc_info[1] if record.exc_info else None
+    is_closed = isinstance(error, RuntimeError) and str(error).endswith("the handler is closed")
+    return not (is_closed and record.getMessage().startswith("Fatal error on SSL protocol"))
+
+
+logging.getLogger("asyncio").addFilter(_is_worth_logging)
 
 
 class _ErrorBody(msgspec.Struct):
