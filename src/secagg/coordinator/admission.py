@@ -74,7 +74,7 @@ class ClientConnection(web.RequestHandler):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         try:
-            certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
+            certificate = transport.get_extra_info("peer_certificate")
             self.identity = read_client_identity(certificate)
         except ProtocolError:
             self.force_close()

@@ -5,7 +5,7 @@ from aiohttp import web
 from secagg.cluster.local_store import open_local_store
 from secagg.concurrency import run_until_first_returns
 from secagg.coordinator.accumulator import Accumulator
-from secagg.coordinator.http import start_server
+from secagg.coordinator.http import serve_forever
 from secagg.coordinator.leadership import Leadership
 from secagg.coordinator.metrics import CoreMetrics
 from secagg.coordinator.services import NodeServices
@@ -20,13 +20,14 @@ async def run_core(services: NodeServices) -> None:
     leadership = (
         Leadership(services, open_local_store(services.directory)) if config.is_replica else None
     )
-    await start_server(
+    server = serve_forever(
         routes + (leadership.list_routes() if leadership else []),
         config.listen_host,
         config.listen_ports.core,
-        services.peer_server_context,
+        services.peer_credentials,
     )
     await run_until_first_returns(
+        server,
         *services.list_loops(),
         accumulator.run(),
         metrics.run(),

@@ -2,18 +2,19 @@
 
 import asyncio
 import logging
-import ssl
 from collections.abc import Callable, Iterable
-from typing import Any
+from typing import Any, NoReturn
 
 import aiohttp
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
 from secagg.errors import ConfigurationError, SecaggError, UnavailableError
+from secagg.identity.server_tls import ServerCredentials
 from secagg.protocol.wire import DIGEST_BYTES, BytesLike, encode
 from secagg.transport.client import CHUNK_BYTES, iterate_chunks, read_limited
 from secagg.transport.errors import HTTP_STATUS_BY_CODE, ErrorCode, RequestError
+from secagg.transport.tls_server import accept_forever, create_listener
 
 logger = logging.getLogger(__name__)
 
@@ -45,16 +46,16 @@ async def _render_errors(request: web.Request, handler: Handler) -> web.StreamRe
     return web.json_response({"code": code, "message": message}, status=HTTP_STATUS_BY_CODE[code])
 
 
-async def start_server(
+async def serve_forever(
     routes: Iterable[web.AbstractRouteDef],
     host: str,
     port: int,
-    ssl_context: ssl.SSLContext,
+    credentials: ServerCredentials,
     *,
     middlewares: Iterable[Middleware] = (),
     create_protocol: Callable[[web.Server], asyncio.Protocol] = lambda server: server(),
-) -> None:
-    """Serve until the process ends. All workers of a node listen on the same ports."""
+) -> NoReturn:
+    """All workers of a node listen on the same ports."""
     application = web.Application(middlewares=[_render_errors, *middlewares])
     application.add_routes(routes)
     runner = web.AppRunner(application, handler_cancellation=True, **HANDLER_OPTIONS)
@@ -62,18 +63,10 @@ async def start_server(
     if (server := runner.server) is None:
         raise AssertionError
     try:
-        await asyncio.get_running_loop().create_server(
-            lambda: create_protocol(server),
-            host,
-            port,
-            ssl=ssl_context,
-            reuse_port=True,
-            backlog=4096,
-            ssl_handshake_timeout=30.0,
-            ssl_shutdown_timeout=5.0,
-        )
+        listener = create_listener(host, port)
     except OSError as error:
         raise ConfigurationError(f"cannot listen on {host}:{port}: {error.strerror}") from None
+    await accept_forever(listener, credentials.get_context, lambda: create_protocol(server))
 
 
 def parse_integer(

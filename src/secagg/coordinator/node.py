@@ -29,7 +29,7 @@ def select_worker_count(directory: NodeDirectory) -> int:
     if config.worker_count is not None:
         return config.worker_count
     sharing_count = max(1, sum(item.host == config.address.host for item in config.replicas))
-    available_count = max(1, min(16, get_core_count() // sharing_count))
+    available_count = min(16, math.ceil(get_core_count() / (2 * sharing_count - 1)))
     if not directory.genesis_path.exists():
         return available_count
     genesis = decode(directory.genesis_path.read_bytes(), Genesis)
@@ -48,6 +48,9 @@ def run_node(directory: NodeDirectory) -> None:
         child_commands[f"worker-{index}"] = [*command, "worker", path]
     # Neither process uses BLAS, whose idle threads would cost start-up time and memory.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    # By default glibc returns each freed transfer buffer to the kernel, and faults it in again.
+    os.environ.setdefault("MALLOC_MMAP_THRESHOLD_", str(4 * 2**20))
+    os.environ.setdefault("MALLOC_TRIM_THRESHOLD_", str(16 * 2**20))
     loops = [run_supervisor(directory, child_commands)]
     if address := directory.config.monitoring:
         loops.append(serve_monitoring(directory, address))

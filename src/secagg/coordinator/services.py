@@ -11,9 +11,9 @@ from secagg.coordinator.node import get_core_count
 from secagg.coordinator.peers import Peers
 from secagg.coordinator.replication import BlobReplicator
 from secagg.coordinator.staging import Staging
+from secagg.identity.server_tls import ServerCredentials
 from secagg.identity.tls import (
     create_peer_client_context,
-    create_peer_server_context,
     reload_certificates_forever,
 )
 from secagg.storage.blobs import BlobStore
@@ -23,7 +23,7 @@ from secagg.transport.client import HttpClient
 class NodeServices:
     def __init__(self, directory: NodeDirectory, *, is_worker: bool) -> None:
         self.directory, self.config = directory, directory.config
-        self.peer_server_context = create_peer_server_context(directory)
+        self.peer_credentials = ServerCredentials(directory, directory.node_ca_path)
         self.peers = Peers(self.config, HttpClient(create_peer_client_context(directory)))
         self.blobs = BlobReplicator(BlobStore(directory.blob_directory), self.peers)
         self.follower = Follower(self.peers, self.blobs, is_worker=is_worker)
@@ -33,5 +33,5 @@ class NodeServices:
         """For loops over the vector, which release the GIL."""
 
     def list_loops(self) -> list[Coroutine[Any, Any, Any]]:
-        contexts = (self.peer_server_context, self.peers.client.ssl_context)
+        contexts = [self.peers.client.ssl_context]
         return [self.follower.run(), reload_certificates_forever(self.directory, contexts)]

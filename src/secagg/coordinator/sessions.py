@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Iterable
-from typing import NoReturn
+from typing import NoReturn, cast
 
 import numpy as np
 from aiohttp import WSCloseCode, WSMsgType, web
@@ -27,6 +27,7 @@ from secagg.protocol.requests import accept_answer, build_requests
 from secagg.protocol.state import Phase
 from secagg.protocol.view import StateView
 from secagg.protocol.wire import decode, encode
+from secagg.transport.tls_server import TlsTransport
 from secagg.transport.websocket import Watchdog
 
 logger = logging.getLogger(__name__)
@@ -39,6 +40,7 @@ _MAX_MISSED_HEARTBEATS = 5
 class _Session:
     def __init__(self, request: web.Request, websocket: web.WebSocketResponse, index: int) -> None:
         self.connection, self.websocket, self.index = get_connection(request), websocket, index
+        self.transport = cast(TlsTransport, request.transport)
         self.watchdog = Watchdog(self.connection.identity.name)
         self.should_send = asyncio.Event()
         self.departure = Departure.BROKEN
@@ -52,8 +54,7 @@ class _Session:
 
     def abort(self, departure: Departure = Departure.BROKEN) -> None:
         self.departure = departure
-        if self.connection.transport is not None:
-            self.connection.transport.abort()
+        self.transport.abort()
 
 
 class SessionHub:
@@ -97,6 +98,8 @@ class SessionHub:
             sender.cancel()
             if websocket.close_code == WSCloseCode.GOING_AWAY:
                 session.departure = Departure.STOPPED
+            elif session.transport.has_received_eof and websocket.close_code != WSCloseCode.OK:
+                session.departure = Departure.CLOSED
             if self._sessions.get(index) is session:
                 del self._sessions[index]
                 self._follower.send_event(SiteEvent(index, departure=session.departure))

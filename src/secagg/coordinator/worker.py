@@ -11,7 +11,7 @@ from secagg.coordinator.http import (
     parse_digest,
     parse_integer,
     send_bytes,
-    start_server,
+    serve_forever,
 )
 from secagg.coordinator.mirroring import Mirroring
 from secagg.coordinator.queries import QueryHandlers
@@ -20,7 +20,7 @@ from secagg.coordinator.services import NodeServices
 from secagg.coordinator.sessions import SessionHub
 from secagg.coordinator.unmasking import list_unmasking_routes
 from secagg.coordinator.uploads import UploadHandlers
-from secagg.identity.tls import create_site_server_context, reload_certificates_forever
+from secagg.identity.server_tls import ServerCredentials
 from secagg.protocol.wire import BlobRef
 from secagg.transport.errors import ErrorCode, RequestError
 
@@ -49,8 +49,7 @@ async def run_worker(services: NodeServices) -> None:
     config = services.config
     admission, mirroring = Admission(services.follower), Mirroring(services)
     hub = SessionHub(services.follower, admission)
-    site_context = create_site_server_context(services.directory)
-    await start_server(
+    peer_server = serve_forever(
         [
             web.get("/v1/ready", hub.confirm_readiness),
             *_list_blob_routes(services.blobs),
@@ -59,9 +58,9 @@ async def run_worker(services: NodeServices) -> None:
         ],
         config.listen_host,
         config.listen_ports.peer,
-        services.peer_server_context,
+        services.peer_credentials,
     )
-    await start_server(
+    site_server = serve_forever(
         [
             web.get("/v1/session", hub.handle_session),
             *UploadHandlers(services, admission, mirroring).list_routes(),
@@ -69,13 +68,14 @@ async def run_worker(services: NodeServices) -> None:
         ],
         config.listen_host,
         config.listen_ports.site,
-        site_context,
+        ServerCredentials(services.directory, services.directory.client_ca_path),
         middlewares=[admission.create_middleware()],
         create_protocol=admission.create_protocol,
     )
     await run_until_first_returns(
+        peer_server,
+        site_server,
         *services.list_loops(),
         hub.push_changes_forever(),
         hub.expire_sessions_forever(),
-        reload_certificates_forever(services.directory, [site_context]),
     )

@@ -13,7 +13,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import Any, NoReturn
 
-from OpenSSL import SSL
+from OpenSSL import SSL, crypto
 
 logger = logging.getLogger(__name__)
 
@@ -69,13 +69,16 @@ class TlsTransport(asyncio.Transport):
             self.abort()
             return
         self._timer.cancel()
-        self._info["peer_certificate"] = self._tls.get_peer_certificate(as_cryptography=True)
+        if (certificate := self._tls.get_peer_certificate()) is not None:
+            self._info["peer_certificate"] = crypto.dump_certificate(
+                crypto.FILETYPE_ASN1, certificate
+            )
         self._protocol = self._create_protocol()
         self.resume_reading()
         self._protocol.connection_made(self)
 
     def _read_records(self) -> None:
-        """Each call returns a whole record, so OpenSSL keeps no data that the socket cannot signal."""
+        """Each `recv` takes a whole record, so OpenSSL keeps nothing that epoll cannot see."""
         records: list[bytes] = []
         receive, failure = self._tls.recv, None
         try:

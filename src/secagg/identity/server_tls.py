@@ -1,0 +1,61 @@
+"""The server side of mutual TLS 1.3 on a node's HTTP ports, for `transport.tls_server`."""
+
+import logging
+from pathlib import Path
+
+from OpenSSL import SSL, crypto
+
+from secagg.configuration import NodeDirectory
+from secagg.errors import ConfigurationError
+
+logger = logging.getLogger(__name__)
+
+_CIPHER_SUITES = b"TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256"
+
+
+class ServerCredentials:
+    """Admits only clients of the CA at `ca_path`. New connections use a renewed certificate."""
+
+    def __init__(self, directory: NodeDirectory, ca_path: Path) -> None:
+        self._directory, self._ca_path = directory, ca_path
+        self._modified_at = self._get_modification_time()
+        self._context = self._create_context()
+
+    def get_context(self) -> SSL.Context:
+        if (modified_at := self._get_modification_time()) != self._modified_at:
+            try:
+                self._context, self._modified_at = self._create_context(), modified_at
+            except ConfigurationError as error:
+                logger.debug("the previous certificate stays in use: %s", error)
+        return self._context
+
+    def _get_modification_time(self) -> int | None:
+        try:
+            return self._directory.certificate_path.stat().st_ctime_ns
+        except OSError:
+            return None
+
+    def _create_context(self) -> SSL.Context:
+        context = SSL.Context(SSL.TLS_SERVER_METHOD)
+        context.set_min_proto_version(SSL.TLS1_3_VERSION)
+        context.set_tls13_ciphersuites(_CIPHER_SUITES)
+        context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
+        # Without tickets and a cache, no session is resumed, so every client is verified anew.
+        context.set_options(SSL.OP_NO_TICKET | SSL.OP_CIPHER_SERVER_PREFERENCE)
+        context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
+        context.set_session_id(b"secagg")
+        context.set_mode(SSL.MODE_RELEASE_BUFFERS)
+        directory = self._directory
+        try:
+            context.use_certificate_file(str(directory.certificate_path))
+            context.use_privatekey_file(str(directory.key_path))
+            context.check_privatekey()
+            context.load_verify_locations(str(self._ca_path))
+        except SSL.Error as error:
+            raise ConfigurationError(
+                f"cannot load {directory.certificate_path}, {directory.key_path} and "
+                f"{self._ca_path}: {error}"
+            ) from None
+        if (store := context.get_cert_store()) is not None:
+            store.set_flags(crypto.X509StoreFlags.X509_STRICT)
+        return context
