@@ -12,6 +12,7 @@ from collections.abc import Callable
 from secagg.concurrency import retry_until_available
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.unmasking import derive_pairwise_masks, remove_masks
+from secagg.errors import SecaggError
 from secagg.protocol import transitions
 from secagg.protocol.decoding import (
     DecodedVersion,
@@ -49,6 +50,15 @@ async def pass_gate(run: RunView, step: str) -> None:
                 await reader.read()
 
 
+def _verify_base_model(run: RunView, blob: BlobRef) -> None:
+    """It is mapped from a file, which may have changed since it was loaded.
+
+    The error ends this process. The next one repairs the file, and the next leader publishes.
+    """
+    if create_blob_ref(blob.attempt, run.base_model.data) != blob:
+        raise SecaggError(f"blob {blob.digest.hex()} of the base model became corrupt")
+
+
 class Publication:
     def __init__(
         self,
@@ -81,7 +91,7 @@ class Publication:
     async def _gather_sums(self, run: RunView) -> PartialSum:
         blobs = [checkpoint.partial_sum for checkpoint in run.run.checkpoints]
         parts = await retry_until_available(
-            lambda: asyncio.gather(*map(self._services.blobs.load, blobs)), 0.1
+            lambda: asyncio.gather(*map(self._services.blobs.load_despite_disk_errors, blobs)), 0.1
         )
         total = PartialSum(run.upload_format, self._services.compute_pool.map)
         await asyncio.to_thread(total.add_partial_sums, parts)
@@ -130,7 +140,7 @@ class Publication:
             return lambda leader, now: transitions.abort_attempt(
                 leader.view.state, run, result.reason, result.message, now, scales=result.scales
             )
-        return await self._store_version(run, result)
+        return await self._store_version(run, job.view.state.head_manifest.model, result)
 
     async def _remove_masks(
         self, run: RunView, secrets: dict[int, bytes]
@@ -150,7 +160,7 @@ class Publication:
         )
         return total, trailer
 
-    async def _store_version(self, run: RunView, version: DecodedVersion) -> Outcome:
+    async def _store_version(self, run: RunView, base: BlobRef, version: DecodedVersion) -> Outcome:
         async def store_blob(data: BytesLike) -> BlobRef:
             blob = await asyncio.to_thread(create_blob_ref, run.attempt.number, data)
             store = self._services.blobs.store_on_majority
@@ -158,10 +168,11 @@ class Publication:
             return blob
 
         await self._enter_step(run, "replicate")
-        blobs = await asyncio.gather(
+        model, delta, evidence, _ = await asyncio.gather(
             store_blob(version.model.data),
             store_blob(version.delta),
             store_blob(transitions.encode_evidence(run)),
+            asyncio.to_thread(_verify_base_model, run, base),
         )
         await self._enter_step(run, "commit")
         times = list(self._started_at_by_step.items())
@@ -172,7 +183,7 @@ class Publication:
         return lambda leader, now: transitions.publish_version(
             leader.view.state,
             run,
-            (blobs[0], blobs[1], blobs[2]),
+            (model, delta, evidence),
             error_bound=version.error_bound,
             metrics=version.metrics,
             scales=version.scales,

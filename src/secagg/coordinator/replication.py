@@ -1,6 +1,7 @@
 """Blobs across nodes: stored on a majority of replicas, and fetched from any that has them."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Coroutine, Iterator
 from typing import Any
@@ -9,10 +10,10 @@ import aiohttp
 
 from secagg.configuration import NodeAddress
 from secagg.coordinator.peers import Peers
-from secagg.errors import SecaggError, UnavailableError
+from secagg.errors import ProtocolError, SecaggError, UnavailableError
 from secagg.protocol.state import ClusterState
 from secagg.protocol.view import StateView, list_required_blobs
-from secagg.protocol.wire import BlobRef, BytesLike
+from secagg.protocol.wire import BlobRef, BytesLike, compute_digest
 from secagg.storage.blobs import BlobStore
 
 logger = logging.getLogger(__name__)
@@ -37,7 +38,8 @@ class BlobReplicator:
         required = list_required_blobs(state)
         blobs = {blob.digest: known[blob.digest] for blob in required if blob.digest in known}
         missing = [blob for blob in required if blob.digest not in blobs]
-        for blob, data in zip(missing, await asyncio.gather(*map(self.load, missing)), strict=True):
+        contents = await asyncio.gather(*map(self.load_despite_disk_errors, missing))
+        for blob, data in zip(missing, contents, strict=True):
             blobs[blob.digest] = data
         return StateView(state, blobs, self._peers.config.authority_key, previous)
 
@@ -49,14 +51,37 @@ class BlobReplicator:
             task.add_done_callback(_consume_exception)
         return await asyncio.shield(task)
 
+    async def load_despite_disk_errors(self, blob: BlobRef) -> memoryview:
+        """Like `load`, but keep the bytes only in memory if the local disk refuses them."""
+        with contextlib.suppress(UnavailableError, OSError):
+            return await self.load(blob)
+        bodies = []
+
+        async def fetch(node: NodeAddress) -> None:
+            body = await self._peers.client.request(
+                self._peers.get_worker_endpoint(node),
+                "GET",
+                get_blob_path(blob.attempt, blob.digest),
+                max_response_bytes=blob.size,
+            )
+            if await asyncio.to_thread(compute_digest, body) != blob.digest:
+                raise ProtocolError(f"received bytes do not match blob {blob.digest.hex()}")
+            bodies.append(body)
+
+        await self._run_hedged(blob, map(fetch, self._list_other_replicas()), 1)
+        return memoryview(bodies[0])
+
+    def _list_other_replicas(self) -> list[NodeAddress]:
+        name = self._peers.config.name
+        return [node for node in self._peers.list_replicas() if node.name != name]
+
     async def _load(self, blob: BlobRef) -> memoryview:
         data = await asyncio.to_thread(self.local.read_blob, blob.attempt, blob.digest)
         if data is None:
             # One process fetches while the others, which want the same blob, wait for the file.
             async with self.local.lock_blob(blob):
                 if not self.local.has_blob(blob):
-                    name = self._peers.config.name
-                    sources = [node for node in self._peers.list_replicas() if node.name != name]
+                    sources = self._list_other_replicas()
                     await self._run_hedged(blob, (self._fetch(node, blob) for node in sources), 1)
             data = await asyncio.to_thread(self.local.read_blob, blob.attempt, blob.digest)
         if data is None:

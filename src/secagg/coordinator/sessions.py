@@ -240,4 +240,5 @@ class SessionHub:
                 except UnavailableError:
                     session.abort(Departure.SILENT)
                 if not is_ready:
-                    session.abort()  # The site then tries a node that does reach the leader.
+                    # The site then tries a node that does reach the leader.
+                    session.abort(Departure.LINK_LOST)
