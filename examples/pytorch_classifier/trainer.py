@@ -8,6 +8,9 @@ from torch import nn
 
 from secagg.adapters.pytorch import create_trainer, save_model
 
+# The trial runs several sites on one machine, and their thread pools would compete for its cores.
+torch.set_num_threads(1)
+
 network = nn.Sequential(nn.Linear(2, 32), nn.BatchNorm1d(32), nn.ReLU(), nn.Linear(32, 2))
 
 

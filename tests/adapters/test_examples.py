@@ -21,7 +21,6 @@ EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
 def test_example_trains_and_logs_each_round(name, module_name, tmp_path, monkeypatch):
     import_extra(module_name)
     monkeypatch.chdir(shutil.copytree(EXAMPLES_DIRECTORY / name, tmp_path / name))
-    monkeypatch.setenv("OMP_NUM_THREADS", "1")
     subprocess.run([sys.executable, "trainer.py"], check=True)
     model_path = Path("model.safetensors")
     with run_small_cluster(tmp_path / "federation", model_path, max_versions=3) as federation:

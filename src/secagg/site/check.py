@@ -5,6 +5,7 @@ It sends only read requests and probes that hold zeros, so the training result n
 """
 
 import asyncio
+import re
 import time
 import traceback
 from collections.abc import Callable
@@ -237,7 +238,7 @@ def _select_node_remedy(error: SecaggError, endpoint: Endpoint, has_proxy: bool)
     address = f"{endpoint.host}:{endpoint.port}"
     if isinstance(error, RequestError) and error.code is ErrorCode.FORBIDDEN:
         return "this key is revoked or not in the roster: ask the authority to approve it"
-    if "HTTP status 407" in str(error):
+    if has_proxy and re.search("HTTP status 40[17]", str(error)):  # Tinyproxy answers with 401.
         return "put valid credentials in the proxy URL: http://USER:PASSWORD@HOST:PORT"
     if "CERTIFICATE_VERIFY_FAILED" in str(error):
         return (
