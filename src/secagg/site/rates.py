@@ -21,7 +21,7 @@ class RateMeter:
     def add_bytes(self, byte_count: int) -> None:
         self._byte_count += byte_count
         seconds = time.monotonic() - self._started_at
-        if seconds >= _MIN_PARTIAL_SECONDS:
+        if seconds >= _MIN_PARTIAL_SECONDS and self._byte_count >= MIN_PACED_BYTES:
             rate = max(1, int(self._byte_count / seconds))
             if self.rate == 0 or self._byte_count >= _MAX_BUFFERED_BYTES:
                 self.rate = rate
@@ -29,5 +29,7 @@ class RateMeter:
                 self.rate = min(self.rate, rate)
 
     def finish_transfer(self) -> None:
-        if self._byte_count >= MIN_PACED_BYTES:
-            self.rate = max(1, int(self._byte_count / (time.monotonic() - self._started_at)))
+        rate = max(1, int(self._byte_count / (time.monotonic() - self._started_at)))
+        # Latency dominates a short transfer, which therefore gives only a lower bound.
+        if self._byte_count >= MIN_PACED_BYTES or 0 < self.rate < rate:
+            self.rate = rate
