@@ -21,6 +21,7 @@ logger = logging.getLogger(__name__)
 _HEDGE_SECONDS = 0.5
 _HEDGE_BYTES_PER_SECOND = 100e6
 _STALL_SECONDS = 30.0
+_MAX_PARALLEL_BYTES = 2**20
 
 
 def get_blob_path(attempt: int, digest: bytes) -> str:
@@ -141,6 +142,9 @@ class BlobReplicator:
         errors: list[str] = []
         hedge_seconds = _HEDGE_SECONDS + blob.size / _HEDGE_BYTES_PER_SECOND
 
+        # Large copies share this process's core, so those that a commit waits for go first.
+        is_parallel = run_all and blob.size <= _MAX_PARALLEL_BYTES
+
         def start_next() -> bool:
             if (operation := next(operations, None)) is not None:
                 running.add(task := asyncio.create_task(operation))
@@ -149,7 +153,7 @@ class BlobReplicator:
 
         try:
             while required_count > 0:
-                while (run_all or len(running) < required_count) and start_next():
+                while (is_parallel or len(running) < required_count) and start_next():
                     pass
                 if len(running) < required_count:
                     raise UnavailableError(
@@ -167,6 +171,8 @@ class BlobReplicator:
                         required_count -= 1
                     except (SecaggError, OSError, aiohttp.ClientError) as error:
                         errors.append(str(error) or type(error).__name__)
+            while run_all and start_next():
+                pass
         finally:
             for task in running:
                 if run_all and required_count <= 0:

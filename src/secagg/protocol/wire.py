@@ -12,6 +12,7 @@ from secagg.errors import ProtocolError
 
 FORMAT_VERSION = 1
 DIGEST_BYTES = 32
+_PARALLEL_HASH_BYTES = 16 * 2**20
 
 Digest = Annotated[bytes, msgspec.Meta(min_length=DIGEST_BYTES, max_length=DIGEST_BYTES)]
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
@@ -58,7 +59,8 @@ def decode(data: BytesLike, expected_type: Any) -> Any:
 
 
 def compute_digest(data: BytesLike) -> bytes:
-    return blake3(data).digest()
+    thread_count = 4 if len(data) >= _PARALLEL_HASH_BYTES else 1
+    return blake3(data, max_threads=thread_count).digest()
 
 
 def create_blob_ref(attempt: int, data: BytesLike) -> BlobRef:
