@@ -107,7 +107,7 @@ class _Demo:
             await asyncio.sleep(_POLL_SECONDS)
 
     async def _kill_leader(self) -> NoReturn:
-        await self._sites.wait_until_half_committed()
+        await self._sites.wait_until_mid_round()
         name = await self.cluster.get_leader_name()
         await asyncio.to_thread(self.cluster.kill_nodes, name)
         committed_count = len(self._sites.rounds[LEADER_KILL_VERSION].committed_sites)
@@ -124,7 +124,7 @@ class _Demo:
             successor = await self.cluster.get_leader_name()
             self._display.print_event(f"{successor} is the leader; restarting {name}", "yellow")
             self.cluster.start_nodes(name)
-        self._sites.release_uploads()
+        self._sites.release_sites()
         await asyncio.Future()
         raise AssertionError
 

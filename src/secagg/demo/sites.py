@@ -33,7 +33,7 @@ class RoundProgress:
 
 
 class SiteGroup:
-    """Half of the uploads for `held_version` wait for `release_uploads`.
+    """Half of the sites train for `held_version` only after `release_sites`.
 
     This makes a fault hit the middle of that round on a machine of any speed.
     """
@@ -45,26 +45,20 @@ class SiteGroup:
         self.rounds: dict[int, RoundProgress] = defaultdict(RoundProgress)
         self.changed = Notifier()
         self.head_version = 0
-        self._uploads_released = asyncio.Event()
+        self._sites_released = asyncio.Event()
         # Concurrent trainers would contend for the GIL and delay the sites' heartbeats.
         self._training_lock = asyncio.Lock()
 
     async def run_sites(self) -> None:
         await run_until_first_returns(*map(self._run_site, self._datasets))
 
-    async def wait_until_half_committed(self) -> None:
+    async def wait_until_mid_round(self) -> None:
+        """Wait until the uploads of a third of the sites are committed for `held_version`."""
         committed_sites = self.rounds[self._held_version].committed_sites
-        await self.changed.wait_until(lambda: 2 * len(committed_sites) >= len(self._datasets))
+        await self.changed.wait_until(lambda: 3 * len(committed_sites) >= len(self._datasets))
 
-    def release_uploads(self) -> None:
-        self._uploads_released.set()
-
-    async def admit_upload(self, site_id: str, version: int) -> None:
-        uploading_sites = self.rounds[version].uploading_sites
-        is_held = version == self._held_version and 2 * len(uploading_sites) >= len(self._datasets)
-        if is_held and site_id not in uploading_sites:
-            await self._uploads_released.wait()
-        uploading_sites.add(site_id)
+    def release_sites(self) -> None:
+        self._sites_released.set()
 
     def record_commit(self, site_id: str, version: int) -> bool:
         """Return whether the site is lost now."""
@@ -81,10 +75,13 @@ class SiteGroup:
             self.changed.notify()
 
     async def _run_site(self, site_id: str) -> None:
-        """A lost site restarts from its directory once the round is published without it."""
+        """A lost site restarts from its directory once the version is published."""
         runner = TrainerRunner(self._train)
 
         async def produce_update(model: StoredModel, context: TrainContext) -> Update:
+            is_in_held_run = observer.version == context.version + 1 == self._held_version
+            if is_in_held_run and self._datasets[site_id].site_index % 2:
+                await self._sites_released.wait()
             async with self._training_lock:
                 return await runner.produce_update(model, context)
 
@@ -136,4 +133,4 @@ class _DropoutObserver(SiteObserver):
 
     async def before_upload_chunk(self, run: bytes, offset: int, size: int) -> None:
         if run == self._main_run:
-            await self._group.admit_upload(self._site_id, self.version)
+            self._group.rounds[self.version].uploading_sites.add(self._site_id)
