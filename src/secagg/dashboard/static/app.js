@@ -68,7 +68,7 @@ function listSummaryItems(report, head) {
   return [
     [
       "Head version",
-      formatCount(report?.head_version),
+      formatCount(report?.head_version ?? head?.version),
       report && head && `published ${formatDuration(report.time - head.published_at)} ago`,
     ],
     [
