@@ -119,8 +119,8 @@ class Follower:
         try:
             self.view = await self._blobs.load_view(state, self.view)
         except UnavailableError as error:
-            logger.warning("cannot load the cluster state yet: %s", error)
-            await self.changed.wait(1.0)
+            await self.changed.wait(_RECONNECT_SECONDS)
+            raise UnavailableError(f"cannot load the cluster state: {error}") from None
         self.changed.notify()
 
     async def _keep_link(self, replica: NodeAddress) -> NoReturn:

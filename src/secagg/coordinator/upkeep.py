@@ -6,11 +6,13 @@ supersedes the previous one of its source. A replica never deletes a version.
 """
 
 import asyncio
+import functools
 import logging
+from collections import deque
 from collections.abc import AsyncIterator
 from typing import NoReturn
 
-from secagg.concurrency import repeat_forever, run_until_first_returns
+from secagg.concurrency import repeat_forever, retry_until_available, run_until_first_returns
 from secagg.coordinator.queries import MAX_PAGE_SIZE
 from secagg.coordinator.services import NodeServices
 from secagg.errors import UnavailableError
@@ -22,9 +24,14 @@ logger = logging.getLogger(__name__)
 
 _RECENT_VERSION_COUNT = 3
 """Pruned again, in case a transfer finished late. An aggregator keeps only these versions."""
+_SWEEP_INTERVAL_SECONDS = 30.0
 _SCRUB_BYTES_PER_SECOND = 4e6
 _MIN_SCRUB_INTERVAL_SECONDS = 1.0
 _REPAIR_CONCURRENCY = 8
+
+
+def _get_ended_attempt(state: ClusterState) -> int:
+    return state.attempt_count - (state.attempt is not None)
 
 
 class BlobUpkeep:
@@ -42,6 +49,7 @@ class BlobUpkeep:
         loops = [repeat_forever(self._prune_ended_attempts, 0.2), self._delete_superseded_sums()]
         if self._services.config.is_replica:
             loops += [self._repair_forever(), repeat_forever(self._scrub_versions, 5.0)]
+            loops.append(self._sweep_forever())
         await run_until_first_returns(*loops)
         raise AssertionError
 
@@ -62,24 +70,32 @@ class BlobUpkeep:
             yield page
             start += len(page)
 
-    async def _prune_ended_attempts(self) -> None:
-        def get_ended_attempt() -> int:
+    async def _sweep_forever(self) -> NoReturn:
+        """Prune twice more, for transfers that a pause or a partition has delayed."""
+        versions = deque([self._get_state().head_manifest.version] * 2, maxlen=2)
+        while True:
+            await asyncio.sleep(_SWEEP_INTERVAL_SECONDS)
             state = self._get_state()
-            return state.attempt_count - (state.attempt is not None)
+            await retry_until_available(functools.partial(self._prune, state, versions[0]), 5.0)
+            versions.append(state.head_manifest.version)
 
-        await self._follower.changed.wait_until(lambda: get_ended_attempt() > self._pruned_attempt)
-        ended_attempt, head_version = get_ended_attempt(), self._get_state().head_manifest.version
-        is_replica = self._services.config.is_replica
-        start = max(
-            0, (self._pruned_version if is_replica else head_version) - _RECENT_VERSION_COUNT
+    async def _prune_ended_attempts(self) -> None:
+        await self._follower.changed.wait_until(
+            lambda: _get_ended_attempt(self._get_state()) > self._pruned_attempt
         )
+        state, is_replica = self._get_state(), self._services.config.is_replica
+        head_version = state.head_manifest.version
+        await self._prune(state, self._pruned_version if is_replica else head_version)
+        self._pruned_version, self._pruned_attempt = head_version, _get_ended_attempt(state)
+
+    async def _prune(self, state: ClusterState, first_version: int) -> None:
+        ended_attempt, is_replica = _get_ended_attempt(state), self._services.config.is_replica
+        start = max(0, first_version - _RECENT_VERSION_COUNT)
         kept: dict[int, list[bytes]] = {}
-        async for page in self._iterate_pages(start, head_version):
+        async for page in self._iterate_pages(start, state.head_manifest.version):
             for manifest in page:
                 kept[manifest.model.attempt] = [blob.digest for blob in manifest.blobs]
-        first_attempt = max(
-            self._get_state().first_prunable_attempt, min(kept) if is_replica else 1
-        )
+        first_attempt = max(state.first_prunable_attempt, min(kept) if is_replica else 1)
 
         def prune() -> None:
             is_full_pass = self._pruned_attempt < 0 or not is_replica
@@ -94,7 +110,6 @@ class BlobUpkeep:
             self._services.staging.delete_runs_before(2 * ended_attempt + 2)
 
         await asyncio.to_thread(prune)
-        self._pruned_version, self._pruned_attempt = head_version, ended_attempt
 
     async def _delete_superseded_sums(self) -> NoReturn:
         known: dict[str, BlobRef] = {}
