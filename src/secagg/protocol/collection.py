@@ -72,7 +72,11 @@ class PhaseCollection:
         if position in self._withdrawals:
             return self._withdrawals[position]
         attempt, index = self.view.attempt, self.view.context.sample[position]
-        if not self._presence.is_awaited(index, now):
+        is_upload = self.view.run.phase is Phase.UPLOAD
+        may_be_congested = is_upload and self._presence.has_lost_connection_since(
+            index, now - attempt.settings.congestion_seconds
+        )
+        if not (may_be_congested or self._presence.is_awaited(index, now)):
             has_left = self._presence.has_departed_since(index, attempt.opened_at)
             is_known = has_left or self.view.run.phase is not Phase.KEYS
             return Exclusion.DISCONNECTED if is_known else Exclusion.NOT_CONNECTED
@@ -94,7 +98,7 @@ class PhaseCollection:
         if now < self._paced_at + settings.heartbeat_seconds:
             return
         self._paced_at = now
-        seconds_left = view.attempt.upload_deadline - now
+        seconds_left = max(0.0, view.attempt.upload_deadline - now)
         for position in self.pending:
             seconds_needed = estimate_seconds_left(
                 self._presence.get_report(view.context.sample[position]),

@@ -71,7 +71,7 @@ class Leader:
         run = self.view.run
         self.presence.attempt_opened_at = run.attempt.opened_at if run else None
         self.collection = PhaseCollection(run, self.presence, now) if run else None
-        self.should_flush = self._is_unmasking = False
+        self.should_flush = self._is_unmasking = self._was_short_at_deadline = False
         self._tried_reveal_count = self._answer_count = 0
         self._answered_at = now
         self._stalled_since: float | None = None
@@ -158,10 +158,7 @@ class Leader:
         max_seconds = _BUSY_SETUP_SILENCES * view.attempt.settings.silence_seconds
         if now < min(self._answered_at + phase_seconds, collection.started_at + max_seconds):
             return False
-        return not any(
-            self.presence.is_failing_over(view.context.sample[position], now)
-            for position in collection.iterate_awaited(now)
-        )
+        return not self._has_failing_over_site(collection, now)
 
     def _announce_next_sample(self, now: float) -> bytes | None:
         state = self.view.state
@@ -209,7 +206,8 @@ class Leader:
         )
         self._flushing_since = (self._flushing_since or now) if self.should_flush else None
         is_calibration = view.context.descriptor.kind is RunKind.CALIBRATION
-        is_open = seconds_left > 0 and self._has_awaited_site(collection, now)
+        has_time = seconds_left > 0 or self._may_extend_upload(collection, now)
+        is_open = has_time and self._has_awaited_site(collection, now)
         if is_open and not (is_calibration and self._is_calibration_ready(collection, now)):
             return None
         if defect := view.context.find_survivor_defect(view.committed):
@@ -227,6 +225,20 @@ class Leader:
             )
         cutoff_at = (self._flushing_since or now) if exclusions else None
         return transitions.freeze_survivors(self.view.state, view, exclusions, cutoff_at, now)
+
+    def _may_extend_upload(self, collection: PhaseCollection, now: float) -> bool:
+        """Half of the time after the upload deadline may go to a failover, or to avert an abort."""
+        view = collection.view
+        if now >= (view.attempt.upload_deadline + view.attempt.deadline) / 2:
+            return False
+        self._was_short_at_deadline |= bool(view.context.find_survivor_defect(view.committed))
+        return self._was_short_at_deadline or self._has_failing_over_site(collection, now)
+
+    def _has_failing_over_site(self, collection: PhaseCollection, now: float) -> bool:
+        return any(
+            self.presence.is_failing_over(collection.view.context.sample[position], now)
+            for position in collection.iterate_awaited(now)
+        )
 
     def _is_calibration_ready(self, collection: PhaseCollection, now: float) -> bool:
         view = collection.view

@@ -47,6 +47,7 @@ class Presence:
         self._reports: dict[int, Report] = {}
         self._departed_at: dict[int, float] = {}
         self._awaited_until: dict[int, float] = {}
+        self._departures: dict[int, Departure] = {}
         # A new leader has not heard of any site yet.
         grace = _GRACE_BY_DEPARTURE[Departure.LINK_LOST] if is_takeover else 0.0
         self._unknown_awaited_until = now + grace * silence_seconds
@@ -75,7 +76,7 @@ class Presence:
         self._links_by_site[index].remove(link)
         if not self._links_by_site[index]:
             del self._links_by_site[index]
-            self._departed_at[index] = now
+            self._departed_at[index], self._departures[index] = now, departure
             self._awaited_until[index] = now + self._get_grace_seconds(departure, now)
 
     def _get_grace_seconds(self, departure: Departure, now: float) -> float:
@@ -124,6 +125,11 @@ class Presence:
 
     def has_departed_since(self, index: int, time: float) -> bool:
         return self._departed_at.get(index, float("-inf")) >= time
+
+    def has_lost_connection_since(self, index: int, time: float) -> bool:
+        """Whether the site departed in a way that the network alone can cause."""
+        is_deliberate = self._departures.get(index) in (Departure.STOPPED, Departure.CLOSED)
+        return self.has_departed_since(index, time) and not is_deliberate
 
     def set_report(self, index: int, report: Report) -> None:
         self._reports[index] = report

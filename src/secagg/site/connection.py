@@ -35,7 +35,8 @@ logger = logging.getLogger(__name__)
 ResultT = TypeVar("ResultT")
 
 _MAX_NODE_MESSAGE_BYTES = 16 * 2**20
-_MAX_MISSED_REPLIES = 1
+_RETRANSMISSION_SECONDS = 2.0
+"""Three lost copies of one segment delay a reply by less than this."""
 _FIRST_HEDGE_SECONDS = 0.5
 _MAX_REQUEST_FAILURES = 3
 _MAX_QUEUED_REQUESTS = 64
@@ -95,6 +96,12 @@ class Connection:
             return self.heartbeat_seconds
         settings = Settings(round_seconds=self.status.round_seconds)
         return min(self.heartbeat_seconds, settings.heartbeat_seconds)
+
+    def _get_max_missed_replies(self) -> int:
+        """One, or enough to outlast retransmissions if the round has the time."""
+        round_seconds = self.status.round_seconds if self.status else 0.0
+        seconds = min(_RETRANSMISSION_SECONDS, round_seconds / 16)
+        return max(1, round(seconds / self._reply_seconds) - 1)
 
     def _rank_endpoints(self, endpoints: tuple[Endpoint, ...]) -> list[Endpoint]:
         """Rendezvous hashing spreads the sites evenly, also those of a lost node."""
@@ -200,17 +207,16 @@ class Connection:
             websocket = await self.client.connect_websocket(
                 endpoint,
                 "/v1/session",
-                timeout_seconds=max(2.0, 3 * self._reply_seconds) if self.status else 15.0,
+                timeout_seconds=max(5.0, 3 * self._reply_seconds) if self.status else 15.0,
                 max_message_bytes=_MAX_NODE_MESSAGE_BYTES,
             )
             sessions.append((endpoint, websocket))
 
         async def open_later(endpoint: Endpoint, delay_seconds: float) -> None:
-            await asyncio.sleep(delay_seconds)
-            try:
-                await open_session(endpoint)
-            except (UnavailableError, RequestError):
-                await asyncio.Future()  # Only a failure of `first` is raised.
+            while True:
+                await asyncio.sleep(delay_seconds)
+                with contextlib.suppress(UnavailableError, RequestError):
+                    return await open_session(endpoint)
 
         try:
             await run_until_first_returns(
@@ -260,7 +266,7 @@ class Connection:
             if await self.changed.wait_until(is_interval_shorter, reply_seconds):
                 continue
             if self._is_reply_due:
-                watchdog.tick(_MAX_MISSED_REPLIES)
+                watchdog.tick(self._get_max_missed_replies())
             elif interval_seconds > reply_seconds:
                 await self.changed.wait_until(is_interval_shorter, interval_seconds - reply_seconds)
 
