@@ -1,0 +1,60 @@
+"""A subset of benchmarks/fault_matrix.py. Rounds of 8 s depend on speed, so they are left out."""
+
+import re
+
+import pytest
+
+from benchmarks.fault_matrix import list_cases, list_report_failures, run_case
+from benchmarks.soak import MAX_GROWTH, Sample, Soak, run_soak
+
+STRIDE_BY_PATTERN = {
+    "minority_3x61s": 1,
+    "minority_5x120s": 7,
+    "short_outage_1-kill": 2,
+    "short_outage_3": 5,
+    "short_outage_5": 17,
+    "long_outage_3": 11,
+    "dropouts": 4,
+    "slow_links": 3,
+}
+"""Each stride is chosen so that the selected cases cycle through phases, modes or targets."""
+
+
+def select_cases():
+    cases = list_cases(seed=1)
+    return [
+        case
+        for pattern, stride in STRIDE_BY_PATTERN.items()
+        for case in [item for item in cases if re.match(pattern, item.name)][::stride]
+    ]
+
+
+@pytest.mark.parametrize("case", select_cases(), ids=lambda case: case.name)
+def test_fault_breaks_no_promise(tmp_path, case):
+    failures, _ = run_case(case, tmp_path)
+
+    assert failures == []
+
+
+def test_short_soak(tmp_path):
+    assert run_soak(40, 3, 1, tmp_path) == []
+
+
+def test_aborts_cut_offs_and_tracebacks_are_failures(tmp_path):
+    (tmp_path / "replica-1.log").write_text("Traceback (most recent call last):")
+    attempts = [
+        {"attempt": 1, "outcome": "aborted", "abort_message": "too few"},
+        {"attempt": 2, "outcome": "published", "cut_off_count": 1, "exclusions": {}},
+    ]
+    report = {"passed": True, "violations": [], "attempts": attempts}
+
+    assert len(list_report_failures(report, tmp_path)) == 3
+    assert len(list_report_failures(report, tmp_path, exempt_attempt=1)) == 2
+
+
+def test_growth_of_open_files_is_a_leak():
+    soak = Soak(100, seed=1)
+    for version in range(100):
+        soak.samples.append(Sample(version, dict.fromkeys(MAX_GROWTH, 0) | {"open_files": version}))
+
+    assert soak.list_leaks() == ["open_files grew by 50.0, expected at most 10"]

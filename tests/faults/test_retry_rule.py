@@ -1,0 +1,51 @@
+"""The one case in which training needs the operator after a loss of the majority."""
+
+import asyncio
+
+from benchmarks.cluster_control import run_script
+from tests.support.commands import run_command
+
+# Attempt 2 reveals the sum of all 9 sites and misses its deadline. Then one site stays away.
+SCENARIO = f"""
+versions = 2
+max_attempts = 40
+federation = {{sites = 9, replicas = 3}}
+model = {{parameters = 1000}}
+timing = {{round_seconds = 20}}
+
+[[faults]]
+attempt = 2
+phase = "publish"
+action = "kill"
+target = "all"
+duration_seconds = 20
+
+[[dropouts]]
+phase = "before_upload"
+fraction = 0.1
+select = "largest"
+mode = "restart"
+attempts = {list(range(3, 41))}
+"""
+
+
+def test_status_names_the_command_that_resumes_training(tmp_path):
+    async def script(control):
+        directory = control.cluster.federation_directory
+        await control.train_until(2)
+        status = await control.wait_for_status(
+            "a second abort under the retry rule",
+            lambda status: status.last_attempt and status.last_attempt.attempt >= 4,
+        )
+        assert status.head_version == 1
+        result = await asyncio.to_thread(run_command, "status", directory)
+        assert "secagg retry allow" in " ".join(result.stdout.split())
+        await asyncio.to_thread(run_command, "retry", "allow", directory)
+        await control.wait_for_version(2)
+
+    report = run_script(SCENARIO, script, tmp_path)
+
+    assert report["violations"] == []
+    reasons = [attempt["abort_reason"] for attempt in report["attempts"]]
+    assert reasons == [None, "deadline_passed", *["retry_rule"] * (len(reasons) - 3), None]
+    assert report["attempts"][-1]["survivor_count"] == 8
