@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 import aiohttp
 from aiohttp import web
 
-from secagg.concurrency import wait_for_event
+from secagg.concurrency import run_until_first_returns, wait_for_event
 from secagg.configuration import NodeAddress
 from secagg.coordinator.follower import Follower
 from secagg.coordinator.http import (
@@ -32,6 +32,10 @@ logger = logging.getLogger(__name__)
 _PIECE_BYTES = 4 * 2**20
 _MIRRORED_FRACTION = 0.1
 """An upload that takes more than this fraction of the time that is left is mirrored."""
+_RECOVERY_WAIT_FRACTION = 0.2
+"""Of the time since the upload phase began."""
+_MIN_READ_TIMEOUT_SECONDS = 10.0
+"""A read that times out makes the site repeat the rest, whereas a write is simply tried again."""
 _VIEW_LAG_SECONDS = 1.0
 
 
@@ -170,17 +174,8 @@ class Mirroring:
         """Copy the longest prefix that another node holds, so that the site need not repeat it."""
         upload = self._services.staging.get_upload(run, position)
 
-        async def get_size(node: NodeAddress) -> tuple[int, NodeAddress]:
-            try:
-                async with asyncio.timeout(run.attempt.settings.heartbeat_seconds):
-                    return decode(
-                        await self._request(node, run, position, "GET", "/size"), int
-                    ), node
-            except (SecaggError, TimeoutError):
-                return 0, node
-
-        sizes = await asyncio.gather(*map(get_size, self._peers.list_other_nodes()))
-        for size, node in sorted(sizes, key=lambda item: -item[0]):
+        sizes = await self._collect_sizes(run, position, has_prefix=bool(upload.get_size()))
+        for node, size in sorted(sizes.items(), key=lambda item: -item[1]):
             with contextlib.suppress(SecaggError):
                 while (offset := upload.get_size() or 0) < size:
                     piece = await self._request(node, run, position, "GET", "", offset)
@@ -190,6 +185,30 @@ class Mirroring:
                         if file.seek(0, os.SEEK_END) >= offset:
                             file.seek(offset)
                             file.write(piece)
+
+    async def _collect_sizes(
+        self, run: RunView, position: int, *, has_prefix: bool
+    ) -> dict[NodeAddress, int]:
+        """While no copy is known, a slow node is awaited in proportion to what it may save."""
+        sizes: dict[NodeAddress, int] = {}
+
+        async def get_size(node: NodeAddress) -> None:
+            with contextlib.suppress(SecaggError):
+                sizes[node] = decode(await self._request(node, run, position, "GET", "/size"), int)
+
+        async def wait_while_worthwhile() -> None:
+            upload_seconds = self._follower.clock.get_time() - run.run.phase_started_at
+            stop_at = time.monotonic() + _RECOVERY_WAIT_FRACTION * upload_seconds
+            while True:
+                await asyncio.sleep(run.attempt.settings.heartbeat_seconds)
+                if has_prefix or any(sizes.values()) or time.monotonic() > stop_at:
+                    return
+
+        async def ask_all_nodes() -> None:
+            await asyncio.gather(*map(get_size, self._peers.list_other_nodes()))
+
+        await run_until_first_returns(ask_all_nodes(), wait_while_worthwhile())
+        return sizes
 
     async def _request(
         self,
@@ -201,7 +220,9 @@ class Mirroring:
         offset: int = 0,
         body: bytes | None = None,
     ) -> bytes:
-        timeout_seconds = run.attempt.settings.silence_seconds / 2
+        timeout_seconds = run.attempt.settings.silence_seconds
+        if method == "GET":
+            timeout_seconds = max(timeout_seconds, _MIN_READ_TIMEOUT_SECONDS)
         try:
             async with asyncio.timeout(timeout_seconds):
                 return await self._peers.client.request(
