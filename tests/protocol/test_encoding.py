@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 from secagg.protocol.decoding import DecodedVersion, DecodingFailure
 from secagg.protocol.delta import BLOCK_VALUES
 from secagg.protocol.masking import BLOCK_WORDS, UpdateChangedError
-from secagg.protocol.model import DTYPES
+from secagg.protocol.model import DTYPE_NAMES
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.precision import get_headroom, get_max_dropped_bits
 from secagg.protocol.summation import PartialSum
@@ -19,7 +19,7 @@ from secagg.site.training import TrainResult
 from tests.protocol.aggregation import Aggregation, create_gaussian_results, read_upload
 
 FLOAT_DTYPES = [np.float64, np.float32, np.float16, ml_dtypes.bfloat16]
-INTEGER_DTYPES = [dtype for dtype in DTYPES.values() if dtype.kind in "iu"]
+INTEGER_DTYPES = [np.dtype(name) for name in DTYPE_NAMES.values() if "int" in name]
 SEEDS = st.integers(0, 2**32)
 seeded = settings(derandomize=True, deadline=None, max_examples=40)
 

@@ -36,7 +36,7 @@ from secagg.identity.issuance import CertificateRequest
 from secagg.protocol import wire
 from secagg.protocol.manifest import create_genesis_manifest
 from secagg.protocol.membership import Policy, Roster, RosterEntry, sign_document
-from secagg.protocol.model import DTYPES, Model
+from secagg.protocol.model import DTYPE_NAMES, Model
 from secagg.protocol.settings import Settings
 from secagg.storage.blobs import BlobStore
 from secagg.storage.files import write_durably
@@ -183,9 +183,9 @@ def _load_model(source: Path | Mapping[str, NDArray[Any]]) -> bytes:
 def _serialize_arrays(arrays: Mapping[str, NDArray[Any]]) -> bytes:
     contiguous_arrays = {name: np.asarray(array, order="C") for name, array in arrays.items()}
     for name, array in contiguous_arrays.items():
-        if array.dtype not in DTYPES.values():
+        if array.dtype.name not in DTYPE_NAMES.values():
             raise ConfigurationError(
-                f"tensor {name!r} has dtype {array.dtype}, expected one of {list(DTYPES)}"
+                f"tensor {name!r} has dtype {array.dtype}, expected one of {list(DTYPE_NAMES)}"
             )
     return safetensors.numpy.save(contiguous_arrays)
 

@@ -4,13 +4,13 @@ Every version has the header of version 0, so a version's bytes follow from its 
 The flat vector lists the tensors in the order of their data offsets, ties broken by name.
 """
 
+import importlib
 import json
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
 
-import ml_dtypes
 import numpy as np
 from numpy.typing import NDArray
 
@@ -21,21 +21,32 @@ MAX_TENSOR_COUNT = 4096
 _MAX_DIMENSION_COUNT = 32
 _MAX_TENSOR_SIZE = 2**48
 MAX_HEADER_BYTES = 16 * 2**20
-DTYPES: dict[str, np.dtype[Any]] = {
-    "F64": np.dtype("<f8"),
-    "F32": np.dtype("<f4"),
-    "F16": np.dtype("<f2"),
-    "BF16": np.dtype(ml_dtypes.bfloat16),
-    "I64": np.dtype("<i8"),
-    "I32": np.dtype("<i4"),
-    "I16": np.dtype("<i2"),
-    "I8": np.dtype("i1"),
-    "U64": np.dtype("<u8"),
-    "U32": np.dtype("<u4"),
-    "U16": np.dtype("<u2"),
-    "U8": np.dtype("u1"),
-    "BOOL": np.dtype(np.bool_),
+DTYPE_NAMES = {
+    "F64": "float64",
+    "F32": "float32",
+    "F16": "float16",
+    "BF16": "bfloat16",
+    "I64": "int64",
+    "I32": "int32",
+    "I16": "int16",
+    "I8": "int8",
+    "U64": "uint64",
+    "U32": "uint32",
+    "U16": "uint16",
+    "U8": "uint8",
+    "BOOL": "bool",
 }
+"""NumPy's name of each supported safetensors dtype."""
+
+
+def _import_ml_dtypes() -> Any:
+    """The import takes as long as all others together, so only bfloat16 models pay for it."""
+    return importlib.import_module("ml_dtypes")
+
+
+def _create_dtype(name: str) -> np.dtype[Any]:
+    dtype: np.dtype[Any] = np.dtype(_import_ml_dtypes().bfloat16 if name == "bfloat16" else name)
+    return dtype
 
 
 @dataclass(frozen=True)
@@ -55,7 +66,8 @@ class Tensor:
 
     @property
     def float_limits(self) -> np.finfo[Any]:
-        limits: np.finfo[Any] = ml_dtypes.finfo(self.dtype)  # type: ignore[no-untyped-call]
+        get_limits = np.finfo if self.dtype.kind == "f" else _import_ml_dtypes().finfo
+        limits: np.finfo[Any] = get_limits(self.dtype)
         return limits
 
 
@@ -131,11 +143,12 @@ def _parse_header(data: memoryview, header_bytes: int) -> list[Tensor]:
             raise ValueError(f"tensor_count={len(header)}, expected at most {MAX_TENSOR_COUNT}")
         for name in sorted(header, key=lambda name: (header[name]["data_offsets"], name)):
             entry = header[name]
-            if entry["dtype"] not in DTYPES:
+            if entry["dtype"] not in DTYPE_NAMES:
                 raise ValueError(
-                    f"tensor {name!r} has dtype {entry['dtype']}, expected one of {list(DTYPES)}"
+                    f"tensor {name!r} has dtype {entry['dtype']}, "
+                    f"expected one of {list(DTYPE_NAMES)}"
                 )
-            dtype, shape = DTYPES[entry["dtype"]], tuple(entry["shape"])
+            dtype, shape = _create_dtype(DTYPE_NAMES[entry["dtype"]]), tuple(entry["shape"])
             if not _is_valid_shape(shape):
                 raise ValueError(f"tensor {name!r} has shape {shape[: _MAX_DIMENSION_COUNT + 1]}")
             size = math.prod(shape)

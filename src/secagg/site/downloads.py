@@ -41,6 +41,7 @@ class Downloader:
         self.held_digest: bytes | None = None
         self._connection, self._models, self._observer = connection, models, observer
         self._is_model_needed = is_model_needed
+        self._failed_blob: BlobRef | None = None
 
     async def fetch_version(self, manifests: Sequence[Manifest]) -> None:
         """Hold the last of `manifests`, which are consecutive and verified."""
@@ -66,7 +67,11 @@ class Downloader:
                 await self._connection.call(functools.partial(self._download, step, stop))
             install = self._models.install_delta if step.is_delta else self._models.install_model
             self.held_digest = None
-            await run_in_thread_to_completion(functools.partial(install, step.manifest))
+            try:
+                await run_in_thread_to_completion(functools.partial(install, step.manifest))
+            except ProtocolError:
+                self._failed_blob = step.blob  # If it is a delta, the retry takes a whole model.
+                raise
             self.held_digest = step.manifest.model.digest
         self._connection.changed.notify()
 
@@ -75,7 +80,7 @@ class Downloader:
         for manifest in reversed(manifests):
             is_held = manifest.model.digest == self.held_digest
             plans.append(deltas if is_held else [_Step(manifest, manifest.model), *deltas])
-            if manifest.delta is None:
+            if manifest.delta is None or manifest.delta == self._failed_blob:
                 break
             deltas = [_Step(manifest, manifest.delta), *deltas]
         return plans

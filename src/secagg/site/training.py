@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from secagg.errors import SecaggError
-from secagg.protocol.model import DTYPES, Model, Segment, Tensor, split_range
+from secagg.protocol.model import DTYPE_NAMES, Model, Segment, Tensor, split_range
 from secagg.protocol.update import MAX_SAMPLE_COUNT, Update
 
 _TILE_VALUES = 2**16
@@ -119,7 +119,7 @@ def _flatten_tensor(tensor: Tensor, trained: Any) -> NDArray[Any]:
         raise InvalidResultError(
             f"tensor {tensor.name!r} has shape {values.shape}, expected {tensor.shape}"
         )
-    if values.dtype.newbyteorder("=") not in DTYPES.values():
+    if values.dtype.name not in DTYPE_NAMES.values():
         raise InvalidResultError(
             f"tensor {tensor.name!r} has dtype {values.dtype}, expected {tensor.dtype}"
         )
