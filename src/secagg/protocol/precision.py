@@ -19,6 +19,7 @@ from secagg.protocol.wire import Document
 FULL_TOLERANCE = 1e-5
 NARROW_TOLERANCE = 1e-4
 _NARROW_NOISE_BUDGET = 0.65 * NARROW_TOLERANCE
+_COUNT_VARIATION = 10.0
 _HEADROOM = 104.0
 _REFERENCE_SAMPLE_SIZE = 600
 _MAX_STEP_ROUNDING = 1.125
@@ -99,9 +100,12 @@ def get_max_dropped_bits(
 ) -> int:
     """Return how many bits each of `narrow_count` sites can drop within the noise budget."""
     relative_step = _get_relative_step(modulus_bits, sample_size) * _MAX_STEP_ROUNDING
+    # The total count of a small sample varies more, and the error grows as that total falls.
+    count_fall = 1 + _COUNT_VARIATION / math.sqrt(sample_size)
+    budget = min(_NARROW_NOISE_BUDGET, NARROW_TOLERANCE / count_fall)
     for bits in range(modulus_bits - MIN_WIDTH_BITS, 0, -1):
         noise = get_expected_noise([bits] * narrow_count + [0] * (participant_count - narrow_count))
-        if noise * relative_step <= _NARROW_NOISE_BUDGET:
+        if noise * relative_step <= budget:
             return bits
     return 0
 
@@ -176,8 +180,12 @@ def plan_rounding(
     is_narrow = has_slow_downloads or any(dropped_bits)
     # A narrow modulus or a sample far above the reference size cannot reach the fixed floor.
     relative_step = _get_relative_step(encoding.modulus_bits, len(encoding.dropped_bits))
+    # In a small sample one large site can hold most of the count. Its absence is no reason to
+    # abort, because the retry rule may then stop training until that site returns.
+    is_small_sample = len(encoding.dropped_bits) < _REFERENCE_SAMPLE_SIZE
+    count_fall = max(1.0, previous.sample_count / totals.sample_count) if is_small_sample else 1.0
     tolerance = max(
-        NARROW_TOLERANCE if is_narrow else FULL_TOLERANCE,
+        NARROW_TOLERANCE if is_narrow else min(FULL_TOLERANCE * count_fall, NARROW_TOLERANCE),
         4 * relative_step * get_expected_noise([0] * len(dropped_bits)),
     )
     delta_steps, bounds, coarse_names = [], [0.0], []
