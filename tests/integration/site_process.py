@@ -2,14 +2,19 @@
 that the process sends to itself at that step of its first main run."""
 
 import os
+import random
 import signal
 import time
 
-from secagg.site import agent
+from secagg.site import api
+from secagg.site.agent import SiteAgent
 from tests.integration.base_case import train
 from tests.integration.steps import StepObserver
 
-__all__ = ["block", "train"]
+
+def train_with_delay(model, context):
+    time.sleep(random.Random(f"{context.site_id}/{context.version}").uniform(0, 0.03))
+    return train(model, context)
 
 
 def block(model, context):
@@ -19,6 +24,7 @@ def block(model, context):
 
 if fault := os.environ.get("SITE_FAULT"):
     step, signal_name = fault.split(":")
-    agent.SiteObserver = lambda: StepObserver(
-        step, lambda: os.kill(os.getpid(), signal.Signals[signal_name])
+    observer = StepObserver(step, lambda: os.kill(os.getpid(), signal.Signals[signal_name]))
+    api.SiteAgent = lambda *arguments, **options: SiteAgent(
+        *arguments, **options | {"observer": observer}
     )

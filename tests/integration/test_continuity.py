@@ -3,8 +3,6 @@
 import asyncio
 import contextlib
 import itertools
-import random
-import time
 
 import numpy as np
 import pytest
@@ -19,10 +17,11 @@ from tests.integration.base_case import (
     SITE_B,
     assert_version,
     compute_mean,
-    train,
 )
 from tests.integration.proxy import SiteProxy
+from tests.integration.site_process import train_with_delay
 from tests.integration.steps import Gate, StepObserver
+from tests.support.commands import run_command
 from tests.support.replica_group import wait_until
 
 UPLOAD_BYTES = 10**6
@@ -91,12 +90,8 @@ def test_repeated_upload_counts_once(
         assert proxy.upstream_bytes < 1.5 * UPLOAD_BYTES  # It resumed at its offset.
 
 
-def test_200_rounds_with_random_delays(create_deployment):
+def test_200_rounds_with_random_delays(create_deployment, tmp_path):
     deployment = create_deployment(10, max_versions=200, round_seconds=600)
-
-    def train_with_delay(model, context):
-        time.sleep(random.Random(f"{context.site_id}/{context.version}").uniform(0, 0.03))
-        return train(model, context)
 
     async def send_stale_upload():
         async with NodeClient(deployment.get_site_directory(deployment.site_ids[0])) as client:
@@ -107,7 +102,9 @@ def test_200_rounds_with_random_delays(create_deployment):
 
     observer = StepObserver()
     deployment.start_site_thread(deployment.site_ids[0], train_with_delay, observer)
-    deployment.start_training(train_with_delay)
+    for site_id in deployment.site_ids[1:]:
+        deployment.start_site_process(site_id, trainer="train_with_delay")
+    deployment.start_training()
     for version in range(10, 201, 10):
         deployment.wait_for_version(version)
         upload_size = observer.upload_size
@@ -120,6 +117,13 @@ def test_200_rounds_with_random_delays(create_deployment):
     assert deployment.call_client(verify_chain).model_count == 201
     error = deployment.read_model(200)["weight"] - 200 * compute_mean(deployment.site_ids)
     assert np.abs(error).max() <= sum(version.manifest.error_bound for version in versions)
+
+    # This chain exceeds one page of evidence and one transaction of a restore.
+    run_command("backup", deployment.path, tmp_path / "backup")
+    deployment.cluster.stop_nodes(*deployment.cluster.nodes)
+    run_command("restore", tmp_path / "backup", deployment.cluster.nodes["replica-1"].path, "--yes")
+    deployment.cluster.start_all_nodes()
+    assert deployment.list_versions(1) == versions
 
 
 def test_cadence_does_not_drift_across_a_failover(create_deployment):

@@ -11,12 +11,14 @@ from msgspec.structs import replace
 from secagg.administration.backup import Backup
 from secagg.administration.restore import advance_counters
 from secagg.errors import ConfigurationError, ProtocolError
+from secagg.protocol.operations import AbortReason
 from secagg.protocol.settings import Settings
 from secagg.protocol.state import ClusterState
 from secagg.protocol.wire import BlobRef
 from secagg.site.guard import Guard
 from secagg.storage.blobs import BlobStore
 from tests.integration.base_case import ALL_SITES, SITE_A, SITE_D, assert_version
+from tests.integration.steps import Gate
 from tests.support.commands import read_error_output, read_json_output, run_command
 from tests.support.federations import create_small_federation
 from tests.support.replica_group import wait_until
@@ -99,13 +101,7 @@ def test_quorum_loss_with_an_old_disk_keeps_files_and_needs_consent(create_deplo
     cluster.start_all_nodes()
 
     assert "is at version 1" in output
-    assert (
-        "records version 3"
-        in wait_until(
-            lambda: re.search(".*records version.*", read_list_error(deployment)),
-            "a replica answers",
-        )[0]
-    )
+    wait_until(lambda: "records version 3" in read_list_error(deployment), "the loss is reported")
     accept_loss(output, deployment.path)
     consenting_sites = [site_id for site_id in ALL_SITES if site_id != SITE_D]
     deployment.stop_sites(*consenting_sites)
@@ -132,6 +128,28 @@ def test_quorum_loss_with_an_old_disk_keeps_files_and_needs_consent(create_deplo
     train_until(deployment, 6)
 
 
+def test_recovery_during_reveal_keeps_the_retry_rule(create_deployment):
+    deployment = create_deployment()
+    gates = [Gate("reveal") for _ in ALL_SITES]
+    for site_id, gate in zip(ALL_SITES, gates, strict=True):
+        deployment.start_site_thread(site_id, observer=gate)
+    deployment.start_training()
+    wait_until(gates[0].has_reached_step.is_set, "the survivor set is certified")
+    [(name, node)] = deployment.cluster.nodes.items()
+    deployment.cluster.kill_nodes(name)
+    deployment.stop_sites(SITE_D)
+    for gate in gates:
+        gate.open()
+
+    run_command("coordinator", "recover", node.path, "--yes")
+    deployment.cluster.start_all_nodes()
+    resume_training(deployment)
+
+    assert deployment.wait_for_abort().abort_reason is AbortReason.RETRY_RULE
+    deployment.start_site_thread(SITE_D)
+    assert_version(deployment, 1, ALL_SITES)
+
+
 def read_list_error(deployment):
     return read_error_output("model", "list", deployment.path, "--timeout", 1)
 
@@ -147,7 +165,7 @@ def test_backup_and_restore(create_deployment, tmp_path, replica_count):
     report = read_json_output("backup", deployment.path, backup_path)
     assert report["downloaded_blob_count"] == 3 * (3 - first_report["head_version"])
     expected_versions = deployment.list_versions()
-    # The backup lacks this roster, which sites then see in an attempt that is never published.
+    # The backup lacks this roster, so `authority sync` must install it again.
     deployment.stop_sites("site-5")
     run_command("authority", "revoke", deployment.path, "site-5", "--set", "sample_size=4")
 

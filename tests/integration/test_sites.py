@@ -18,8 +18,9 @@ from secagg import Site, TrainResult
 from secagg.errors import ConfigurationError
 from secagg.identity.certificates import load_identity_key
 from secagg.protocol import keys
-from secagg.protocol.messages import RevealAnswer
+from secagg.protocol.messages import RevealAnswer, Status
 from secagg.protocol.operations import Exclusion
+from secagg.site.guard import Guard
 from tests.integration.base_case import (
     ALL_SITES,
     MEAN_OF_ALL,
@@ -29,7 +30,7 @@ from tests.integration.base_case import (
     assert_version,
     train,
 )
-from tests.integration.steps import StepObserver
+from tests.integration.steps import Gate, StepObserver
 from tests.support.commands import COMMAND, read_json_output, run_command
 from tests.support.replica_group import wait_until
 
@@ -152,6 +153,32 @@ def test_signal_stops_site_while_its_trainer_blocks(create_deployment, signal_nu
 
     assert process.wait(60) in (0, -signal_number, 128 + signal_number)
     assert_version(deployment, 1, SITES_WITHOUT_D, MEAN_WITHOUT_D)
+
+
+def test_site_survives_a_version_published_while_it_stores_the_statement(
+    create_deployment, monkeypatch
+):
+    deployment = create_deployment(max_versions=2)
+    observer, gate, store_statement = StepObserver(), Gate("confirm"), Guard.store_statement
+
+    def has_seen_version():
+        statuses = (item for item in observer.received_messages if isinstance(item, Status))
+        return any(status.head_version for status in statuses)
+
+    async def store_slowly(guard, statement):
+        await store_statement(guard, statement)
+        if SITE_D in guard._path.parts and statement.descriptor_digest == observer.run:
+            gate.open()
+            while not has_seen_version():
+                await asyncio.sleep(0.05)
+            await asyncio.sleep(0.05)
+
+    monkeypatch.setattr(Guard, "store_statement", store_slowly)
+    deployment.start_site_thread(ALL_SITES[0], observer=gate)
+    deployment.start_site_thread(SITE_D, observer=observer)
+    deployment.start_training()
+
+    assert_version(deployment, 2, ALL_SITES, MEAN_OF_ALL)
 
 
 def test_second_process_of_a_site_is_refused(create_deployment):

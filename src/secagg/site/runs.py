@@ -154,11 +154,11 @@ class RunHandler:
                 return None
             case ConfirmRequest():
                 confirmation = participant.answer_confirm(request)
-                await self._store_statement(request)
+                await self._store_statement(run, request)
                 return confirmation
             case RevealRequest():
                 reveal = await asyncio.to_thread(participant.answer_reveal, request)
-                await self._store_statement(request)
+                await self._store_statement(run, request)
                 if not run.has_revealed:
                     self._audit_log.record(
                         "reveal", participant.context, survivors=request.statement.survivors
@@ -166,12 +166,12 @@ class RunHandler:
                     run.has_revealed = True
                 return reveal
 
-    async def _store_statement(self, request: ConfirmRequest | RevealRequest) -> None:
-        if self._run is not None and self._guard.state.statement != request.statement:
+    async def _store_statement(self, run: _Run, request: ConfirmRequest | RevealRequest) -> None:
+        if self._guard.state.statement != request.statement:
             await self._guard.store_statement(request.statement)
             self._audit_log.record(
                 "confirm",
-                self._run.participant.context,
+                run.participant.context,
                 participants=request.statement.participants,
                 survivors=request.statement.survivors,
             )
