@@ -162,7 +162,7 @@ class ReplicaMember:
                 warned_reason = outcome
                 logger.warning(
                     "not serving: %s. Start the other replicas; if their disks are lost for good, "
-                    "see 'Quorum loss' in docs/consensus.md",
+                    "see 'Quorum loss' in docs/operations.md",
                     outcome,
                 )
             if waited_seconds > FAILURE_RETRY_SECONDS:
