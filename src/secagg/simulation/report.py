@@ -93,6 +93,7 @@ class _AttemptReporter:
         previous_time = self._read_times.get(version - 1)
         vanished = {event.site for event in self._vanishings[record.attempt]}
         audit, accuracy = self._audits.get(record.attempt), self._accuracies.get(version)
+        delta = self._manifests[version].delta if audit else None
         return {
             "attempt": record.attempt,
             "outcome": "published" if version else "aborted",
@@ -117,6 +118,7 @@ class _AttemptReporter:
             "max_abs_error": accuracy.max_abs_error if accuracy else None,
             "max_relative_error": accuracy.max_relative_error if accuracy else None,
             "error_bound": self._manifests[version].error_bound if audit else None,
+            "delta_bits_per_parameter": 8 * delta.size / self._parameter_count if delta else None,
             **self._describe_usage(record, end_time),
             **self._describe_transfers(record.attempt, audit.survivors if audit else sample),
         }

@@ -1,0 +1,107 @@
+"""Run variations of a shaped scenario side by side, and print one table row for each.
+
+python benchmarks/slow_links.py scenarios/alliance-small.toml --output DIRECTORY [VARIANT]...
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+
+def add_unusable_links(scenario):
+    scenario["links"][1]["fraction"] -= 0.05
+    scenario["links"].append({"fraction": 0.05, "down_mbps": 0.2, "up_mbps": 0.2, "rtt_ms": 120})
+
+
+def make_links_asymmetric(scenario):
+    slowest = scenario["links"].pop()
+    half = {**slowest, "fraction": slowest["fraction"] / 2}
+    scenario["links"] += [
+        {**half, "down_mbps": 1.5, "up_mbps": 3},
+        {**half, "down_mbps": 16, "up_mbps": 1.5},
+    ]
+
+
+VARIANTS = {
+    "unchanged": lambda scenario: None,
+    "seed-2": lambda scenario: scenario.update(seed=2),
+    "seed-3": lambda scenario: scenario.update(seed=3),
+    "unusable-links": add_unusable_links,
+    "asymmetric": make_links_asymmetric,
+    "pareto": lambda scenario: scenario["records"].update(distribution="pareto"),
+    "jump": lambda scenario: scenario["model"].update(scale_by_version=[1, 1, 100, 100]),
+    "forecaster": lambda scenario: scenario.update(
+        model={"parameters": scenario["model"]["parameters"], "source": "forecaster"}
+    ),
+    "cadence": lambda scenario: scenario["timing"].update(back_to_back=False),
+}
+
+
+def format_toml(table):
+    """Scenario values are numbers, strings, booleans and lists, which JSON writes as TOML does."""
+    sections = {"": {}}
+    for name, value in table.items():
+        if isinstance(value, dict):
+            sections[f"[{name}]"] = value
+        elif isinstance(value, list):
+            sections |= {f"[[{name}]] # {index}": item for index, item in enumerate(value)}
+        else:
+            sections[""][name] = value
+    lines = []
+    for header, section in sections.items():
+        lines += [header, *(f"{key} = {json.dumps(value)}" for key, value in section.items())]
+    return "\n".join(lines) + "\n"
+
+
+def run_variant(scenario_path, output_directory, name):
+    scenario = tomllib.loads(scenario_path.read_text())
+    VARIANTS[name](scenario)
+    path, report_path = output_directory / f"{name}.toml", output_directory / f"{name}.json"
+    path.write_text(format_toml(scenario))
+    command = [sys.executable, "-m", "secagg", "simulate", path, "--report", report_path]
+    result = subprocess.run(
+        [*command, "--logs", output_directory / name], capture_output=True, text=True
+    )
+    if result.returncode:
+        print(f"{name} failed: {result.stderr}", flush=True)
+        return False
+    attempts = json.loads(report_path.read_text())["attempts"]
+    later = [attempt for attempt in attempts[1:] if attempt["outcome"] == "published"]
+    cells = [
+        name,
+        len(attempts),
+        [attempt["cut_off_by_link"] for attempt in later],
+        [round(attempt["publish_interval_seconds"], 1) for attempt in later],
+        [round(attempt["delta_bits_per_parameter"], 1) for attempt in later],
+        [round(attempt["upload_bits_per_parameter_by_link"][3] or 0, 1) for attempt in later],
+        f"{max(attempt['max_relative_error'] for attempt in later):.1e}",
+    ]
+    print("|", " | ".join(map(str, cells)), "|", flush=True)
+    return True
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", type=Path)
+    parser.add_argument("variants", nargs="*", default=list(VARIANTS))
+    parser.add_argument("--output", type=Path, required=True)
+    parser.add_argument("--jobs", type=int, default=3)
+    arguments = parser.parse_intermixed_args()
+    arguments.output.mkdir(parents=True, exist_ok=True)
+    print("| Variant | Attempts | Cut off | Interval, s | Delta bits | Slow upload bits | Error |")
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        results = list(
+            executor.map(
+                lambda name: run_variant(arguments.scenario, arguments.output, name),
+                arguments.variants,
+            )
+        )
+    sys.exit(not all(results))
+
+
+if __name__ == "__main__":
+    main()
