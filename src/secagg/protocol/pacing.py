@@ -18,8 +18,8 @@ _SLOW_DOWNLOAD_FRACTION = 0.15
 _SLOW_UPLOAD_FRACTION = 0.25
 _TRAINING_ALLOWANCE_FRACTION = 0.12
 
-_NARROW_GROUP_RATIO = 0.6
-"""Sites within this ratio of the slowest upload share its width, which absorbs measuring noise."""
+_NARROW_GROUP_RATIO = 0.5
+"""Sites within this ratio of the slow uploads share their width, which absorbs measuring noise."""
 _TYPICAL_NARROW_RATIO = 26 / 32
 
 
@@ -48,21 +48,25 @@ def plan_dropped_bits(
     base_version: int,
     seconds_left: float,
 ) -> bytes:
-    """Spend the noise budget on the slowest participants that can finish. Keys are positions."""
+    """Spend the noise budget on the slowest participants that may finish. Keys are positions."""
     vector_size = parameter_count * settings.modulus_bits / 8
     upload_seconds = {
         position: get_transfer_seconds(vector_size, report.upload_rate)
         for position, report in reports.items()
-        if estimate_seconds_left(report, b"", base_version, vector_size * 0.7) < seconds_left
+        if estimate_seconds_left(report, b"", base_version, vector_size) < 2 * seconds_left
     }
-    slowest_seconds = max(upload_seconds.values(), default=0.0)
+    min_slow_seconds = _SLOW_UPLOAD_FRACTION * settings.round_seconds
+    slow_seconds = sorted(
+        seconds for seconds in upload_seconds.values() if seconds > min_slow_seconds
+    )
     dropped_bits = bytearray(sample_size)
-    is_slow = slowest_seconds > _SLOW_UPLOAD_FRACTION * settings.round_seconds
-    if is_slow and vector_size >= MIN_PACED_BYTES:
+    if slow_seconds and vector_size >= MIN_PACED_BYTES:
+        # The maximum would be one site's worst measurement, and would leave out its equals.
+        upper_quartile_seconds = slow_seconds[3 * (len(slow_seconds) - 1) // 4]
         narrow_positions = [
             position
             for position, seconds in upload_seconds.items()
-            if seconds > _NARROW_GROUP_RATIO * slowest_seconds
+            if seconds > _NARROW_GROUP_RATIO * upper_quartile_seconds
         ]
         bits = get_max_dropped_bits(
             settings.modulus_bits, sample_size, len(reports), len(narrow_positions)

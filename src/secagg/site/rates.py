@@ -13,7 +13,11 @@ class RateMeter:
     def __init__(self) -> None:
         self.rate = 0
         """Bytes a second; 0 until measured."""
-        self._started_at, self._byte_count = 0.0, 0
+        self._started_at, self._byte_count, self._measured_byte_count = 0.0, 0, 0
+
+    @property
+    def has_started(self) -> bool:
+        return self._started_at > 0
 
     def start_transfer(self) -> None:
         self._started_at, self._byte_count = time.monotonic(), 0
@@ -30,6 +34,8 @@ class RateMeter:
 
     def finish_transfer(self) -> None:
         rate = max(1, int(self._byte_count / (time.monotonic() - self._started_at)))
-        # Latency dominates a short transfer, which therefore gives only a lower bound.
-        if self._byte_count >= MIN_PACED_BYTES or 0 < self.rate < rate:
+        # Latency dominates a short transfer, such as a resumed tail: it is only a lower bound.
+        min_byte_count = max(MIN_PACED_BYTES, self._measured_byte_count / 4)
+        if self._byte_count >= min_byte_count or 0 < self.rate < rate:
+            self._measured_byte_count = max(self._measured_byte_count, self._byte_count)
             self.rate = rate

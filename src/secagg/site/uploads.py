@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-import functools
+import math
 import random
 import time
 from collections.abc import AsyncIterator
@@ -20,13 +20,14 @@ from secagg.site.rates import RateMeter
 from secagg.transport.client import CHUNK_BYTES
 from secagg.transport.errors import ErrorCode, RequestError
 
-_PROBE_COUNT = 3
+_PROBE_COUNT = 6
+_AWAITED_PROBE_COUNT = 3
 _PROBE_FRACTION = 1 / 256
 """Of the model's size."""
 _MIN_PROBE_BYTES = 16 * 1024
 _FAST_UPLOAD_FRACTION = 0.1
 """Of `round_seconds`. A link that is proved this fast needs no better measurement."""
-_MAX_PROBING_FRACTION = 0.01
+_PROBE_INTERVAL_FRACTION = 0.005
 _COMMIT_HEARTBEATS = 15
 """A node that holds the upload for this long without committing it is abandoned."""
 
@@ -47,36 +48,43 @@ class Uploader:
             await connection.changed.wait()
         if status.model_bytes >= MIN_PACED_BYTES:
             with contextlib.suppress(RequestError, ProtocolError):
-                self.meter.rate = await self.measure_rate(status.model_bytes, status.round_seconds)
+                await self._measure_rate(status.model_bytes, status.round_seconds)
         self._has_probed.set()
         await asyncio.Event().wait()
         raise AssertionError
 
-    async def measure_rate(self, model_bytes: int, round_seconds: float) -> int:
-        """Return the best of a few probes, because a stall can only make one look slower."""
+    async def _measure_rate(self, model_bytes: int, round_seconds: float) -> None:
+        """Keep the best times, because a stall can only make a request look slower.
+
+        A busy machine can stall several requests in a row, so a link that looks slow is probed
+        again at intervals, until a real upload measures it.
+        """
         size = min(max(int(model_bytes * _PROBE_FRACTION), _MIN_PROBE_BYTES), MAX_PROBE_BYTES)
         fast_rate = model_bytes / (_FAST_UPLOAD_FRACTION * round_seconds)
-        stop_at, best_rate = time.monotonic() + _MAX_PROBING_FRACTION * round_seconds, 0.0
+        latency_seconds = seconds = math.inf
         for index in range(_PROBE_COUNT):
-            rate = await self._connection.call(functools.partial(self._probe, size))
-            best_rate = max(best_rate, rate)
-            if best_rate >= fast_rate or (index and time.monotonic() > stop_at):
-                break
-        return max(1, int(best_rate))
+            latency_seconds = min(latency_seconds, await self._time_probe(0))
+            seconds = min(seconds, await self._time_probe(size))
+            if self.meter.has_started:
+                return
+            self.meter.rate = max(1, int(size / max(seconds - latency_seconds, seconds / 4)))
+            # The first empty request includes the handshake, so it overstates the latency.
+            if (self.meter.rate if index else size / seconds) >= fast_rate:
+                return
+            if index + 1 >= _AWAITED_PROBE_COUNT:
+                self._has_probed.set()
+                await asyncio.sleep(_PROBE_INTERVAL_FRACTION * round_seconds)
 
-    async def _probe(self, size: int, endpoint: Endpoint) -> float:
-        async def time_request(body: bytes) -> float:
+    async def _time_probe(self, size: int) -> float:
+        async def send_probe(endpoint: Endpoint) -> float:
             started_at = time.monotonic()
             await self._connection.client.request(
-                endpoint, "POST", "/v1/probe", body=body, timeout_seconds=120
+                endpoint, "POST", "/v1/probe", body=bytes(size), timeout_seconds=120
             )
+            self._observer.on_transferred(uploaded_bytes=size)
             return time.monotonic() - started_at
 
-        # The second empty request times a round trip without the handshake.
-        latency_seconds = min(await time_request(b""), await time_request(b""))
-        seconds = await time_request(bytes(size))
-        self._observer.on_transferred(uploaded_bytes=size)
-        return size / max(seconds - latency_seconds, seconds / 4)
+        return await self._connection.call(send_probe)
 
 
 class UploadTransfer:
