@@ -6,7 +6,14 @@ from typing import Annotated
 import typer
 
 from secagg.cli.options import DEFAULT_TIMEOUT_SECONDS, AsJson, ClientPath, Timeout, create_group
-from secagg.cli.output import format_time, print_json, print_line, print_table, show_progress
+from secagg.cli.output import (
+    format_time,
+    print_json,
+    print_json_array,
+    print_line,
+    print_table,
+    show_progress,
+)
 from secagg.cli.session import run_with_client
 
 app = create_group("List, download and verify published versions.")
@@ -20,27 +27,11 @@ def list_versions(
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """List the published versions in order."""
-    with show_progress("Reading versions") as report_progress:
-        versions = run_with_client(
-            directory, timeout, lambda client: client.list_versions(start, report_progress)
-        )
     if as_json:
-        print_json(
-            [
-                {
-                    "version": version.manifest.version,
-                    "digest": version.manifest.model.digest.hex(),
-                    "manifest_digest": version.manifest_digest.hex(),
-                    "size_bytes": version.manifest.model.size,
-                    "survivors": version.survivor_ids,
-                    "error_bound": version.manifest.error_bound,
-                    "metrics": version.manifest.metrics,
-                    "published_at": version.manifest.published_at,
-                }
-                for version in versions
-            ]
-        )
+        _print_versions_as_json(directory, start, timeout)
         return
+    # The table names no survivor, so it needs no evidence, which is most of the bytes.
+    items = run_with_client(directory, timeout, lambda client: client.list_manifests(start))
     print_table(
         ("VERSION", "PUBLISHED", "SURVIVORS", "ERROR BOUND", "DIGEST", "METRICS"),
         (
@@ -52,8 +43,28 @@ def list_versions(
                 manifest.model.digest.hex()[:16],
                 " ".join(f"{name}={value:.5g}" for name, value in manifest.metrics.items()),
             )
-            for manifest in (version.manifest for version in versions)
+            for manifest in (item.manifest for item in items)
         ),
+    )
+
+
+def _print_versions_as_json(directory: Path, start: int, timeout_seconds: float) -> None:
+    with show_progress("Reading versions") as report_progress:
+        versions = run_with_client(
+            directory, timeout_seconds, lambda client: client.list_versions(start, report_progress)
+        )
+    print_json_array(
+        {
+            "version": version.manifest.version,
+            "digest": version.manifest.model.digest.hex(),
+            "manifest_digest": version.manifest_digest.hex(),
+            "size_bytes": version.manifest.model.size,
+            "survivors": version.survivor_ids,
+            "error_bound": version.manifest.error_bound,
+            "metrics": version.manifest.metrics,
+            "published_at": version.manifest.published_at,
+        }
+        for version in versions
     )
 
 

@@ -4,6 +4,7 @@ import contextlib
 import json
 import logging
 import os
+import re
 import shlex
 import sys
 from collections.abc import Iterable, Iterator, Sequence
@@ -36,21 +37,46 @@ def print_error(message: str) -> None:
         print(f"error: {_escape_lines(message)}", file=sys.stderr)
 
 
-def print_json(value: object) -> None:
+def _format_json(value: object) -> str:
+    """Return indented ASCII. NaN becomes null."""
     import msgspec
 
-    # msgspec writes NaN as null, and `json` escapes every non-ASCII character.
-    print(json.dumps(json.loads(msgspec.json.encode(value)), indent=2), flush=True)
+    text = msgspec.json.format(msgspec.json.encode(value), indent=2).decode()
+    if text.isascii() and "\x7f" not in text:
+        return text
+    return re.sub(r"[^\x00-\x7e]+", lambda match: json.dumps(match[0])[1:-1], text)
+
+
+def print_json(value: object) -> None:
+    print(_format_json(value), flush=True)
+
+
+def print_json_array(items: Iterable[object]) -> None:
+    """Like `print_json`, with the text of only one item in memory."""
+    separator = ""
+    sys.stdout.write("[")
+    for item in items:
+        sys.stdout.write(separator + _format_json([item]).removeprefix("[").removesuffix("\n]"))
+        separator = ","
+    print("\n]" if separator else "]", flush=True)
 
 
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
     """Print aligned columns. No cell is wrapped or shortened, so that digests can be copied."""
-    from rich.cells import cell_len, set_cell_size
+    from rich.cells import cell_len
 
-    lines = [[escape_control_characters(str(cell)) for cell in row] for row in (headers, *rows)]
-    widths = [max(map(cell_len, column)) for column in zip(*lines, strict=True)]
-    for line in lines:
-        print("  ".join(map(set_cell_size, line, widths)).rstrip(), flush=True)
+    def measure_cell(text: str) -> int:
+        return len(text) if text.isascii() else cell_len(text)
+
+    columns = []
+    for cells in zip(headers, *rows, strict=True):
+        texts = [escape_control_characters(str(cell)) for cell in cells]
+        lengths = list(map(measure_cell, texts))
+        width = max(lengths)
+        columns.append(
+            [text + " " * (width - length) for text, length in zip(texts, lengths, strict=True)]
+        )
+    print("\n".join("  ".join(line).rstrip() for line in zip(*columns, strict=True)), flush=True)
 
 
 def format_time(unix_seconds: float) -> str:
