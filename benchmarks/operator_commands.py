@@ -1,0 +1,319 @@
+"""Times the operator's commands on a small federation, a long history and a large model.
+
+    python benchmarks/operator_commands.py [CASE ...] [--source DIRECTORY ...] [--repetitions 3]
+
+Each `--source` is a `src` directory whose commands are timed alternately, against the same three
+replicas. The history is fabricated with real signatures, and every output is checked against it.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import json
+import os
+import resource
+import shutil
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import safetensors.numpy
+from msgspec.structs import replace
+
+import secagg
+from secagg.administration.authority import read_authority_state
+from secagg.administration.directories import FederationDirectory
+from secagg.cluster.local_store import open_local_store
+from secagg.configuration import Genesis
+from secagg.coordinator.state_store import read_state
+from secagg.identity.certificates import load_signing_key
+from secagg.protocol import wire
+from secagg.protocol.descriptor import Descriptor, RunKind
+from secagg.protocol.manifest import Certificate, Evidence, Manifest, Statement
+from secagg.protocol.operations import AttemptRecord, Exclusion
+from secagg.protocol.signatures import sign_payload
+from secagg.protocol.state import STATE_KEY, get_attempt_key, get_version_key
+from secagg.protocol.topology import Topology
+from secagg.simulation.local_cluster import LocalCluster
+from secagg.storage.blobs import BlobStore
+from secagg.storage.store import MAX_OPERATION_COUNT
+
+ATTEMPT_RECORD_COUNT = 1000
+CATCH_UP_TIMEOUT_SECONDS = 1800
+MASK_PROGRAM = """
+import os, sys, numpy
+from secagg.protocol.kernel import add_masks
+words, seeds = numpy.zeros(int(sys.argv[1]), numpy.uint32), os.urandom(16 * 109)
+for start in range(0, len(words), 2**18):
+    add_masks(words[start : start + 2**18], start, seeds, b"")
+"""
+
+
+@dataclass(frozen=True)
+class Case:
+    site_count: int
+    parameter_count: int
+    version_count: int
+
+
+CASES = {
+    "small": Case(40, 1000, 10),
+    "medium": Case(2400, 1000, 5000),
+    "long": Case(24_000, 1000, 50_000),
+    "large-model": Case(40, 20_000_000, 20),
+}
+
+
+def create_model(case, version):
+    values = np.random.default_rng(version).random(case.parameter_count, dtype=np.float32)
+    return safetensors.numpy.save({"weights": values})
+
+
+def fabricate_history(federation, case):
+    """Write each version's blobs to every replica. Return the manifests and the attempt records."""
+    state = read_authority_state(federation.authority_path)
+    policy, parameters = state.policy, state.policy.parameters
+    directories = [federation.get_site_directory(site.site_id) for site in state.roster.sites]
+    keys = [load_signing_key(directory.key_path) for directory in directories]
+    stores = [BlobStore(node.blob_directory) for node in federation.node_directories]
+    roster_digest = wire.compute_digest(state.signed_roster)
+    manifests, records = [wire.decode(state.genesis, Genesis).manifest], []
+    generator, size = np.random.default_rng(1), policy.sample_size
+    signers = wire.pack_positions(range(parameters.threshold), parameters.committee_size)
+    survivors = np.arange(size) >= size // 20
+    for version in range(1, case.version_count + 1):
+        sample = np.sort(generator.choice(case.site_count, size, replace=False))
+        previous_digest = wire.compute_digest(manifests[-1])
+        descriptor = wire.encode(
+            Descriptor(
+                federation_id=policy.federation_id,
+                policy_digest=wire.compute_digest(state.signed_policy),
+                roster_digest=roster_digest,
+                attempt=version,
+                kind=RunKind.MAIN,
+                base_version=version - 1,
+                base_digest=previous_digest,
+                sample=wire.pack_indexes(sample),
+            )
+        )
+        run = wire.compute_digest(descriptor)
+        participants = wire.pack_positions(range(size), size)
+        statement = Statement(run, participants, bytes(32), wire.pack_flags(survivors))
+        members = sample[Topology(run, parameters).committee[: parameters.threshold]]
+        signatures = (sign_payload(keys[site], "statement", statement.payload) for site in members)
+        certificate = Certificate(signers, b"".join(signatures))
+        evidence = wire.encode(Evidence(descriptor, state.signed_policy, statement, certificate))
+        manifest = Manifest(
+            version=version,
+            previous_digest=previous_digest,
+            model=link_blob(stores, version, create_model(case, version)),
+            evidence=link_blob(stores, version, evidence),
+            survivor_count=int(survivors.sum()),
+            error_bound=1e-8,
+            metrics={"loss": 1 / version},
+            published_at=time.time(),
+        )
+        manifests.append(wire.encode(manifest))
+        records.append(
+            AttemptRecord(
+                attempt=version,
+                base_version=version - 1,
+                version=version,
+                opened_at=manifest.published_at,
+                ended_at=manifest.published_at,
+                sampled_count=size,
+                survivor_count=manifest.survivor_count,
+                exclusions={Exclusion.DISCONNECTED: wire.pack_indexes(sample[~survivors])},
+                modulus_bits=32,
+                mask_degree=2 * parameters.half_degree,
+            )
+        )
+    return manifests, records[-ATTEMPT_RECORD_COUNT:]
+
+
+def link_blob(stores, attempt, data):
+    """Store one copy without fsync, and hard links to it on the other replicas."""
+    blob = wire.create_blob_ref(attempt, data)
+    paths = [store.get_path(attempt, blob.digest) for store in stores]
+    for path in paths:
+        path.parent.mkdir(exist_ok=True)
+    paths[0].write_bytes(data)
+    for path in paths[1:]:
+        os.link(paths[0], path)
+    return blob
+
+
+async def commit_history(cluster, manifests, records):
+    await cluster.get_leader_name()
+    items = [(get_version_key(version), data) for version, data in enumerate(manifests)]
+    items += [(get_attempt_key(record.attempt), wire.encode(record)) for record in records]
+    store = open_local_store(cluster.nodes["replica-1"])
+    for start in range(0, len(items), MAX_OPERATION_COUNT):
+        await store.commit({}, dict(items[start : start + MAX_OPERATION_COUNT]))
+    stored = await read_state(store)
+    state = replace(
+        stored.state,
+        head=manifests[-1],
+        attempt_count=records[-1].attempt,
+        last_attempt=records[-1],
+        sequence_number=stored.state.sequence_number + 1,
+    )
+    await store.commit({STATE_KEY: stored.revision}, {STATE_KEY: wire.encode(state)})
+    await store.close()
+
+
+def require_equal(name, actual, expected):
+    if actual != expected:
+        raise SystemExit(f"{name}={actual}, expected {expected}")
+
+
+class Benchmark:
+    def __init__(self, case, directory, sources, repetition_count):
+        self.case, self.directory, self.sources = case, directory, sources
+        self.repetition_count = repetition_count
+        self.federation = FederationDirectory(directory / "federation")
+        self.output_path = directory / "output"
+        self.samples = defaultdict(list)
+
+    def time_program(self, label, arguments, *, prepare=None, check=None, **environment):
+        for source in self.sources * self.repetition_count:
+            if prepare:
+                prepare()
+            before, start = resource.getrusage(resource.RUSAGE_CHILDREN), time.perf_counter()
+            with self.output_path.open("wb") as output:
+                subprocess.run(
+                    [sys.executable, *map(str, arguments)],
+                    stdout=output,
+                    env={**os.environ, "PYTHONPATH": str(source), **environment},
+                    check=True,
+                )
+            seconds = time.perf_counter() - start
+            after = resource.getrusage(resource.RUSAGE_CHILDREN)
+            cpu_seconds = after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime
+            self.samples[label, source].append((seconds, cpu_seconds))
+            if check:
+                require_equal(label, *check(self.output_path.read_bytes()))
+
+    def time_command(self, command, *arguments, **options):
+        label = " ".join([command, *(item for item in arguments if isinstance(item, str))])
+        arguments = ["-m", "secagg", *command.split(), *arguments]
+        self.time_program(label, arguments, **options)
+
+    @contextlib.contextmanager
+    def time_cluster(self, label, cluster):
+        before, start = cluster.measure_usage().cpu_seconds, time.perf_counter()
+        yield
+        sample = (time.perf_counter() - start, cluster.measure_usage().cpu_seconds - before)
+        self.samples[label, "replicas"].append(sample)
+
+    def measure_all(self):
+        case, path = self.case, self.federation.path
+        self.time_command("--version")
+        for backend in ("", "library"):
+            self.time_program(
+                f"109 masks, {backend or 'native'} kernel",
+                ["-c", MASK_PROGRAM, case.parameter_count],
+                SECAGG_KERNEL=backend,
+                OPENBLAS_NUM_THREADS="1",
+            )
+        model_path = self.directory / "model.safetensors"
+        model_path.write_bytes(create_model(case, 0))
+        self.time_program(
+            "init",
+            ["-m", "secagg", "init", path, "--model", model_path, "--sites", case.site_count],
+            prepare=lambda: shutil.rmtree(path, ignore_errors=True),
+            check=lambda _: (len(os.listdir(path / "sites")), case.site_count),
+        )
+        manifests, records = fabricate_history(self.federation, case)
+        with LocalCluster(path) as cluster:
+            cluster.start_all_nodes()
+            asyncio.run(commit_history(cluster, manifests, records))
+            os.sync()
+            for _ in range(self.repetition_count):
+                cluster.stop_nodes(*cluster.nodes)
+                with self.time_cluster("start of 3 replicas", cluster):
+                    cluster.start_all_nodes()
+                    asyncio.run(cluster.get_leader_name())
+            self.wait_until_idle(cluster)
+            self.measure_reads()
+            for _ in range(self.repetition_count):
+                self.measure_catch_up(cluster, manifests)
+
+    def wait_until_idle(self, cluster):
+        """After a start, each replica compares its files with the version chain."""
+        with self.time_cluster("from the election until idle", cluster):
+            previous_seconds = -np.inf
+            while (seconds := cluster.measure_usage().cpu_seconds) > previous_seconds + 0.3:
+                previous_seconds = seconds
+                time.sleep(1)
+
+    def measure_reads(self):
+        path, count = self.federation.path, self.case.version_count
+        self.time_command(
+            "status", path, "--json", check=lambda data: (json.loads(data)["head_version"], count)
+        )
+        self.time_command("model list", path, check=lambda data: (data.count(b"\n"), count + 2))
+        self.time_command(
+            "model list", path, "--json", check=lambda data: (len(json.loads(data)), count + 1)
+        )
+        model_path = self.directory / "downloaded.safetensors"
+        for version, arguments in ((count, ()), (1, ("--version", "1"))):
+            expected = wire.compute_digest(create_model(self.case, version))
+            self.time_command(
+                "model get",
+                *(path, *arguments, Path(f"--output={model_path}")),
+                prepare=lambda: model_path.unlink(missing_ok=True),
+                check=lambda _, digest=expected: (
+                    wire.compute_digest(model_path.read_bytes()),
+                    digest,
+                ),
+            )
+
+    def measure_catch_up(self, cluster, manifests):
+        leader = asyncio.run(cluster.get_leader_name())
+        name = next(name for name in cluster.nodes if name != leader)
+        store = BlobStore(cluster.nodes[name].blob_directory)
+        blobs = [blob for data in manifests for blob in wire.decode(data, Manifest).blobs]
+        cluster.wipe_node(name)
+        os.sync()
+        deadline = time.monotonic() + CATCH_UP_TIMEOUT_SECONDS
+        with self.time_cluster("catch-up of an empty replica", cluster):
+            cluster.start_nodes(name)
+            for blob in blobs:
+                while not store.has_blob(blob):
+                    if time.monotonic() > deadline:
+                        raise SystemExit(f"{name} did not catch up:\n{cluster.read_logs()}")
+                    time.sleep(0.05)
+        corrupt_count = sum(store.read_blob(blob.attempt, blob.digest) is None for blob in blobs)
+        require_equal("corrupt_count", corrupt_count, 0)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="*", help=f"default: all of {list(CASES)}")
+    parser.add_argument("--source", type=Path, action="append")
+    parser.add_argument("--repetitions", type=int, default=3)
+    options = parser.parse_args()
+    sources = options.source or [Path(secagg.__file__).parents[1]]
+    print("| Case | Operation | Source | Median s | Worst s | Median CPU s |\n|" + " --- |" * 6)
+    for name in options.cases or CASES:
+        with tempfile.TemporaryDirectory() as directory:
+            benchmark = Benchmark(CASES[name], Path(directory), sources, options.repetitions)
+            try:
+                benchmark.measure_all()
+            finally:
+                for (label, source), samples in benchmark.samples.items():
+                    seconds, cpu_seconds = zip(*samples, strict=True)
+                    figures = statistics.median(seconds), max(seconds), np.median(cpu_seconds)
+                    cells = [name, label, str(source), *(f"{value:.2f}" for value in figures)]
+                    print(f"| {' | '.join(cells)} |", flush=True)
+
+
+if __name__ == "__main__":
+    main()
