@@ -52,7 +52,7 @@ def test_delta_is_coarse_only_for_usable_slow_links(mbps, expected):
     ("mbps", "download_bytes_left", "expected_seconds"),
     [
         pytest.param(2, 0, 0, id="prefetched"),
-        pytest.param(2, 50_000_000, 86, id="unfinished"),
+        pytest.param(2, 50_000_000, 164, id="unfinished"),
         pytest.param(0.2, 50_000_000, 0, id="unusable"),
     ],
 )

@@ -31,7 +31,7 @@ def get_blob_path(attempt: int, digest: bytes) -> str:
 class BlobReplicator:
     def __init__(self, local: BlobStore, peers: Peers) -> None:
         self.local, self._peers = local, peers
-        self._loads: dict[bytes, asyncio.Task[memoryview]] = {}
+        self._loads: dict[BlobRef, asyncio.Task[memoryview]] = {}
         self._background_tasks: set[asyncio.Task[None]] = set()
 
     async def load_view(self, state: ClusterState, previous: StateView | None) -> StateView:
@@ -46,9 +46,9 @@ class BlobReplicator:
 
     async def load(self, blob: BlobRef) -> memoryview:
         """Return verified bytes, after repairing the local copy if it is missing or corrupt."""
-        if (task := self._loads.get(blob.digest)) is None:
-            task = self._loads[blob.digest] = asyncio.create_task(self._load(blob))
-            task.add_done_callback(lambda _: self._loads.pop(blob.digest))
+        if (task := self._loads.get(blob)) is None:
+            task = self._loads[blob] = asyncio.create_task(self._load(blob))
+            task.add_done_callback(lambda _: self._loads.pop(blob))
             task.add_done_callback(_consume_exception)
         return await asyncio.shield(task)
 

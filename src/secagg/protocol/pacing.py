@@ -16,7 +16,8 @@ MIN_PACED_BYTES = 128 * 1024
 PREFETCH_FRACTION = 0.05
 _SLOW_DOWNLOAD_FRACTION = 0.15
 _SLOW_UPLOAD_FRACTION = 0.25
-_TRAINING_ALLOWANCE_FRACTION = 0.12
+_TRAINING_ALLOWANCE_FRACTION = 0.25
+"""Covers training, link resets and a failover."""
 
 _NARROW_GROUP_RATIO = 0.5
 """Sites within this ratio of the slow uploads share their width, which absorbs measuring noise."""
@@ -93,11 +94,11 @@ def get_prefetch_delay(
     download_size = report.download_bytes_left
     if report.target_version < head_version:
         download_size += delta_size
-    spare_seconds = (
-        settings.upload_window_seconds
-        - _TRAINING_ALLOWANCE_FRACTION * settings.round_seconds
-        - get_transfer_seconds(vector_size * _TYPICAL_NARROW_RATIO, report.upload_rate)
-    )
-    if get_transfer_seconds(delta_size, report.download_rate) > spare_seconds:
+    upload_seconds = get_transfer_seconds(vector_size * _TYPICAL_NARROW_RATIO, report.upload_rate)
+    delta_seconds = get_transfer_seconds(delta_size, report.download_rate)
+    spare_seconds = settings.upload_window_seconds - upload_seconds - delta_seconds
+    if spare_seconds < 0:
         return 0.0
-    return max(0.0, get_transfer_seconds(download_size, report.download_rate) - spare_seconds)
+    backlog_seconds = get_transfer_seconds(download_size, report.download_rate) - delta_seconds
+    slack_seconds = max(0.0, spare_seconds - _TRAINING_ALLOWANCE_FRACTION * settings.round_seconds)
+    return max(0.0, backlog_seconds - slack_seconds)

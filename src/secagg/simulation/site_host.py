@@ -5,6 +5,7 @@ import contextlib
 import functools
 import itertools
 import logging
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -60,6 +61,8 @@ class SiteHost:
         self._request_ids = itertools.count(1)
         self._attempt_end = asyncio.Event()
         self.ended_attempt = 0
+        # A real site's protocol steps never wait for another site's training.
+        self._training_pool = ThreadPoolExecutor(2)
 
     async def run_sites(self) -> None:
         """Return at `StopSites`, with the sites still running; the runner kills the process."""
@@ -173,7 +176,7 @@ class SiteHost:
             return update
 
         update, _ = await asyncio.gather(
-            asyncio.to_thread(create_update),
+            asyncio.get_running_loop().run_in_executor(self._training_pool, create_update),
             asyncio.sleep(self._population.get_train_seconds(site)),
         )
         return update
