@@ -91,7 +91,7 @@ class Aggregation:
             self.updates[position],
             seeds=MaskSeeds(added=get_mask_seed(position)),
             bundle=bytes(upload_format.bundle_size),
-            calibration_seed=get_mask_seed(position)[::-1],
+            private_seed=get_mask_seed(position)[::-1],
         )
 
     def sum_uploads(self, upload_format):

@@ -210,9 +210,8 @@ class MemoryCoordinator:
         answers = {**self.collect_answers(positions), **dict(extra_answers)}
         bundles = {position: answer.bundle for position, answer in answers.items()}
         size = self.run.context.size
-        encoding = Encoding(
-            modulus_bits=32, steps=(2.0**-14,), dropped_bits=bytes(size), metric_names=()
-        )
+        steps = (2.0**-14,) if self.state.scales else ()
+        encoding = Encoding(modulus_bits=32, steps=steps, dropped_bits=bytes(size), metric_names=())
         self.commit(
             transitions.close_shares(self.state, self.run, bundles, {}, encode(encoding), 0.0)
         )

@@ -19,9 +19,10 @@ from secagg.protocol.participant import Participant, split_rows
 from secagg.protocol.shamir import SHARE_BYTES
 from secagg.protocol.shares import CIPHERTEXT_BYTES, ShareTable
 from secagg.protocol.signatures import sign_payload
+from secagg.protocol.transitions import Proposal
 from secagg.protocol.wire import compute_digest, decode, encode, pack_positions
 from tests.protocol.membership_fixtures import get_membership, seed_urandom
-from tests.protocol.memory_run import MemoryCoordinator, create_update, unmask_sum
+from tests.protocol.memory_run import MemoryCoordinator, create_result, create_update, unmask_sum
 
 SIZE = 5
 
@@ -274,3 +275,25 @@ def test_site_cannot_be_isolated_on_a_sparse_ring():
     outsider = coordinator.participants[min(set(range(100)) - set(context.committee))]
     with pytest.raises(ProtocolError, match="not a committee member"):
         outsider.answer_confirm(ConfirmRequest(context.digest, statement))
+
+
+def test_two_calibrations_that_differ_by_one_site_do_not_give_its_sample_count():
+    """With repeated factors, the difference would be 1 to 2 times the count of site 4."""
+
+    def reveal_calibrated_count(attempt, survivors):
+        coordinator = MemoryCoordinator(get_membership(SIZE, 3))
+        state = replace(coordinator.state, scales=None, attempt=None, attempt_count=attempt)
+        coordinator.commit(Proposal(state))
+        coordinator.open_attempt()
+        coordinator.advance_to_reveal(survivors)
+        return 2 * unmask_sum(coordinator.view, coordinator.collect_reveals()).sample_count
+
+    with seed_urandom(0):
+        differences = [
+            reveal_calibrated_count(2 * index, None)
+            - reveal_calibrated_count(2 * index + 1, [0, 1, 2, 3])
+            for index in range(12)
+        ]
+
+    sample_count = create_result(4, 0, np.zeros(4)).sample_count
+    assert not all(sample_count <= difference <= 2 * sample_count for difference in differences)

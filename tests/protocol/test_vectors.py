@@ -62,7 +62,7 @@ RUN, ENCODING_DIGEST = blake3(DESCRIPTOR).digest(), blake3(ENCODING).digest()
 
 
 def compute_production_values():
-    """Every random byte is 0x01 here, except in keys, which are `SECRET`."""
+    """Every random byte is 0x01 here, except in keys and the private seed: `SECRET`."""
     context = RunContext(DESCRIPTOR, MEMBERSHIP.policy, MEMBERSHIP.roster)
     identity_key, model = MEMBERSHIP.identity_keys[POSITION], MEMBERSHIP.model
     with mock.patch("os.urandom", lambda size: SECRET):
@@ -83,7 +83,7 @@ def compute_production_values():
             TrainedUpdate(model, result),
             seeds=seeds,
             bundle=bundle,
-            calibration_seed=b"",
+            private_seed=SECRET,
         )
         upload_bytes = bytes(read_upload(upload))
     statement = Statement(RUN, b"\x0f", ENCODING_DIGEST, b"\x07")
@@ -133,10 +133,9 @@ def create_reference_upload(added_seed, subtracted_seed, bundle):
         struct.unpack("<4I", read_keystream(seed, 0, 16)) for seed in (added_seed, subtracted_seed)
     )
     coefficients = struct.unpack("<4Q", read_keystream(seeds[:16], 0, 32))
-    offset = (POSITION + 1) * (1 + math.sqrt(5)) / 2 % 1 - 0.5
     width, half, vector, checksum = MODULUS_BITS - DROPPED_BITS, 2 ** (DROPPED_BITS - 1), 0, 0
     for index, value in enumerate(VALUES):
-        integer = round(value * (SAMPLE_COUNT / STEP) + offset)
+        integer = round(value * (SAMPLE_COUNT / STEP))  # Integral, so no offset changes it.
         word = (integer + added[index] - subtracted[index] + half) % 2**MODULUS_BITS
         vector |= word >> DROPPED_BITS << width * index
         checksum += coefficients[index] % 2**61 * (integer + half - word % 2**DROPPED_BITS)

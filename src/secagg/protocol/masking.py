@@ -4,15 +4,21 @@ Invariant: the bytes at an offset never change. Two vectors under the same masks
 their difference, so a block whose source values changed is refused instead of sent.
 """
 
-import math
 import threading
 
 import numpy as np
+from blake3 import blake3
 from numpy.typing import NDArray
 
 from secagg.errors import SecaggError
 from secagg.protocol.encoding import UploadFormat
-from secagg.protocol.kernel import CHECKSUM_PRIME, add_masks, compute_checksum, pack_words
+from secagg.protocol.kernel import (
+    CHECKSUM_PRIME,
+    SEED_BYTES,
+    add_masks,
+    compute_checksum,
+    pack_words,
+)
 from secagg.protocol.keys import MaskSeeds
 from secagg.protocol.model import Model, split_range
 from secagg.protocol.update import Update
@@ -20,8 +26,10 @@ from secagg.protocol.wire import BytesLike
 
 BLOCK_WORDS = 2**19
 _TILE_WORDS = 2**16
-_MAX_INTEGER = 2.0**62
-_GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
+_OFFSET_COUNT = 2**11
+"""The rounding offsets repeat with this period, so that they stay in the L1 cache."""
+_MAX_INTEGER = 2.0**42
+"""Above `decoding._MAX_SUMMED_STEPS`, so a sum that holds a larger value is never published."""
 
 
 class UpdateChangedError(SecaggError):
@@ -29,6 +37,8 @@ class UpdateChangedError(SecaggError):
 
 
 class MaskedUpload:
+    """`private_seed` is random, and unlike the self-mask secret it is never shared."""
+
     def __init__(
         self,
         upload_format: UploadFormat,
@@ -38,20 +48,35 @@ class MaskedUpload:
         *,
         seeds: MaskSeeds,
         bundle: bytes,
-        calibration_seed: bytes,
+        private_seed: bytes,
     ) -> None:
         self._format, self._position = upload_format, position
         self._model, self._update = base_model, update
-        self._seeds, self._bundle, self._calibration_seed = seeds, bundle, calibration_seed
+        self._seeds, self._bundle, self._private_seed = seeds, bundle, private_seed
         self._width = upload_format.get_width(position)
         self._blocks = split_range(upload_format.word_count, BLOCK_WORDS)
         self._checksums: list[int] = []
         self._hasher = upload_format.create_hasher(position)
         self._ending = b""
         self._lock = threading.Lock()
-        # Evenly spread rounding offsets keep the errors of sites with equal values from adding up.
-        self._rounding_offset = (position + 1) * _GOLDEN_RATIO % 1 - 0.5
         self.size = upload_format.get_upload_size(position)
+
+        # Offsets keep the errors of sites with equal values from adding up. If they were public,
+        # a coarse step would round all sites to zero but the one whose offset is nearest to 0.5.
+        offset_bytes = self._derive_bytes("offsets", _OFFSET_COUNT)
+        self._rounding_offsets = (np.frombuffer(offset_bytes, np.uint8) - 127.5) / 256
+        self._scales = [update.sample_count / step for step in upload_format.encoding.steps]
+        self._added_seeds, self._checksum_offset = seeds.added, 0
+        scaled = zip(update.magnitudes, self._scales, strict=False)
+        if any(magnitude * scale > _MAX_INTEGER for magnitude, scale in scaled):
+            # Saturated values would vanish modulo 2^b, and expose the sites with smaller updates.
+            # This site sends noise; its trailer gives the coordinator the size for the retry.
+            self._scales = [0.0] * len(self._scales)
+            self._added_seeds += self._derive_bytes("mask", SEED_BYTES)
+            self._checksum_offset = int.from_bytes(self._derive_bytes("checksum", 32), "little")
+
+    def _derive_bytes(self, purpose: str, size: int) -> bytes:
+        return blake3(self._private_seed, derive_key_context=f"secagg v1 {purpose}").digest(size)
 
     @property
     def digest(self) -> bytes:
@@ -96,15 +121,14 @@ class MaskedUpload:
             offset = segment.vector_offset - start
             part = values[offset : offset + segment.stop - segment.start]
             self._update.read_segment(segment, part)
-            scale = self._update.sample_count / self._format.encoding.steps[segment.tensor_index]
-            if self._update.magnitudes[segment.tensor_index] * scale > _MAX_INTEGER:
-                # Never published: the coordinator sees from the magnitude that nothing fits.
-                np.clip(part, -_MAX_INTEGER / scale, _MAX_INTEGER / scale, out=part)
-            part *= scale
-        values += self._rounding_offset
+            part *= self._scales[segment.tensor_index]
+        split = len(values) - len(values) % _OFFSET_COUNT
+        periods = values[:split].reshape(-1, _OFFSET_COUNT)
+        periods += self._rounding_offsets
+        values[split:] += self._rounding_offsets[: len(values) - split]
         integers = np.rint(values, out=values).astype(np.int64)
         np.copyto(words, integers, casting="unsafe")
-        add_masks(words, start, self._seeds.added, self._seeds.subtracted)
+        add_masks(words, start, self._added_seeds, self._seeds.subtracted)
         if dropped_bits := self._format.encoding.dropped_bits[self._position]:
             half = 1 << (dropped_bits - 1)
             words += np.uint32(half)
@@ -116,9 +140,10 @@ class MaskedUpload:
     def _produce_ending(self) -> bytes:
         trailer_format = self._format.trailer
         if self._format.is_calibration:
-            trailer = trailer_format.encode_calibration(self._update, self._calibration_seed)
+            factor_seed = self._derive_bytes("calibration factors", 32)
+            trailer = trailer_format.encode_calibration(self._update, factor_seed)
         else:
-            checksum = sum(self._checksums) % CHECKSUM_PRIME
+            checksum = (sum(self._checksums) + self._checksum_offset) % CHECKSUM_PRIME
             trailer = trailer_format.encode_update(self._update, checksum)
         ending = trailer_format.to_bytes(trailer_format.apply_masks(trailer, self._seeds))
         ending += self._bundle

@@ -19,7 +19,6 @@ from secagg.protocol.keys import (
     SIGNED_KEYS_BYTES,
     MaskSeeds,
     PrivateKey,
-    derive_key,
     derive_pairwise_seeds,
     derive_self_seed,
 )
@@ -157,12 +156,6 @@ class Participant:
         upload_format = UploadFormat(self.context, self._upload_request.encoding, base_model)
         self._has_upload = True
         seeds, bundle = self._upload_secrets
-        # The same base version gives the same factors, so retries cannot average them away.
-        calibration_seed = derive_key(
-            self._identity_key.private_bytes_raw(),
-            self.context.descriptor.base_digest,
-            "calibration-factors",
-        )
         return MaskedUpload(
             upload_format,
             self.position,
@@ -170,7 +163,7 @@ class Participant:
             update,
             seeds=seeds,
             bundle=bundle,
-            calibration_seed=calibration_seed,
+            private_seed=os.urandom(SECRET_BYTES),
         )
 
     def accept_member_keys(self, message: MemberKeys) -> None:

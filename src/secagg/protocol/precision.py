@@ -24,6 +24,7 @@ _HEADROOM = 104.0
 _REFERENCE_SAMPLE_SIZE = 600
 _MAX_STEP_ROUNDING = 1.125
 _NOISE_DEVIATIONS = 6.0
+_MIN_NOISE_MARGIN = 3.4
 _INTEGER_NOISE = 2.0**-12
 _RELATIVE_NOISE_BY_ITEMSIZE = {2: 2.0**-20, 4: 2.0**-27, 8: 2.0**-56}
 
@@ -87,7 +88,7 @@ def get_narrowing_bias(dropped_bits: Sequence[int]) -> float:
 
 def get_expected_noise(dropped_bits: Sequence[int]) -> float:
     """Return the error, in steps, that about one value in 500 million exceeds."""
-    variance = (1.3 * len(dropped_bits) + sum(4.0**bits for bits in dropped_bits if bits)) / 12
+    variance = (2 * len(dropped_bits) + sum(4.0**bits for bits in dropped_bits if bits)) / 12
     return min(get_worst_noise(dropped_bits), _NOISE_DEVIATIONS * math.sqrt(variance))
 
 
@@ -186,7 +187,7 @@ def plan_rounding(
     count_fall = max(1.0, previous.sample_count / totals.sample_count) if is_small_sample else 1.0
     tolerance = max(
         NARROW_TOLERANCE if is_narrow else min(FULL_TOLERANCE * count_fall, NARROW_TOLERANCE),
-        4 * relative_step * get_expected_noise([0] * len(dropped_bits)),
+        _MIN_NOISE_MARGIN * relative_step * get_expected_noise([0] * len(dropped_bits)),
     )
     delta_steps, bounds, coarse_names = [], [0.0], []
     for index, (tensor, magnitude) in enumerate(zip(tensors, totals.magnitudes, strict=True)):
