@@ -1,0 +1,112 @@
+"""Violations to plant in a real History, to show that each check can fail."""
+
+import copy
+
+import promises
+from history import Fault
+
+
+def get_quiet_entry(history):
+    """Return the first-seen `model list` entry of a round that the P6 checks judge."""
+    version = next(promises.iterate_rounds_with_minority_faults(history))[0]["version"]
+    records = sorted(history.select("list"), key=lambda record: record["time"])
+    return next(e for record in records for e in record["entries"] if e["version"] == version)
+
+
+def get_audit_record(history, event):
+    base_version = get_quiet_entry(history)["version"] - 1
+    return next(
+        r for r in history.audit if (r["event"], r.get("base_version")) == (event, base_version)
+    )
+
+
+def plant_changed_model(history):
+    history.events.append({**history.select("get")[0], "model_hash": "changed"})
+
+
+def plant_changed_manifest(history):
+    get_quiet_entry(history)["manifest_digest"] = "changed"
+
+
+def plant_gap(history):
+    del history.select("list")[-1]["versions"][1]
+
+
+def plant_lost_versions(history):
+    del history.select("list")[-1]["versions"][1:]
+
+
+def plant_wrong_average(history):
+    result = history.select("comparison")[0]["tensors"]["membership"]
+    result["error"] = 2 * promises.ACCURACY_FLOOR * result["magnitude"]
+
+
+def plant_duplicate_survivor(history):
+    survivors = get_quiet_entry(history)["survivors"]
+    survivors.append(survivors[0])
+
+
+def plant_second_survivor_set(history):
+    history.audit.append({**get_audit_record(history, "reveal"), "survivors": "AQ=="})
+
+
+def plant_missing_survivors(history):
+    del get_quiet_entry(history)["survivors"][2:]
+
+
+def plant_publication_without_majority(history):
+    seen_at = history.get_entries()[get_quiet_entry(history)["version"]]["seen_at"]
+    replicas = [node["name"] for node in history.get_statuses()[0]["nodes"]]
+    history.faults.append(Fault(seen_at - 10, seen_at + 1, "replicas", replicas, "planted"))
+
+
+def plant_late_publication(history):
+    get_quiet_entry(history)["published_at"] += history.get_round_seconds()
+
+
+def plant_stale_read(history):
+    history.events.append({**history.select("list")[-1], "versions": [0]})
+
+
+def plant_abort(history):
+    record = get_audit_record(history, "keys")
+    history.audit.append({**record, "attempt": record["attempt"] + 1})
+
+
+def plant_stall(history):
+    history.select("list")[-1]["time"] += 3 * history.get_round_seconds()
+
+
+def plant_hang(history):
+    history.events.append({"event": "hang", "client": "planted"})
+
+
+PLANTS = (
+    (plant_changed_model, promises.check_immutability),
+    (plant_changed_manifest, promises.check_immutability),
+    (plant_gap, promises.check_immutability),
+    (plant_lost_versions, promises.check_durability),
+    (plant_wrong_average, promises.check_average),
+    (plant_duplicate_survivor, promises.check_average),
+    (plant_second_survivor_set, promises.check_share_separation),
+    (plant_second_survivor_set, promises.check_thresholds),
+    (plant_missing_survivors, promises.check_audit_coverage),
+    (plant_missing_survivors, promises.check_thresholds),
+    (plant_missing_survivors, promises.check_live_sites_counted),
+    (plant_missing_survivors, promises.check_committed_uploads),
+    (plant_publication_without_majority, promises.check_thresholds),
+    (plant_late_publication, promises.check_deadlines),
+    (plant_stale_read, promises.check_monotonic_reads),
+    (plant_abort, promises.check_no_abort),
+    (plant_stall, promises.check_progress),
+    (plant_hang, promises.check_client_errors),
+)
+
+
+def find_undetected_plants(history):
+    """Yield the name of each planted violation for which its check reports nothing new."""
+    for plant, check in PLANTS:
+        changed = copy.deepcopy(history)
+        plant(changed)
+        if set(check(changed)) <= set(check(history)):
+            yield f"{check.__name__} missed {plant.__name__}"

@@ -1,0 +1,256 @@
+"""One generator for each promise. It yields a message for each violation in a History."""
+
+from collections import Counter, defaultdict
+from itertools import pairwise
+
+import workload
+from history import decode_site_indexes, get_survivor_indexes
+
+ACCURACY_FLOOR = 1e-4  # relative to the weighted mean of max|update|
+RECOVERY_SECONDS = 5  # a restarted replica is still down for this long
+OBSERVATION_SECONDS = 5  # readers see a version at most this long after its publication
+
+
+def check_immutability(history):
+    """P1: a version has one manifest and one model, and versions have no gaps."""
+    values = defaultdict(set)
+    for record in history.select("list"):
+        if record["versions"] != list(range(len(record["versions"]))):
+            yield f"{record['client']} received a list with a gap: {record['versions']}"
+        for entry in record["entries"]:
+            values[entry["version"], "list entries"].add(repr(sorted(entry.items())))
+    for record in history.select("get") + history.select("train"):
+        values[record["version"], "models"].add(record["model_hash"])
+        if record.get("requested") not in (None, record["version"]):
+            yield f"{record['client']} requested {record['requested']}, got {record['version']}"
+    for record in history.audit:
+        if record["event"] == "keys":
+            values[record["base_version"], "digests"].add(record["base_digest"])
+    for version, entry in history.get_entries().items():
+        values[version, "digests"].add(entry["manifest_digest"])
+    for (version, name), distinct in values.items():
+        if len(distinct) > 1:
+            yield f"version {version} has {len(distinct)} different {name}"
+
+
+def check_durability(history):
+    """P1: after the last fault, each reader lists every version that was seen before its end."""
+    end = max(fault.end for fault in history.faults)
+    expected = max(v for v, entry in history.get_entries().items() if entry["seen_at"] <= end)
+    final_lists = {record["client"]: record for record in history.select("list")}
+    for client, record in final_lists.items():
+        if record["time"] < end or expected not in record["versions"]:
+            yield f"{client} did not list version {expected} after the last fault"
+
+
+def check_average(history):
+    """P2: a version is the weighted average of its survivors, within the documented bounds."""
+    entries = history.get_entries()
+    trained = {(record["client"], record["version"]) for record in history.select("train")}
+    comparisons = {record["version"]: record["tensors"] for record in history.select("comparison")}
+    end = max(fault.end for fault in history.faults)
+    for version, entry in entries.items():
+        if len(set(entry["survivors"])) != len(entry["survivors"]):
+            yield f"version {version} lists a survivor twice"
+        for site_id in entry["survivors"]:
+            if (site_id, version - 1) not in trained:
+                yield f"survivor {site_id} of version {version} never trained on its base"
+        if version and version not in comparisons and entry["seen_at"] <= end:
+            yield f"version {version} was never downloaded and compared"
+        for name, result in comparisons.get(version, {}).items():
+            previous = comparisons.get(version - 1, {}).get(name, result)
+            magnitude = max(result["magnitude"], previous["magnitude"])
+            limit = min(entry["error_bound"], ACCURACY_FLOOR * magnitude) + result["ulp"]
+            if not result["error"] <= (limit if result["magnitude"] else 0):
+                yield f"version {version}, tensor {name}: error {result['error']} > {limit}"
+
+
+def get_revealed_sets(history):
+    """Return {(run, kind, base version): survivor sets that any site confirmed or revealed for}."""
+    samples = {record["run"]: record["sample"] for record in history.audit if "sample" in record}
+    sets = defaultdict(set)
+    for record in history.audit:
+        if record["event"] in ("confirm", "reveal") and record["run"] in samples:
+            indexes = decode_site_indexes(record["survivors"], samples[record["run"]])
+            sets[record["run"], record["kind"], record["base_version"]].add(frozenset(indexes))
+    return sets
+
+
+def check_share_separation(history):
+    """P3: the kind of a revealed share follows from the survivor set, so a run must have one."""
+    for (run, _, _), sets in get_revealed_sets(history).items():
+        if len(sets) > 1:
+            yield f"run {run} has {len(sets)} survivor sets"
+    runs = defaultdict(set)
+    for record in history.audit:
+        if record["event"] == "keys":
+            runs[record["attempt"], record["kind"]].add(record["run"])
+    for (attempt, kind), digests in runs.items():
+        if len(digests) > 1:
+            yield f"attempt {attempt} has {len(digests)} {kind} descriptors"
+    key_counts = Counter((r["client"], r["run"]) for r in history.audit if r["event"] == "keys")
+    for (client, run), count in key_counts.items():
+        if count > 1:
+            yield f"{client} created keys {count} times for run {run}"
+
+
+def check_audit_coverage(history):
+    """The audit logs hold each published survivor set, and each survivor's upload."""
+    if count := sum(record["event"] == "unreadable" for record in history.audit):
+        yield f"{count} audit lines are not JSON"
+    revealed = get_revealed_sets(history)
+    uploads = {(r["client"], r["run"]) for r in history.audit if r["event"] == "upload"}
+    end = max(fault.end for fault in history.faults)
+    for version, entry in history.get_entries().items():
+        if version == 0 or entry["seen_at"] > end:
+            continue
+        runs = [
+            run
+            for (run, kind, base), sets in revealed.items()
+            if (kind, base) == ("main", version - 1) and get_survivor_indexes(entry) in sets
+        ]
+        if not any(all((site, run) in uploads for site in entry["survivors"]) for run in runs):
+            yield f"no audited run has the survivor set and the uploads of version {version}"
+
+
+def check_thresholds(history):
+    """P4: nothing is revealed or published below min_survivors, or published without a majority."""
+    minimum = history.get_min_survivors()
+    entries = history.get_entries()
+    for version, entry in entries.items():
+        if version and len(entry["survivors"]) < minimum:
+            yield f"version {version} has {len(entry['survivors'])} survivors"
+    for (run, _, _), sets in get_revealed_sets(history).items():
+        if min(map(len, sets)) < minimum:
+            yield f"run {run} confirmed fewer than {minimum} survivors"
+    for fault in filter(history.is_majority_fault, history.faults):
+        for version, entry in entries.items():
+            if fault.start + OBSERVATION_SECONDS < entry["seen_at"] < fault.end:
+                yield f"version {version} appeared during: {fault.description}"
+
+
+def check_deadlines(history):
+    """P4: an attempt is never finished after its deadline. Clock faults are exempt."""
+    deadlines = {
+        (status["attempt"]["attempt"]): status["attempt"]["deadline"]
+        for status in history.get_statuses()
+        if status["attempt"]
+    }
+    attempts = defaultdict(int)
+    for record in history.audit:
+        if record["event"] == "reveal":
+            version = record["base_version"] + 1
+            attempts[version] = max(attempts[version], record["attempt"])
+    for version, entry in history.get_entries().items():
+        start = entry["seen_at"] - history.get_round_seconds()
+        if any(f.kind == "clock" for f in history.get_overlapping_faults(start, entry["seen_at"])):
+            continue
+        deadline = deadlines.get(attempts[version])
+        if deadline and entry["published_at"] > deadline:
+            yield f"version {version} was published {entry['published_at'] - deadline:.1f} s late"
+
+
+def check_monotonic_reads(history):
+    """P5: the newest version that one client receives never decreases."""
+    highest = defaultdict(int)
+    for record in history.events:
+        match record:
+            case {"event": "list", "versions": versions}:
+                version = max(versions, default=-1)
+            case {"event": "status", "status": {"head_version": version}}:
+                pass
+            case {"event": "train", "version": version} | {"requested": None, "version": version}:
+                pass
+            case _:
+                continue
+        if version < highest[record["client"]]:
+            yield f"{record['client']} saw version {version} after {highest[record['client']]}"
+        highest[record["client"]] = max(highest[record["client"]], version)
+
+
+def iterate_rounds_with_minority_faults(history):
+    """Yield (entry, description of the faults) where all sites and a majority stayed available."""
+    entries = history.get_entries()
+    end = max(fault.end for fault in history.faults)
+    for version in range(2, len(entries)):
+        entry = entries[version]
+        start = entries[version - 1]["seen_at"] - OBSERVATION_SECONDS
+        faults = history.get_overlapping_faults(start - RECOVERY_SECONDS, entry["seen_at"])
+        if start < end and not any(
+            f.kind == "sites" or history.is_majority_fault(f) for f in faults
+        ):
+            yield entry, [fault.description for fault in faults]
+
+
+def check_no_abort(history):
+    """P6: a round that overlaps only minority faults has exactly one attempt."""
+    attempts = defaultdict(set)
+    for record in history.audit:
+        if record["event"] == "keys":
+            attempts[record["base_version"] + 1].add(record["attempt"])
+    for entry, descriptions in iterate_rounds_with_minority_faults(history):
+        version = entry["version"]
+        if attempts[version] and attempts[version - 1]:
+            count = max(attempts[version]) - max(attempts[version - 1])
+            if count > 1:
+                yield f"version {version} took {count} attempts during {descriptions}"
+
+
+def check_live_sites_counted(history):
+    """P6: such a round counts each site that the recorder never kills."""
+    sites = {record["client"] for record in history.select("train")}
+    stable_sites = sites - {record["client"] for record in history.select("kill")}
+    for entry, descriptions in iterate_rounds_with_minority_faults(history):
+        if missing := sorted(stable_sites - set(entry["survivors"]), key=workload.get_site_index):
+            yield f"version {entry['version']} lacks {missing} during {descriptions}"
+
+
+def check_committed_uploads(history):
+    """P6: a site that was told "committed" is a survivor if that attempt published."""
+    runs = {(r["attempt"], r["base_version"] + 1) for r in history.audit if r["event"] == "keys"}
+    last_attempts = {version: attempt for attempt, version in sorted(runs)}
+    survivors = {
+        last_attempts.get(version): entry["survivors"]
+        for version, entry in history.get_entries().items()
+    }
+    for record in history.select("committed"):
+        if record["client"] not in survivors.get(record["attempt"], [record["client"]]):
+            yield f"attempt {record['attempt']} lost the committed upload of {record['client']}"
+
+
+def check_progress(history):
+    """With the sites and a majority available, a version appears within two round_seconds."""
+    times = sorted(entry["seen_at"] for entry in history.get_entries().values())
+    times.append(max(record["time"] for record in history.select("list")))
+    outages = [f for f in history.faults if f.kind == "sites" or history.is_majority_fault(f)]
+    for previous, current in pairwise(times):
+        boundaries = [(f.start, f.end) for f in outages if f.end > previous and f.start < current]
+        available_since = previous
+        for start, end in [*sorted(boundaries), (current, current)]:
+            if start - available_since > 2 * history.get_round_seconds():
+                yield f"no version from {available_since:.0f} to {start:.0f}"
+            available_since = max(available_since, end)
+
+
+def check_client_errors(history):
+    """No command hangs or prints a traceback, and no site exits by itself."""
+    for record in history.events:
+        if record["event"] in ("hang", "exit") or "Traceback" in record.get("stderr", ""):
+            yield str(record)
+
+
+CHECKS = (
+    check_immutability,
+    check_durability,
+    check_average,
+    check_share_separation,
+    check_audit_coverage,
+    check_thresholds,
+    check_deadlines,
+    check_monotonic_reads,
+    check_no_abort,
+    check_live_sites_counted,
+    check_committed_uploads,
+    check_progress,
+    check_client_errors,
+)

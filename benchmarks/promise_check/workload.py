@@ -1,0 +1,67 @@
+"""Deterministic training results, and the float64 average that a version must equal."""
+
+import hashlib
+import zlib
+
+import numpy as np
+
+MIN_SAMPLE_COUNT = 2_000
+MAX_SAMPLE_COUNT = 1_000_000
+
+
+def create_model(parameter_count, site_count):
+    """Return version 0. Element i of `membership` is changed only by the site with index i."""
+    generator = np.random.default_rng(0)
+    return {
+        "weight": generator.standard_normal(parameter_count, dtype=np.float32),
+        "membership": np.zeros(site_count, dtype=np.float64),
+        "frozen": generator.standard_normal(1000, dtype=np.float32),
+    }
+
+
+def get_site_index(site_id):
+    """Return the roster index of a site that `secagg init --sites` named `site-NUMBER`."""
+    return int(site_id.rpartition("-")[2]) - 1
+
+
+def train_model(base, site_id, version):
+    """Return (trained model, sample count), which depend only on the arguments."""
+    generator = np.random.default_rng([zlib.crc32(site_id.encode()), version])
+    sample_count = int(
+        MIN_SAMPLE_COUNT * (MAX_SAMPLE_COUNT / MIN_SAMPLE_COUNT) ** generator.random()
+    )
+    scale = np.float32(generator.uniform(0.02, 0.2))
+    update = (generator.random(base["weight"].shape, dtype=np.float32) - np.float32(0.5)) * scale
+    membership = base["membership"].copy()
+    membership[get_site_index(site_id)] += 1.0
+    return {**base, "weight": base["weight"] + update, "membership": membership}, sample_count
+
+
+def hash_model(model):
+    """Hash the tensor values, independently of the product's file digest."""
+    digest = hashlib.sha256()
+    for name in sorted(model):
+        digest.update(np.ascontiguousarray(model[name]))
+    return digest.hexdigest()
+
+
+def compare_with_average(base, published, base_version, survivors):
+    """Return, for each tensor, the error against float64 and the terms of its tolerance."""
+    sums = {name: np.zeros(tensor.shape) for name, tensor in base.items()}
+    magnitudes = dict.fromkeys(base, 0.0)
+    total_count = 0
+    for site_id in survivors:
+        trained, sample_count = train_model(base, site_id, base_version)
+        total_count += sample_count
+        for name, tensor in base.items():
+            update = trained[name].astype(np.float64) - tensor
+            sums[name] += sample_count * update
+            magnitudes[name] += sample_count * float(np.abs(update).max())
+    return {
+        name: {
+            "error": float(np.abs(tensor + sums[name] / total_count - published[name]).max()),
+            "magnitude": magnitudes[name] / total_count,
+            "ulp": float(np.spacing(np.abs(published[name]).max())),
+        }
+        for name, tensor in base.items()
+    }
