@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import time
 
 import numpy as np
 import pytest
@@ -127,21 +128,28 @@ def test_200_rounds_with_random_delays(create_deployment, tmp_path):
 
 
 def test_cadence_does_not_drift_across_a_failover(create_deployment):
-    period = 8
+    period, outage_seconds = 10, 4
     deployment = create_deployment(
         replica_count=3, round_seconds=period, back_to_back=False, max_versions=4
     )
     deployment.start_training()
-    deployment.wait_for_version(2)
+    deployment.wait_for_version(1)
+    origin, leader = deployment.list_attempts()[0].opened_at, deployment.get_status().leader
+    follower = next(name for name in deployment.cluster.nodes if name != leader)
 
-    deployment.cluster.kill_nodes(deployment.get_status().leader)
+    # No quorum exists until well into the next slot, so that one attempt opens late.
+    deployment.cluster.kill_nodes(leader)
+    deployment.cluster.pause_nodes(follower)
+    time.sleep(period - (time.time() - origin) % period + outage_seconds)
+    resumed_at = time.time()
+    deployment.cluster.resume_nodes(follower)
 
     assert_version(deployment, 4)
-    records = deployment.list_attempts()
-    # After a version, the next attempt opens at the start of a later slot of the first grid.
-    for previous, record in itertools.pairwise(records):
-        previous_slot = (previous.opened_at - records[0].opened_at) // period
-        slot = (record.opened_at - records[0].opened_at) // period
+    offsets = []
+    for previous, record in itertools.pairwise(deployment.list_attempts()):
+        slot, offset = divmod(record.opened_at - origin + 0.01, period)
         if previous.version:
-            assert slot > previous_slot
-    assert min((item.opened_at - records[0].opened_at) % period for item in records[2:]) < 0.5
+            assert slot > (previous.opened_at - origin + 0.01) // period
+            offsets += [offset] if previous.opened_at > resumed_at else []
+    # A schedule that restarted from the late attempt would keep an offset of the whole outage.
+    assert min(offsets) < outage_seconds / 2
