@@ -1,6 +1,7 @@
 """A process's links to the replicas, and its view of the newest committed state."""
 
 import asyncio
+import gc
 import logging
 import time
 from collections.abc import Callable
@@ -36,6 +37,14 @@ from secagg.transport.websocket import Watchdog
 logger = logging.getLogger(__name__)
 
 _RECONNECT_SECONDS = 0.1
+_GARBAGE_COLLECTION_SECONDS = 20.0
+
+
+async def _collect_garbage_forever() -> NoReturn:
+    """Python schedules collections by object count, so cycles would pin old views and blobs."""
+    while True:
+        await asyncio.sleep(_GARBAGE_COLLECTION_SECONDS)
+        gc.collect()
 
 
 @dataclass(eq=False)
@@ -106,6 +115,7 @@ class Follower:
     async def run(self) -> NoReturn:
         await run_until_first_returns(
             repeat_forever(self._load_next_view, 0.0),
+            _collect_garbage_forever(),
             *(self._keep_link(replica) for replica in self._peers.config.replicas),
         )
         raise AssertionError
