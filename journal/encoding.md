@@ -13,6 +13,8 @@ docs/encoding.md. Times are CPU time on one core of a loaded AMD EPYC.
 
 ## Rounding offsets
 
+These public offsets leaked, and private ones replaced them: see [protocol-review.md](protocol-review.md).
+
 Sites with equal updates and weights make equal rounding errors, which add linearly. Each position
 adds `frac((position + 1) * golden ratio) - 0.5` before rounding.
 

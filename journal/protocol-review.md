@@ -73,5 +73,5 @@ The identity key is also no longer an input of a key derivation.
 ## The audit log
 
 An fsync before all four releases would put two more on the path from the upload cutoff to
-publication. Only the upload releases the site's own data, so `AuditLog.sync_records` is meant for that
+publication. Only the upload releases the site's own data, so `AuditLog.sync_records` precedes that
 one, in a thread; it also covers every earlier line. A truncated last line used to corrupt the next record.

@@ -379,3 +379,32 @@ def test_delta_that_rebuilds_another_model_is_refused(scenario):
 
     scenario.run_script(script)
     assert len(scenario.trained_models) == 1
+
+
+def test_upload_waits_for_a_durable_audit_record(scenario, monkeypatch):
+    async def fail_sync(_):
+        raise OSError("fsync failed")
+
+    async def script():
+        await scenario.close_shares()
+        monkeypatch.setattr("secagg.site.audit.AuditLog.sync_records", fail_sync)
+        answer = await scenario.exchange(scenario.get_request(UploadRequest))
+        assert answer.reason is WithdrawalReason.REFUSED_REQUEST
+
+    scenario.run_script(script)
+    assert scenario.uploads == []
+
+
+def test_repeated_confirmation_is_recorded_after_a_failed_audit_write(scenario, monkeypatch):
+    def fail_record(*_, **__):
+        raise OSError("disk is full")
+
+    async def script():
+        await scenario.close_upload()
+        with monkeypatch.context() as patch:
+            patch.setattr("secagg.site.audit.AuditLog.record", fail_record)
+            await scenario.assert_refused(scenario.get_request(ConfirmRequest), "disk is full")
+        await scenario.exchange_phase()
+
+    scenario.run_script(script)
+    assert scenario.list_audit_events() == ["keys", "upload", "confirm"]

@@ -168,13 +168,14 @@ class RunHandler:
 
     async def _store_statement(self, run: _Run, request: ConfirmRequest | RevealRequest) -> None:
         if self._guard.state.statement != request.statement:
-            await self._guard.store_statement(request.statement)
+            # If the guard came first, a repeated request would skip a record that failed.
             self._audit_log.record(
                 "confirm",
                 run.participant.context,
                 participants=request.statement.participants,
                 survivors=request.statement.survivors,
             )
+            await self._guard.store_statement(request.statement)
 
     async def _join_run(self, request: KeysRequest) -> _Run | None:
         descriptor = decode(request.descriptor, Descriptor)
@@ -237,6 +238,7 @@ class RunHandler:
                     participants=request.participants,
                     encoding_digest=compute_digest(request.encoding).hex(),
                 )
+                await self._audit_log.sync_records()
                 run.transfer = UploadTransfer(
                     connection, self._observer, self._uploader.meter, run.digest, upload
                 )
