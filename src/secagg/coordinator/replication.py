@@ -13,7 +13,7 @@ from secagg.coordinator.peers import Peers
 from secagg.errors import ProtocolError, SecaggError, UnavailableError
 from secagg.protocol.state import ClusterState
 from secagg.protocol.view import StateView, list_required_blobs
-from secagg.protocol.wire import BlobRef, BytesLike, compute_digest
+from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, decode, encode
 from secagg.storage.blobs import BlobStore
 
 logger = logging.getLogger(__name__)
@@ -71,6 +71,20 @@ class BlobReplicator:
 
         await self._run_hedged(blob, map(fetch, self._list_other_replicas()), 1)
         return memoryview(bodies[0])
+
+    async def fetch_batch(self, blobs: list[BlobRef]) -> list[BlobRef]:
+        """Store small blobs with one request for each peer. Return those that are still missing."""
+        for node in self._list_other_replicas():
+            with contextlib.suppress(SecaggError, OSError):
+                endpoint = self._peers.get_worker_endpoint(node)
+                body = await self._peers.client.request(
+                    endpoint, "POST", "/v1/blobs", body=encode(blobs), timeout_seconds=5.0
+                )
+                contents = dict(zip(blobs, decode(body, list[bytes]), strict=True))
+                blobs = await asyncio.to_thread(self.local.write_matching_blobs, contents)
+            if not blobs:
+                break
+        return blobs
 
     def _list_other_replicas(self) -> list[NodeAddress]:
         name = self._peers.config.name

@@ -28,6 +28,8 @@ _SWEEP_INTERVAL_SECONDS = 30.0
 _SCRUB_BYTES_PER_SECOND = 4e6
 _MIN_SCRUB_INTERVAL_SECONDS = 1.0
 _REPAIR_CONCURRENCY = 8
+_BATCH_SIZE = 100
+_MAX_BATCHED_BLOB_BYTES = 128 * 1024
 
 
 def _get_ended_attempt(state: ClusterState) -> int:
@@ -165,6 +167,16 @@ class BlobUpkeep:
         missing = await asyncio.to_thread(
             lambda: [blob for blob in blobs if not self._local.has_blob(blob)]
         )
+        small = [blob for blob in missing if blob.size <= _MAX_BATCHED_BLOB_BYTES]
+        if len(small) > _REPAIR_CONCURRENCY:
+            missing = [blob for blob in missing if blob.size > _MAX_BATCHED_BLOB_BYTES]
+            batches = (small[at : at + _BATCH_SIZE] for at in range(0, len(small), _BATCH_SIZE))
+
+            async def fetch_batches() -> None:
+                for batch in batches:
+                    missing.extend(await self._services.blobs.fetch_batch(batch))
+
+            await asyncio.gather(*(fetch_batches() for _ in range(_REPAIR_CONCURRENCY // 2)))
         queue = iter(missing)
 
         async def fetch_next() -> bool:

@@ -7,9 +7,11 @@ from aiohttp import web
 from secagg.concurrency import run_until_first_returns
 from secagg.coordinator.admission import Admission
 from secagg.coordinator.http import (
+    create_response,
     get_content_length,
     parse_digest,
     parse_integer,
+    read_body,
     send_bytes,
     serve_forever,
 )
@@ -21,7 +23,7 @@ from secagg.coordinator.sessions import SessionHub
 from secagg.coordinator.unmasking import list_unmasking_routes
 from secagg.coordinator.uploads import UploadHandlers
 from secagg.identity.server_tls import ServerCredentials
-from secagg.protocol.wire import BlobRef
+from secagg.protocol.wire import BlobRef, decode
 from secagg.transport.errors import ErrorCode, RequestError
 
 
@@ -41,8 +43,16 @@ def _list_blob_routes(blobs: BlobReplicator) -> list[web.RouteDef]:
             await blobs.receive(blob, request.content)
         return web.Response()
 
+    async def send_batch(request: web.Request) -> web.Response:
+        batch = decode(await read_body(request, 2**20), list[BlobRef])
+        return create_response(await asyncio.to_thread(blobs.local.read_unverified_blobs, batch))
+
     path = "/v1/blobs/{attempt}/{digest}"
-    return [web.get(path, send_blob), web.put(path, receive_blob)]
+    return [
+        web.get(path, send_blob),
+        web.put(path, receive_blob),
+        web.post("/v1/blobs", send_batch),
+    ]
 
 
 async def run_worker(services: NodeServices) -> None:

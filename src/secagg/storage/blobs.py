@@ -13,7 +13,7 @@ import os
 import shutil
 import tempfile
 import time
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Collection, Mapping
 from pathlib import Path
 from types import TracebackType
 from typing import Self
@@ -62,14 +62,21 @@ class BlobWriter:
         self._hasher.update(data)
         self._file.write(data)
 
+    def flush(self) -> None:
+        self._file.flush()
+
     def commit(self) -> None:
+        self.commit_content()
+        sync_directory(self._path.parent)
+        sync_directory(self._path.parent.parent)
+
+    def commit_content(self) -> None:
+        """The file's name is durable only after its two parent directories are fsynced."""
         if self._hasher.digest() != self._blob.digest:
             raise ProtocolError(f"received bytes do not match blob {self._blob.digest.hex()}")
         self._file.flush()
         os.fsync(self._file.fileno())
         os.replace(self._temporary_path, self._path)
-        sync_directory(self._path.parent)
-        sync_directory(self._path.parent.parent)
 
 
 class BlobStore:
@@ -103,6 +110,32 @@ class BlobStore:
         path.parent.mkdir(parents=True, exist_ok=True)
         write_durably(path, data)
         sync_directory(self.directory)
+
+    def read_unverified_blobs(self, blobs: list[BlobRef]) -> list[bytes]:
+        """For a peer, which verifies the digests. An unreadable file yields no bytes."""
+        contents = [b""] * len(blobs)
+        for index, blob in enumerate(blobs):
+            with contextlib.suppress(OSError):
+                contents[index] = self.get_path(blob.attempt, blob.digest).read_bytes()
+        return contents
+
+    def write_matching_blobs(self, contents: Mapping[BlobRef, bytes]) -> list[BlobRef]:
+        """Return the blobs whose bytes have another digest. The others are durable.
+
+        All files are written before the first fsync, so that they share journal commits.
+        """
+        valid = {blob for blob, data in contents.items() if compute_digest(data) == blob.digest}
+        with contextlib.ExitStack() as stack:
+            writers = {blob: stack.enter_context(self.create_writer(blob)) for blob in valid}
+            for blob, writer in writers.items():
+                writer.write(contents[blob])
+                writer.flush()
+            for writer in writers.values():
+                writer.commit_content()
+        for attempt in {blob.attempt for blob in valid}:
+            sync_directory(self.directory / str(attempt))
+        sync_directory(self.directory)
+        return [blob for blob in contents if blob not in valid]
 
     @contextlib.asynccontextmanager
     async def lock_blob(self, blob: BlobRef) -> AsyncIterator[None]:
