@@ -3,16 +3,22 @@
 The standard library links the system's OpenSSL, and asyncio copies every byte through two memory
 buffers. This transport lets the recent OpenSSL of the `cryptography` wheel use the socket
 directly. journal/coordinator-cpu.md has the measurements.
+
+After a socket error, uvloop runs the callbacks of a descriptor once more and then drops them
+silently. Each callback must therefore detect the error itself, or register a new poll.
 """
 
 import asyncio
 import contextlib
 import logging
+import os
+import resource
 import socket
 from collections import deque
 from collections.abc import Callable
 from typing import Any, NoReturn
 
+from cryptography.hazmat.bindings.openssl.binding import Binding
 from OpenSSL import SSL, crypto
 
 logger = logging.getLogger(__name__)
@@ -23,10 +29,14 @@ _HIGH_WATER_BYTES = 2**16
 _HANDSHAKE_SECONDS = 30.0
 _CLOSE_SECONDS = 30.0
 _BACKLOG = 4096
+_MAX_HANDSHAKE_COUNT = 4096
 
 
 class TlsTransport(asyncio.Transport):
-    """The protocol is created after the handshake. The extra `peer_certificate` is in DER."""
+    """The protocol is created after the handshake. The extra `peer_certificate` is in DER.
+
+    The transport is a key of `handshakes` until its handshake ends.
+    """
 
     def __init__(
         self,
@@ -34,6 +44,7 @@ class TlsTransport(asyncio.Transport):
         peer_address: Any,
         context: SSL.Context,
         create_protocol: Callable[[], asyncio.Protocol],
+        handshakes: dict["TlsTransport", None],
     ) -> None:
         self._info = {
             "socket": sock,
@@ -54,6 +65,8 @@ class TlsTransport(asyncio.Transport):
         self._tls.set_accept_state()
         self._timer = self._loop.call_later(_HANDSHAKE_SECONDS, self.abort)
         self._loop.add_reader(self._descriptor, self._continue_handshake)
+        self._handshakes = handshakes
+        handshakes[self] = None
 
     def _continue_handshake(self) -> None:
         self._loop.remove_writer(self._descriptor)
@@ -69,13 +82,23 @@ class TlsTransport(asyncio.Transport):
             self.abort()
             return
         self._timer.cancel()
+        del self._handshakes[self]
+        # A handshake can succeed on a reset socket, whose poll uvloop is about to drop.
+        self._loop.remove_reader(self._descriptor)
         if (certificate := self._tls.get_peer_certificate()) is not None:
             self._info["peer_certificate"] = crypto.dump_certificate(
                 crypto.FILETYPE_ASN1, certificate
             )
-        self._protocol = self._create_protocol()
-        self.resume_reading()
-        self._protocol.connection_made(self)
+        try:
+            self._protocol = self._create_protocol()
+            self.resume_reading()
+            self._protocol.connection_made(self)
+        except Exception:
+            self._abort_after_protocol_error()
+
+    def _abort_after_protocol_error(self) -> None:
+        logger.exception("closing a connection after an error in its protocol")
+        self.abort()
 
     def _read_records(self) -> None:
         """Each `recv` takes a whole record, so OpenSSL keeps nothing that epoll cannot see."""
@@ -84,6 +107,9 @@ class TlsTransport(asyncio.Transport):
         try:
             for _ in range(_RECORDS_PER_READ):
                 records.append(receive(_RECORD_BYTES))
+            # `recv` reports a reset only after the last record, and this call may be the last.
+            if error_number := self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+                raise SSL.SysCallError(error_number, os.strerror(error_number))
         except (SSL.WantReadError, SSL.WantWriteError):
             pass
         except SSL.Error as error:
@@ -92,8 +118,7 @@ class TlsTransport(asyncio.Transport):
             try:
                 self._protocol.data_received(b"".join(records))
             except Exception:
-                logger.exception("closing a connection after an error in its protocol")
-                self.abort()
+                self._abort_after_protocol_error()
         if failure is not None:
             is_truncated = isinstance(failure, SSL.SysCallError) and failure.args[0] == -1
             self.has_received_eof = is_truncated or isinstance(failure, SSL.ZeroReturnError)
@@ -184,6 +209,10 @@ class TlsTransport(asyncio.Transport):
         self._is_reading, self._unsent_size = False, 0
         self._unsent.clear()
         self._timer.cancel()
+        self._handshakes.pop(self, None)
+        # pyOpenSSL leaves a failed write in the thread's error queue, where the next connection
+        # that has no data to read would find it.
+        Binding.lib.ERR_clear_error()
         self._loop.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
         self._socket.close()
@@ -205,12 +234,18 @@ async def accept_forever(
     get_context: Callable[[], SSL.Context],
     create_protocol: Callable[[], asyncio.Protocol],
 ) -> NoReturn:
+    """Unauthenticated connections hold at most a quarter of the process's descriptors."""
     loop = asyncio.get_running_loop()
+    max_descriptor_count, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    max_handshake_count = min(_MAX_HANDSHAKE_COUNT, max_descriptor_count // 4)
+    handshakes: dict[TlsTransport, None] = {}
     while True:
         try:
             sock, peer_address = await loop.sock_accept(listener)
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            TlsTransport(sock, peer_address, get_context(), create_protocol)
+            TlsTransport(sock, peer_address, get_context(), create_protocol, handshakes)
+            if len(handshakes) > max_handshake_count:
+                next(iter(handshakes)).abort()
         except ConnectionError:
             continue
         except OSError as error:
