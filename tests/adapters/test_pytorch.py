@@ -114,6 +114,9 @@ def create_linear(*arguments, **options):
         (create_linear(2, 3, dtype=torch.bfloat16), (), 1, "has dtype torch.bfloat16"),
         (create_linear(2, 3), ["bais"], 1, "'bais' matches no key"),
         (create_linear(2, 3), (), None, "fit must return sample_count"),
+        (create_linear(2, 3), (), {"loss": 1.0}, "it returned dict"),
+        (create_linear(2, 3), (), 0.37, "it returned float"),
+        (create_linear(2, 3), (), (5, 0.37), "an integer and a dictionary"),
     ],
 )
 def test_trainer_rejects_mismatch(create_module, exclude, fit_result, expected_message, tmp_path):
@@ -121,3 +124,9 @@ def test_trainer_rejects_mismatch(create_module, exclude, fit_result, expected_m
     train = adapter.create_trainer(create_module(), lambda *_: fit_result, exclude=exclude)
     with pytest.raises(SecaggError, match=re.escape(expected_message)):
         train(read_arrays(path), CONTEXT)
+
+
+def test_metric_that_requires_gradient_is_detached(tmp_path):
+    adapter.save_model(module := nn.Linear(2, 3), path := tmp_path / "model.safetensors")
+    train = adapter.create_trainer(module, lambda *_: (1, {"loss": module.bias.sum()}))
+    assert not train(read_arrays(path), CONTEXT).metrics["loss"].requires_grad

@@ -39,9 +39,7 @@ def create_trainer(
         tensors = {name: _view_as_tensor(array) for name, array in model.items()}
         _load_tensors(module, tensors, exclude)
         result = fit(module, context)
-        if result is None or (isinstance(result, tuple) and len(result) != 2):
-            raise InvalidResultError("fit must return sample_count or (sample_count, metrics)")
-        sample_count, metrics = result if isinstance(result, tuple) else (result, {})
+        sample_count, metrics = _unpack_fit_result(result)
         # The copy lets the caller use `module` while the site uploads.
         state = module.state_dict()
         for name, tensor in tensors.items():
@@ -68,6 +66,20 @@ def load_model(
 ) -> None:
     """Load a file from `secagg model get` into `module`."""
     _load_tensors(module, load_file(os.fspath(path)), exclude)
+
+
+def _unpack_fit_result(result: Any) -> tuple[int, Mapping[str, Any]]:
+    count, metrics = result if isinstance(result, tuple) and len(result) == 2 else (result, {})
+    is_count = hasattr(count, "__index__") or (isinstance(count, float) and count.is_integer())
+    if not is_count or not isinstance(metrics or {}, Mapping):
+        raise InvalidResultError(
+            f"fit must return sample_count or (sample_count, metrics), an integer and a "
+            f"dictionary; it returned {type(result).__name__}"
+        )
+    return count, {
+        name: value.detach() if isinstance(value, torch.Tensor) else value
+        for name, value in (metrics or {}).items()
+    }
 
 
 def _view_as_tensor(array: NDArray[Any]) -> torch.Tensor:
