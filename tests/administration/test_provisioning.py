@@ -67,6 +67,13 @@ def test_every_replica_holds_genesis_model_and_roster(tmp_path):
     ] == [("0.0.0.0", 8443), ("0.0.0.0", 9000), ("::", 8443)]
 
 
+def test_loopback_hosts_listen_on_distinct_addresses(tmp_path):
+    hosts = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
+    nodes = create_small_federation(tmp_path, hosts=hosts).node_directories
+    assert [node.config.listen_host for node in nodes] == hosts
+    assert [node.config.monitoring.host for node in nodes] == hosts
+
+
 def test_each_private_key_exists_once_with_mode_0600(tmp_path):
     create_small_federation(tmp_path)
     paths = list_private_keys(tmp_path)
@@ -90,7 +97,7 @@ def test_enrollment_by_request_generates_no_site_or_node_key(tmp_path):
         ({"site_count": 2}, "exceeds the 2 sites"),
         ({"replica_count": 2}, "replicas=2 is invalid"),
         ({"settings": {"min_survivors": 5}}, "min_survivors=5 .* sample_size=4"),
-        ({"settings": {"sample_size": 5}}, "sample_size=5 .* exceeds the 4 sites"),
+        ({"settings": {"sample_size": 5}}, "sample_size=5 exceeds the 4 sites"),
         (
             {"settings": {"max_colluding_sites": 2}},
             "nearest feasible value is max_colluding_sites=1",

@@ -16,6 +16,7 @@ from secagg.administration.ports import (
     LOOPBACK_HOST,
     allocate_loopback_address,
     allocate_ports,
+    is_loopback_address,
     parse_address,
     validate_distinct_addresses,
 )
@@ -42,18 +43,21 @@ def create_node_config(
     *,
     is_public: bool,
 ) -> NodeConfig:
-    wildcard_host = "::" if ":" in address.host else "0.0.0.0"
+    listen_host, monitoring = "::" if ":" in address.host else "0.0.0.0", MonitoringAddress()
+    if not is_public:
+        listen_host, monitoring = LOOPBACK_HOST, MonitoringAddress(port=allocate_ports(1)[0])
+    elif is_loopback_address(address.host):
+        # Nodes on 127.0.0.2 and 127.0.0.3 share a machine, so wildcard sockets would collide.
+        listen_host, monitoring = address.host, MonitoringAddress(host=address.host)
     return NodeConfig(
         federation_id=federation.federation_id,
         authority_key=federation.authority_key,
         address=address,
         replicas=replicas,
-        listen_host=wildcard_host if is_public else LOOPBACK_HOST,
+        listen_host=listen_host,
         listen_ports=address.ports,
         worker_count=worker_count,
-        monitoring=MonitoringAddress()
-        if is_public
-        else MonitoringAddress(port=allocate_ports(1)[0]),
+        monitoring=monitoring,
     )
 
 

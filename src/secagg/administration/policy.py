@@ -74,10 +74,14 @@ def describe_shortfall(policy: Policy, organizations: Sequence[str]) -> str | No
     """Return why sites of `organizations` cannot publish a version, or None if they can."""
     site_count, organization_count = len(organizations), len(set(organizations))
     if site_count < policy.sample_size:
-        remedy = f" or set sample_size={site_count}" if site_count >= MIN_SAMPLE_SIZE else ""
+        remedy = (
+            f" or set sample_size={site_count}"
+            if site_count >= MIN_SAMPLE_SIZE
+            else f", because a sample needs at least {MIN_SAMPLE_SIZE}"
+        )
         return (
-            f"sample_size={policy.sample_size} (at least {MIN_SAMPLE_SIZE}) exceeds the "
-            f"{site_count} sites of the roster; add sites{remedy}"
+            f"sample_size={policy.sample_size} exceeds the {site_count} sites of the roster; "
+            f"add sites{remedy}"
         )
     if organization_count < policy.min_organizations:
         return (

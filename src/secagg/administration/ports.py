@@ -88,6 +88,13 @@ def parse_address(name: str, text: str) -> NodeAddress:
     return NodeAddress(name=name, host=host, ports=ports)
 
 
+def is_loopback_address(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return False
+
+
 def validate_distinct_addresses(addresses: Sequence[NodeAddress]) -> None:
     name_by_socket: dict[tuple[str, int], str] = {}
     for address in addresses:
