@@ -62,7 +62,7 @@ def test_version_seen_by_running_site_is_a_lower_bound(federation, replicas):
     site = federation.get_site_directory("site-1")
     with open_guard(site.data_directory) as guard:
         asyncio.run(guard.store_version(2, bytes(32)))
-    with pytest.raises(UnavailableError, match="records version 2"):
+    with pytest.raises(UnavailableError, match=r"accept-loss`:\s.* records version 2"):
         run_operation(site, replicas, ClusterClient.get_head, timeout_seconds=2)
 
 

@@ -53,6 +53,7 @@ def test_approval_appends_site_with_known_spelling_and_is_idempotent(authority):
     ("requests", "expected_message"),
     [
         ([("stranger",)], "neither invited nor enrolled"),
+        ([("site1",)], "the most similar ID is 'site-1'"),
         ([("site-1",)], "already enrolled with another key"),
         ([("SITE-1",)], "only by case"),
         ([("new",), ("new",)], "different keys"),

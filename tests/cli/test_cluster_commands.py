@@ -210,3 +210,15 @@ def test_recover_restarts_cluster_from_the_last_disk(start_command):
         lambda report: all(node["head_version"] == 0 for node in report["nodes"])
     )
     assert report["settings"]["paused"]
+
+
+def test_status_warns_while_roster_cannot_fill_sample(start_command):
+    run_command(*INIT, "--sites", 4, "--replicas", 1)
+    run_command("authority", "revoke", "federation", "site-4", "--allow-stall", "--offline")
+    cluster = start_command("cluster", "up", "federation")
+    wait_for_status(lambda report: report["enrolled_site_count"] == 4)
+    run_command("authority", "sync", "federation")
+    (warning,) = wait_for_status(lambda report: report["enrolled_site_count"] == 3)["warnings"]
+    assert "sample_size=4 exceeds the 3 sites" in warning
+    cluster.terminate()
+    cluster.wait()

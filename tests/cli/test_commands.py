@@ -31,7 +31,7 @@ INIT = ("init", "federation", "--replicas", 1, "--model", "model.safetensors")
         ((*INIT, "--roster", "missing.csv"), "cannot read roster missing.csv"),
         ((*INIT[:-1], sys.executable, "--sites", 4), "invalid safetensors file"),
         (("init", "model.safetensors/x", *INIT[2:], "--sites", 4), "Not a directory"),
-        (("status", "[red]\x1b[2J"), "[red]\\x1b[2J is not a directory with client credentials"),
+        (("status", "[red]\x1b[2J"), "[red]\\x1b[2J does not exist"),
         (("cluster", "up", "."), "holds no node"),
         (("authority", "sync", "."), "needs the authority's keys"),
         (("settings", "set", ".", "worker_count=2"), "node.json"),
@@ -86,6 +86,26 @@ def test_certificate_of_another_site_is_not_installed(tmp_path):
     expected = first.certificate_path.read_bytes()
     assert "is not for" in read_error_output("site", "install", first.path, second.certificate_path)
     assert first.certificate_path.read_bytes() == expected
+
+
+@pytest.mark.parametrize(
+    ("command", "expected_message"),
+    [
+        ("site run federation --trainer a:b", "is a federation directory; pass a site"),
+        ("site run federation/operator --trainer a:b", "has role=operator"),
+        ("site check federation/coordinators/replica-1 --trainer a:b", "is a node directory"),
+        ("coordinator run federation/sites/site-1", "is a site or operator directory; pass a node"),
+        ("coordinator request federation/authority", "has neither client.json nor node.json"),
+        (
+            "site request federation/sites/site-1 --invitation federation/invitation.json "
+            "--site-id site-2",
+            "was created for site_id='site-1'",
+        ),
+    ],
+)
+def test_wrong_directory_is_described(tmp_path, command, expected_message):
+    create_small_federation(tmp_path / "federation")
+    assert expected_message in read_error_output(*command.split())
 
 
 def test_node_without_certificate_names_the_enrollment_commands():

@@ -12,7 +12,12 @@ from typing import IO, Literal, Self, TypeVar
 
 from secagg.administration.directories import find_client_directory
 from secagg.administration.download import STALL_TIMEOUT_SECONDS, BlobDownload
-from secagg.administration.failover import RETRY_DELAY_SECONDS, cancel_tasks, request_first
+from secagg.administration.failover import (
+    RETRY_DELAY_SECONDS,
+    StaleReplicaError,
+    cancel_tasks,
+    request_first,
+)
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.administration.watermark import Watermark
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
@@ -94,7 +99,7 @@ class ClusterClient:
 
     def _require_version(self, version: int, min_version: int) -> None:
         if version < min_version:
-            raise UnavailableError(
+            raise StaleReplicaError(
                 f"a replica is at version {version}, but {self.directory.data_directory} "
                 f"records version {min_version}"
             )

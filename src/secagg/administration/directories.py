@@ -47,15 +47,40 @@ def find_client_directory(path: Path) -> ClientDirectory:
     for directory in (ClientDirectory(path), FederationDirectory(path).operator_directory):
         if directory.config_path.exists():
             return directory
-    kind = (
-        "a node directory"
-        if NodeDirectory(path).config_path.exists()
-        else "not a directory with client credentials"
-    )
     raise ConfigurationError(
-        f"{path} is {kind}; pass the federation directory that `secagg init` created, "
-        "its operator directory or a site directory"
+        f"{path} {_describe_directory(path)}; pass the federation directory that `secagg init` "
+        "created, its operator directory or a site directory"
     )
+
+
+def require_site_directory(path: Path) -> ClientDirectory:
+    directory = ClientDirectory(path.absolute())
+    if not directory.config_path.exists():
+        raise ConfigurationError(
+            f"{path} {_describe_directory(path)}; pass a site directory: one that "
+            "`secagg site request` created, or FEDERATION/sites/SITE_ID"
+        )
+    return directory
+
+
+def require_node_directory(path: Path) -> NodeDirectory:
+    directory = NodeDirectory(path.absolute())
+    if not directory.config_path.exists():
+        raise ConfigurationError(
+            f"{path} {_describe_directory(path)}; pass a node directory: "
+            "FEDERATION/coordinators/NAME, or the path that it was moved to"
+        )
+    return directory
+
+
+def _describe_directory(path: Path) -> str:
+    if NodeDirectory(path).config_path.exists():
+        return "is a node directory"
+    if ClientDirectory(path).config_path.exists():
+        return "is a site or operator directory"
+    if FederationDirectory(path).operator_directory.config_path.exists():
+        return "is a federation directory"
+    return "has neither client.json nor node.json" if path.exists() else "does not exist"
 
 
 @contextlib.contextmanager

@@ -68,7 +68,11 @@ def create_site_request(path: Path, invitation_path: Path, site_id: str) -> byte
         endpoints=invitation.endpoints,
     )
     directory = ClientDirectory(path)
-    if not (directory.config_path.exists() and directory.config == config):
+    if directory.config_path.exists() and directory.config != config:
+        owner = directory.config.name
+        conflict = f"site_id={owner!r}" if owner != site_id else "another invitation"
+        raise ConfigurationError(f"{path} was created for {conflict}; choose a new directory")
+    if not directory.config_path.exists():
         with create_directory_atomically(path) as staging_path:
             staging = ClientDirectory(staging_path)
             write_durably(staging.node_ca_path, invitation.node_ca.encode(), PUBLIC_FILE_MODE)

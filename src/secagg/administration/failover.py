@@ -16,6 +16,10 @@ RETRY_DELAY_SECONDS = 0.25
 T = TypeVar("T")
 
 
+class StaleReplicaError(UnavailableError):
+    """A replica answered, but lacks a version that the client directory has seen."""
+
+
 def is_retriable(error: SecaggError) -> bool:
     """NOT_FOUND is included, because callers ask only for what some replica has announced."""
     if isinstance(error, RequestError):
@@ -76,6 +80,12 @@ def combine_errors(errors: Sequence[SecaggError]) -> SecaggError:
         if not is_retriable(error):
             return error
     causes = "".join(f"\n  {cause}" for cause in sorted(set(map(str, errors))))
+    if any(isinstance(error, StaleReplicaError) for error in errors):
+        return UnavailableError(
+            "no replica that answers has every version that this directory has seen; start the "
+            "other replicas, or, if the operator confirms that versions were lost in a restore or "
+            f"a recovery, run `secagg accept-loss`:{causes}"
+        )
     return UnavailableError(
         "no replica could answer; check that a majority of the replicas is running "
         f"(`secagg cluster up` or `secagg coordinator run`):{causes}"

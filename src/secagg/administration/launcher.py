@@ -15,7 +15,8 @@ from secagg.concurrency import run_until_first_returns
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError, SecaggError
 from secagg.identity.certificates import get_expiry
-from secagg.identity.tls import create_site_server_context
+from secagg.identity.server_tls import ServerCredentials
+from secagg.identity.tls import create_peer_client_context
 
 logger = logging.getLogger(__name__)
 
@@ -24,7 +25,8 @@ NODE_STOP_TIMEOUT_SECONDS = 15.0
 
 def validate_node(directory: NodeDirectory) -> None:
     """Report once what would otherwise make the node's processes restart forever."""
-    create_site_server_context(directory)
+    create_peer_client_context(directory)
+    ServerCredentials(directory, directory.client_ca_path)
     if (expiry := get_expiry(directory)) < datetime.now(UTC):
         raise ConfigurationError(
             f"{directory.certificate_path} expired on {expiry:%Y-%m-%d}; renew it with "
@@ -39,7 +41,8 @@ async def run_local_nodes(path: Path) -> None:
     nodes = FederationDirectory(path).node_directories
     if not nodes:
         raise ConfigurationError(
-            f"{path / 'coordinators'} holds no node; pass the directory that `secagg init` created"
+            f"{path / 'coordinators'} holds no node; pass the directory that `secagg init` "
+            "created, or start a node that was moved with `secagg coordinator run`"
         )
     for node in nodes:
         validate_node(node)

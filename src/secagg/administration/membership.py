@@ -3,6 +3,7 @@
 The functions return a `Decision` and store nothing. `commit_decision` stores it and then sends it.
 """
 
+import difflib
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -75,6 +76,8 @@ def _sign_membership(
                 "pass --allow-stall to apply it anyway"
             )
         notes = [f"Training waits, because {shortfall}."]
+        if pending_ids := state.invited_sites.keys() - {entry.site_id for entry in entries}:
+            notes.append(f"{len(pending_ids)} invited site(s) join the roster once approved.")
     state = replace(state, policy_values={**values, "sample_size": policy.sample_size})
     if policy != old_policy:
         policy = replace(policy, serial=policy.serial + 1)
@@ -185,8 +188,11 @@ def _enroll_sites(
     site_id_by_key = {entry.identity_key: entry.site_id for entry in entries}
     for site_id, key in site_keys.items():
         if site_id not in organization_by_site_id:
+            matches = difflib.get_close_matches(site_id, organization_by_site_id, n=1)
+            suggestion = f" (the most similar ID is {matches[0]!r})" if matches else ""
             raise ConfigurationError(
-                f"site_id={site_id!r} is neither invited nor enrolled; "
+                f"site_id={site_id!r} is neither invited nor enrolled{suggestion}; have the site "
+                "create its request with the right --site-id, or "
                 "pass --organization, or --roster with a row for it"
             )
         if site_id_by_key.setdefault(key, site_id) != site_id:

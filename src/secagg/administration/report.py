@@ -17,6 +17,7 @@ from secagg.administration.authority import read_authority_state
 from secagg.administration.client import ClusterClient
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.failover import cancel_tasks
+from secagg.administration.policy import describe_shortfall
 from secagg.administration.publication import is_published
 from secagg.administration.settings import POLICY_KEYS
 from secagg.cluster.status import read_supervisor_status
@@ -161,7 +162,11 @@ async def _add_leader_status(
             node.state = "following"
     _get_node_report(report, status.leader).state = "leader"
     roster = await client.get_roster(status.roster_digest)
-    report.enrolled_site_count = sum(not entry.is_revoked for entry in roster.sites)
+    organizations = [entry.organization for entry in roster.sites if not entry.is_revoked]
+    report.enrolled_site_count = len(organizations)
+    policy = verify_policy(client.directory.config.authority_key, status.signed_policy)
+    if shortfall := describe_shortfall(policy, organizations):
+        report.warnings.append(f"no version can be published, because {shortfall}")
     records = await client.list_attempts()
     report.recorded_attempt_count = len(records)
     report.excluded_sites = count_exclusions(records, roster)

@@ -60,8 +60,8 @@ def restore_cluster(
     import asyncio
 
     from secagg.administration.backup import Backup
+    from secagg.administration.directories import require_node_directory
     from secagg.administration.restore import restore_backup
-    from secagg.configuration import NodeDirectory
 
     backup = Backup(backup_path)
     index = backup.read_index()
@@ -73,7 +73,7 @@ def restore_cluster(
         return
     if directory is None:
         raise ConfigurationError("pass the NODE_DIRECTORY of a stopped replica, or --dry-run")
-    node = NodeDirectory(directory.absolute())
+    node = require_node_directory(directory)
     if not is_confirmed:
         question = f"Every replica will hold only {description}, and lose later ones. Continue?"
         typer.confirm(question, abort=True, err=True)

@@ -46,11 +46,11 @@ def run_coordinator(
     directory: NodePath, log_format: LogFormat = None, log_level: LogLevel = None
 ) -> None:
     """Run one replica or aggregator until SIGINT or SIGTERM."""
+    from secagg.administration.directories import require_node_directory
     from secagg.administration.launcher import validate_node
-    from secagg.configuration import NodeDirectory
     from secagg.coordinator.node import run_node
 
-    node = NodeDirectory(directory.absolute())
+    node = require_node_directory(directory)
     configure_logging(node.config.name, log_format=log_format, log_level=log_level)
     validate_node(node)
     run_node(node)
@@ -59,19 +59,19 @@ def run_coordinator(
 @coordinator_app.command("request")
 def request_certificate(directory: NodePath, output: RequestOutput = None) -> None:
     """Create this node's key and a certificate request for the authority."""
+    from secagg.administration.directories import require_node_directory
     from secagg.administration.enrollment import create_node_request
-    from secagg.configuration import NodeDirectory
 
-    node = NodeDirectory(directory)
+    node = require_node_directory(directory)
     write_request(node, create_node_request(node), output)
 
 
 @coordinator_app.command("install")
 def install_certificate(directory: NodePath, certificate: CertificatePath) -> None:
     """Install a first or a renewed certificate. A running node needs no restart."""
-    from secagg.configuration import NodeDirectory
+    from secagg.administration.directories import require_node_directory
 
-    install_and_report(NodeDirectory(directory), certificate)
+    install_and_report(require_node_directory(directory), certificate)
 
 
 @coordinator_app.command("replace")
@@ -97,10 +97,10 @@ def recover_cluster(
     """Restart the cluster from this stopped replica's disk, after a majority of disks was lost."""
     import asyncio
 
+    from secagg.administration.directories import require_node_directory
     from secagg.administration.restore import recover_from_disk
-    from secagg.configuration import NodeDirectory
 
-    node = NodeDirectory(directory.absolute())
+    node = require_node_directory(directory)
     question = (
         f"Every other replica will discard its log, and versions that {node.config.name} does not "
         "hold will be lost. Continue?"
@@ -134,5 +134,5 @@ def add_node(
 
 def _print_next_step(node: "NodeDirectory") -> None:
     command = "run" if node.key_path.exists() else "request"
-    print_line(f"Created {node.path}. Next, on {node.config.address.host}:")
+    print_line(f"Created {node.path}. Move it to {node.config.address.host}, and run there:")
     print_line(f"  secagg coordinator {command} {quote_path(node.path)}")

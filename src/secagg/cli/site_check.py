@@ -20,7 +20,7 @@ def check_site(
     """Test credentials, nodes, link and trainer, and estimate whether the deadline is met."""
     import uvloop
 
-    from secagg.configuration import ClientDirectory
+    from secagg.administration.directories import require_site_directory
     from secagg.site.check import Finding, Outcome, SiteCheck
 
     findings: list[Finding] = []
@@ -43,7 +43,7 @@ def check_site(
     # What the trainer prints must not corrupt the JSON.
     with progress_stack, contextlib.redirect_stdout(sys.stderr if as_json else sys.stdout):
         check = SiteCheck(
-            ClientDirectory(directory.absolute()),
+            require_site_directory(directory),
             load_trainer(trainer),
             report_finding,
             report_progress,

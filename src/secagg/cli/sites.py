@@ -79,11 +79,18 @@ def run_site(
 ) -> None:
     """Train in every attempt that samples this site."""
     from secagg import Site
-    from secagg.configuration import ClientDirectory
+    from secagg.administration.directories import require_site_directory
+    from secagg.identity.certificates import load_certificate, parse_subject
 
-    site_id = ClientDirectory(directory).config.name
-    configure_logging(site_id, log_format=log_format, log_level=log_level)
-    Site(directory.absolute(), proxy=proxy).run(load_trainer(trainer), until_version=until_version)
+    site = require_site_directory(directory)
+    configure_logging(site.config.name, log_format=log_format, log_level=log_level)
+    if site.certificate_path.exists():
+        role, _ = parse_subject(load_certificate(site.certificate_path).subject)
+        if role != "site":
+            raise ConfigurationError(
+                f"the certificate in {directory} has role={role}; pass a site directory"
+            )
+    Site(site.path, proxy=proxy).run(load_trainer(trainer), until_version=until_version)
 
 
 @app.command("request")
@@ -97,7 +104,9 @@ def request_certificate(
     from secagg.administration.enrollment import Invitation, create_site_request
     from secagg.configuration import ClientDirectory, read_config
 
-    request = create_site_request(directory, invitation, site_id or directory.resolve().name)
+    site_id = site_id or directory.resolve().name
+    request = create_site_request(directory, invitation, site_id)
+    print_line(f"Site ID: {site_id}")
     print_line(f"Invitation fingerprint: {read_config(invitation, Invitation).fingerprint}")
     write_request(ClientDirectory(directory), request, output)
 
@@ -105,6 +114,6 @@ def request_certificate(
 @app.command("install")
 def install_certificate(directory: SitePath, certificate: CertificatePath) -> None:
     """Install a first or a renewed certificate."""
-    from secagg.configuration import ClientDirectory
+    from secagg.administration.directories import require_site_directory
 
-    install_and_report(ClientDirectory(directory), certificate)
+    install_and_report(require_site_directory(directory), certificate)
