@@ -121,10 +121,16 @@ async def send_bytes(request: web.Request, data: BytesLike) -> web.StreamRespons
     response = web.StreamResponse()
     if "Range" in request.headers:
         if start >= stop:
-            raise web.HTTPRequestRangeNotSatisfiable
+            return web.json_response(
+                {"code": ErrorCode.BAD_REQUEST, "message": f"Range exceeds size={len(data)}"},
+                status=416,
+                headers={"Content-Range": f"bytes */{len(data)}"},
+            )
         response.set_status(206)
         response.headers["Content-Range"] = f"bytes {start}-{stop - 1}/{len(data)}"
     response.content_length = stop - start
+    if request.method == "HEAD":  # `web.get` routes it here, and `write` would send a body.
+        return response
     await response.prepare(request)
     async for chunk in iterate_chunks(memoryview(data)[start:stop]):
         await response.write(chunk)

@@ -74,6 +74,19 @@ async def iterate_chunks(data: BytesLike) -> AsyncIterator[BytesLike]:
         yield view[start : start + CHUNK_BYTES]
 
 
+async def _limit_write_time(
+    chunks: AsyncIterable[BytesLike], timeout: asyncio.Timeout, timeout_seconds: float
+) -> AsyncIterator[BytesLike]:
+    """aiohttp has no write timeout, and starts `sock_read` only after the body's last byte."""
+    loop = asyncio.get_running_loop()
+    async for chunk in chunks:
+        timeout.reschedule(loop.time() + timeout_seconds)
+        yield chunk
+        if timeout.expired():
+            return
+        timeout.reschedule(None)
+
+
 class HttpClient:
     def __init__(
         self,
@@ -115,12 +128,15 @@ class HttpClient:
         body: Body = None,
         timeout_seconds: float | None = 30.0,
     ) -> AsyncIterator[aiohttp.ClientResponse]:
-        """`timeout_seconds` bounds the connection and each read, not the whole transfer."""
+        """`timeout_seconds` bounds the connection, each read and each write, not the transfer."""
         if isinstance(body, BytesLike) and len(body) > CHUNK_BYTES:
             headers = {**(headers or {}), "Content-Length": str(len(body))}
             body = iterate_chunks(body)
+        write_timeout = asyncio.timeout(None)
+        if isinstance(body, AsyncIterable) and timeout_seconds is not None:
+            body = _limit_write_time(body, write_timeout, timeout_seconds)
         with translate_network_errors(endpoint):
-            async with self._session.request(
+            request = self._session.request(
                 method,
                 format_url(endpoint.host, endpoint.port) + path,
                 params=params,
@@ -129,7 +145,8 @@ class HttpClient:
                 proxy=self._get_proxy(endpoint),
                 allow_redirects=False,
                 timeout=aiohttp.ClientTimeout(connect=timeout_seconds, sock_read=timeout_seconds),
-            ) as response:
+            )
+            async with write_timeout, request as response:
                 if response.status >= 300:
                     raise await _read_error(endpoint, response)
                 yield response
@@ -181,7 +198,7 @@ class HttpClient:
 async def _read_error(endpoint: Endpoint, response: aiohttp.ClientResponse) -> Exception:
     try:
         error = msgspec.json.decode(await read_limited(response.content, 2**16), type=_ErrorBody)
-    except (msgspec.DecodeError, UnicodeDecodeError):
+    except (msgspec.DecodeError, UnicodeDecodeError, ProtocolError):
         return UnavailableError(f"{endpoint.name} answered with HTTP status {response.status}")
     if error.code is ErrorCode.UNAVAILABLE:
         return UnavailableError(f"{endpoint.name} is unavailable: {error.message}")

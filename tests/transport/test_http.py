@@ -1,0 +1,177 @@
+"""`HttpClient` against the server of `coordinator.http`, both on uvloop."""
+
+import asyncio
+import contextlib
+import random
+
+import pytest
+import uvloop
+from aiohttp import web
+
+from secagg.concurrency import run_until_first_returns
+from secagg.coordinator.http import read_body, send_bytes, serve_forever
+from secagg.errors import UnavailableError
+from secagg.identity.server_tls import ServerCredentials
+from secagg.identity.tls import create_client_context
+from secagg.transport.client import CHUNK_BYTES, HttpClient
+from secagg.transport.errors import ErrorCode, RequestError
+from tests.support.federations import create_small_federation
+
+TIMEOUT_SECONDS = 30
+DATA = random.Random(0).randbytes(3 * CHUNK_BYTES + 1)
+LARGE_BODY = bytes(64 * 2**20)
+"""Exceeds the buffers of both ends."""
+
+
+@pytest.fixture
+def run_scenario(tmp_path):
+    federation = create_small_federation(tmp_path)
+    node = federation.node_directories[0]
+    endpoint = node.config.address.endpoint
+
+    async def confirm_readiness(request):
+        return web.Response()
+
+    async def run_client(scenario):
+        async with (
+            HttpClient(create_client_context(federation.operator_directory)) as client,
+            asyncio.timeout(TIMEOUT_SECONDS),
+        ):
+            while True:
+                with contextlib.suppress(UnavailableError):
+                    await client.request(endpoint, "GET", "/ready")
+                    break
+            await scenario(client, endpoint)
+
+    def serve_and_run(handler, scenario):
+        routes = [web.get("/ready", confirm_readiness), web.route("*", "/", handler)]
+        credentials = ServerCredentials(node, node.client_ca_path)
+        server = serve_forever(routes, endpoint.host, endpoint.port, credentials)
+        uvloop.run(run_until_first_returns(server, run_client(scenario)))
+
+    return serve_and_run
+
+
+async def send_data(request):
+    return await send_bytes(request, DATA)
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [("1-1", DATA[1:2]), ("5-", DATA[5:]), ("-7", DATA[-7:]), (f"0-{2**70}", DATA)],
+    ids=["one_byte", "open_end", "suffix", "end_beyond_size"],
+)
+def test_range_selects_bytes(run_scenario, text, expected):
+    async def scenario(client, endpoint):
+        headers = {"Range": f"bytes={text}"}
+        assert await client.request(endpoint, "GET", "/", headers=headers) == expected
+
+    run_scenario(send_data, scenario)
+
+
+@pytest.mark.parametrize("text", ["2-1", "0-1,3-4", "-", f"{len(DATA)}-"])
+def test_invalid_range_is_refused_without_a_retry(run_scenario, text):
+    async def scenario(client, endpoint):
+        with pytest.raises(RequestError, match="Range") as refusal:
+            await client.request(endpoint, "GET", "/", headers={"Range": f"bytes={text}"})
+        assert refusal.value.code is ErrorCode.BAD_REQUEST
+
+    run_scenario(send_data, scenario)
+
+
+def test_head_response_has_no_body(run_scenario):
+    async def scenario(client, endpoint):
+        reader, writer = await asyncio.open_connection(
+            endpoint.host, endpoint.port, ssl=client.ssl_context
+        )
+        writer.write(b"HEAD / HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n")
+        headers, body = (await reader.read()).split(b"\r\n\r\n", 1)
+        writer.close()
+        assert f"Content-Length: {len(DATA)}" in headers.decode()
+        assert len(body) == 0
+
+    run_scenario(send_data, scenario)
+
+
+def test_refusal_reaches_a_client_that_is_still_sending(run_scenario):
+    async def scenario(client, endpoint):
+        with pytest.raises(RequestError) as refusal:
+            await client.request(endpoint, "PUT", "/", body=LARGE_BODY)
+        assert refusal.value.code is ErrorCode.TOO_LARGE
+
+    async def read_small_body(request):
+        await read_body(request, 1)
+
+    run_scenario(read_small_body, scenario)
+
+
+def test_partly_sent_body_is_not_retried(run_scenario):
+    """aiohttp repeats a PUT. Its older releases sent the rest of the body as if it were all."""
+    requests = []
+
+    async def abort_connection(request):
+        requests.append(request)
+        await request.content.readany()
+        request.transport.abort()
+        return web.Response()
+
+    async def scenario(client, endpoint):
+        with pytest.raises(UnavailableError):
+            await client.request(endpoint, "PUT", "/", body=LARGE_BODY)
+        assert len(requests) == 1
+
+    run_scenario(abort_connection, scenario)
+
+
+def test_stalled_request_body_times_out(run_scenario):
+    """aiohttp starts `sock_read` only after the last byte of the request."""
+
+    async def ignore_body(request):
+        await asyncio.Event().wait()
+
+    async def scenario(client, endpoint):
+        with pytest.raises(UnavailableError, match="TimeoutError"):
+            await client.request(endpoint, "PUT", "/", body=LARGE_BODY, timeout_seconds=0.2)
+
+    run_scenario(ignore_body, scenario)
+
+
+def test_slow_source_of_a_body_does_not_time_out(run_scenario):
+    async def echo_body(request):
+        return web.Response(body=await request.read())
+
+    async def iterate_slowly():
+        yield b"first"
+        await asyncio.sleep(3.5)
+        yield b"second"
+
+    async def scenario(client, endpoint):
+        body = await client.request(endpoint, "PUT", "/", body=iterate_slowly(), timeout_seconds=3)
+        assert body == b"firstsecond"
+
+    run_scenario(echo_body, scenario)
+
+
+def test_error_after_the_response_began_breaks_the_stream(run_scenario):
+    async def fail_midway(request):
+        response = web.StreamResponse()
+        await response.prepare(request)
+        await response.write(DATA)
+        raise UnavailableError("the source failed")
+
+    async def scenario(client, endpoint):
+        with pytest.raises(UnavailableError):
+            await client.request(endpoint, "GET", "/")
+
+    run_scenario(fail_midway, scenario)
+
+
+def test_oversized_error_body_is_an_unavailable_error(run_scenario):
+    async def send_error_page(request):
+        return web.Response(status=500, body=DATA)
+
+    async def scenario(client, endpoint):
+        with pytest.raises(UnavailableError, match="HTTP status 500"):
+            await client.request(endpoint, "GET", "/")
+
+    run_scenario(send_error_page, scenario)
