@@ -5,8 +5,10 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from OpenSSL import SSL
 
 from secagg.administration.authority import Authority
 from secagg.administration.enrollment import install_certificate
@@ -22,6 +24,7 @@ from secagg.identity.certificates import (
     read_client_identity,
 )
 from secagg.identity.issuance import decode_request, encode_request
+from secagg.identity.server_tls import ServerCredentials
 from tests.support.federations import create_small_federation
 
 
@@ -43,26 +46,49 @@ def complete_handshake(server_context, client_context, host="127.0.0.1"):
     return server, client
 
 
+def create_site_credentials(node):
+    return ServerCredentials(node, node.client_ca_path)
+
+
+def connect_to_site_port(credentials, client_context, host="127.0.0.1"):
+    """Like `complete_handshake`, with the server end in pyOpenSSL."""
+    to_server, to_client = ssl.MemoryBIO(), ssl.MemoryBIO()
+    server = SSL.Connection(credentials.get_context())
+    server.set_accept_state()
+    client = client_context.wrap_bio(to_client, to_server, server_hostname=host)
+    while True:
+        with contextlib.suppress(ssl.SSLWantReadError):
+            client.do_handshake()
+        server.bio_write(to_server.read())
+        with contextlib.suppress(SSL.WantReadError):
+            server.do_handshake()
+            return server, client
+        to_client.write(server.bio_read(2**16))
+
+
+def read_identity(server):
+    certificate = server.get_peer_certificate(as_cryptography=True)
+    return read_client_identity(certificate.public_bytes(Encoding.DER))
+
+
 @pytest.mark.parametrize("host", ["one.example.org", "127.0.0.1", "::1", "localhost"])
 def test_site_connects_with_its_identity_key(federation, host):
     site = federation.get_site_directory("site-2")
-    server_context = tls.create_site_server_context(federation.node_directories[0])
+    credentials = create_site_credentials(federation.node_directories[0])
 
-    server, _ = complete_handshake(server_context, tls.create_client_context(site), host)
+    server, client = connect_to_site_port(credentials, tls.create_client_context(site), host)
 
     public_key = load_identity_key(site).public_key().public_bytes_raw()
-    assert server.version() == "TLSv1.3"
-    assert read_client_identity(server.getpeercert(True)) == ClientIdentity(
-        "site", "site-2", public_key
-    )
+    assert client.version() == "TLSv1.3"
+    assert read_identity(server) == ClientIdentity("site", "site-2", public_key)
 
 
 def test_operator_certificate_has_operator_role(federation):
-    server, _ = complete_handshake(
-        tls.create_site_server_context(federation.node_directories[0]),
+    server, _ = connect_to_site_port(
+        create_site_credentials(federation.node_directories[0]),
         tls.create_client_context(federation.operator_directory),
     )
-    assert read_client_identity(server.getpeercert(True)).role == "operator"
+    assert read_identity(server).role == "operator"
 
 
 def test_node_certificate_is_accepted_only_by_peer_port(federation):
@@ -73,8 +99,8 @@ def test_node_certificate_is_accepted_only_by_peer_port(federation):
 
     with pytest.raises(ProtocolError, match="replica-1 is not an Ed25519 site or operator"):
         read_client_identity(server.getpeercert(True))
-    with pytest.raises(ssl.SSLCertVerificationError):
-        complete_handshake(tls.create_site_server_context(node), client_context)
+    with pytest.raises(SSL.Error, match="certificate verify failed"):
+        connect_to_site_port(create_site_credentials(node), client_context)
 
 
 def test_peer_port_refuses_operator_certificate(federation):
@@ -91,10 +117,10 @@ def test_client_refuses_other_host_and_other_federation(federation, tmp_path):
 
     assert client_context.cert_store_stats()["x509_ca"] == 1
     with pytest.raises(ssl.SSLCertVerificationError, match="Hostname mismatch"):
-        server_context = tls.create_site_server_context(federation.node_directories[0])
-        complete_handshake(server_context, client_context, "two.example.org")
+        credentials = create_site_credentials(federation.node_directories[0])
+        connect_to_site_port(credentials, client_context, "two.example.org")
     with pytest.raises(ssl.SSLCertVerificationError):
-        complete_handshake(tls.create_site_server_context(other_node), client_context)
+        connect_to_site_port(create_site_credentials(other_node), client_context)
 
 
 def test_certificates_tolerate_one_day_of_clock_skew(federation):
@@ -112,8 +138,8 @@ def test_certificates_tolerate_one_day_of_clock_skew(federation):
 def test_reload_applies_renewed_certificate_and_ignores_mismatched_one(tmp_path, caplog):
     federation = create_small_federation(tmp_path)
     node, authority = federation.node_directories[0], Authority.load(federation.authority_path)
-    server_context = tls.create_site_server_context(node)
-    client_context = tls.create_client_context(federation.operator_directory)
+    server_context = tls.create_peer_server_context(node)
+    client_context = tls.create_peer_client_context(node)
 
     def get_served_certificate():
         _, client = complete_handshake(server_context, client_context)
@@ -137,6 +163,26 @@ def test_reload_applies_renewed_certificate_and_ignores_mismatched_one(tmp_path,
         task.cancel()
 
     asyncio.run(replace_certificates())
+
+
+def test_site_port_applies_renewed_certificate_and_ignores_mismatched_one(tmp_path):
+    federation = create_small_federation(tmp_path)
+    node, authority = federation.node_directories[0], Authority.load(federation.authority_path)
+    credentials = create_site_credentials(node)
+    client_context = tls.create_client_context(federation.operator_directory)
+    [renewed] = renew_certificates(
+        authority, authority.read_state(), [], ["replica-1"]
+    ).certificates
+
+    def get_served_certificate():
+        _, client = connect_to_site_port(credentials, client_context)
+        return x509.load_der_x509_certificate(client.getpeercert(True))
+
+    assert get_served_certificate() != renewed
+    install_certificate(node, renewed)
+    assert get_served_certificate() == renewed
+    node.certificate_path.write_bytes(node.client_ca_path.read_bytes())
+    assert get_served_certificate() == renewed
 
 
 @pytest.mark.parametrize(("role", "key_role"), [("site", "node"), ("node", "site")])

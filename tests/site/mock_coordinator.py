@@ -13,7 +13,6 @@ from aiohttp import WSMsgType, web
 from secagg.administration.authority import Authority
 from secagg.configuration import Genesis
 from secagg.identity.certificates import load_identity_key
-from secagg.identity.tls import create_site_server_context
 from secagg.protocol import messages
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_roster
@@ -22,6 +21,7 @@ from secagg.site.agent import SiteAgent
 from tests.protocol.membership_fixtures import Membership
 from tests.protocol.memory_run import MemoryCoordinator, create_update
 from tests.support.federations import create_small_federation
+from tests.support.tls_servers import serve_tls
 
 OTHER_SITES = [1, 2, 3]
 TIMEOUT_SECONDS = 60
@@ -77,13 +77,9 @@ class MockCoordinator:
         )
         await runner.setup()
         try:
-            port, context = (
-                self._node.config.listen_ports.site,
-                create_site_server_context(self._node),
-            )
-            await web.TCPSite(runner, "127.0.0.1", port, ssl_context=context).start()
-            await self.start_site()
-            yield self
+            async with serve_tls(self._node, runner.server, self._node.config.listen_ports.site):
+                await self.start_site()
+                yield self
         finally:
             await self.stop_site()
             await runner.cleanup()

@@ -7,10 +7,10 @@ from aiohttp import web
 
 from secagg.administration.client import ClusterClient
 from secagg.configuration import Genesis
-from secagg.identity.tls import create_site_server_context
 from secagg.protocol import wire
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.operations import ClusterStatus, OperatorCommand
+from tests.support.tls_servers import serve_tls
 
 
 class MockReplica:
@@ -99,8 +99,7 @@ async def serve_replicas(replicas):
             await runner.setup()
             stack.push_async_callback(runner.cleanup)
             port = replica.node.config.listen_ports.site
-            context = create_site_server_context(replica.node)
-            await web.TCPSite(runner, "127.0.0.1", port, ssl_context=context).start()
+            await stack.enter_async_context(serve_tls(replica.node, server, port))
         yield
 
 

@@ -15,10 +15,6 @@ logger = logging.getLogger(__name__)
 RELOAD_INTERVAL_SECONDS = 2.0
 
 
-def create_site_server_context(directory: NodeDirectory) -> ssl.SSLContext:
-    return _create_context(directory, directory.client_ca_path, is_server=True)
-
-
 def create_peer_server_context(directory: NodeDirectory) -> ssl.SSLContext:
     return _create_context(directory, directory.node_ca_path, is_server=True)
 
