@@ -171,7 +171,10 @@ class BlobStore:
             if compute_digest(data) != digest:
                 logger.error("blob %s is corrupt; it will be fetched from a peer", path)
                 # The damaged copy may be the last one, so it is kept for manual recovery.
-                path.replace(path.with_suffix(".corrupt"))
+                # Another process may have renamed it and stored a correct copy meanwhile.
+                with contextlib.suppress(FileNotFoundError):
+                    if path.stat().st_ino == status.st_ino:
+                        path.replace(path.with_suffix(".corrupt"))
                 return None
             if len(self._verified_at) >= MAX_VERIFICATION_COUNT:
                 self._verified_at.clear()
