@@ -120,3 +120,13 @@ def test_upload_phase_waits_out_congestion_in_a_longer_round(departure, expected
     round_.leader.presence.disconnect_site("other", LATE_SITE, departure, round_.now)
 
     assert round_.find_closing_time() == expected_time
+
+
+@pytest.mark.parametrize(("last_opened_at", "is_awaited"), [(5.0, True), (15.0, False)])
+def test_site_that_left_before_a_takeover_may_return_for_the_next_attempt(
+    last_opened_at, is_awaited
+):
+    presence = Presence(2.0, 10.0, is_takeover=True)
+    presence.await_returning_sites(last_opened_at, 20.0)
+
+    assert presence.is_awaited(7, 21.0) is is_awaited

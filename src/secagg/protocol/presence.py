@@ -51,6 +51,7 @@ class Presence:
         # A new leader has not heard of any site yet.
         grace = _GRACE_BY_DEPARTURE[Departure.LINK_LOST] if is_takeover else 0.0
         self._unknown_awaited_until = now + grace * silence_seconds
+        self._took_over_at = now if is_takeover else float("-inf")
         self._suspected_since: dict[str, float] = {}
         self._displaced_at: dict[int, float] = {}
         # The sites of the previous leader had the length of the election to notice its loss.
@@ -108,6 +109,9 @@ class Presence:
 
     def await_returning_sites(self, departed_since: float, now: float) -> None:
         """Give sites that left during the last attempt a moment to return for the new one."""
+        if self._took_over_at >= departed_since:  # Only the previous leader saw some of them leave.
+            until = max(self._unknown_awaited_until, now + self.silence_seconds)
+            self._unknown_awaited_until = until
         for index, departed_at in self._departed_at.items():
             if departed_at >= departed_since:
                 until = max(self._awaited_until[index], now + self.silence_seconds)
