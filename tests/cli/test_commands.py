@@ -92,7 +92,7 @@ def test_certificate_of_another_site_is_not_installed(tmp_path):
     ("command", "expected_message"),
     [
         ("site run federation --trainer a:b", "is a federation directory; pass a site"),
-        ("site run federation/operator --trainer a:b", "has role=operator"),
+        ("site run federation/operator --trainer a:b", "OU=operator, expected site"),
         ("site check federation/coordinators/replica-1 --trainer a:b", "is a node directory"),
         ("coordinator run federation/sites/site-1", "is a site or operator directory; pass a node"),
         ("coordinator request federation/authority", "has neither client.json nor node.json"),

@@ -80,15 +80,16 @@ def run_site(
     """Train in every attempt that samples this site."""
     from secagg import Site
     from secagg.administration.directories import require_site_directory
-    from secagg.identity.certificates import load_certificate, parse_subject
+    from secagg.identity.certificates import create_subject, load_certificate
 
     site = require_site_directory(directory)
     configure_logging(site.config.name, log_format=log_format, log_level=log_level)
     if site.certificate_path.exists():
-        role, _ = parse_subject(load_certificate(site.certificate_path).subject)
-        if role != "site":
+        subject = load_certificate(site.certificate_path).subject
+        if subject != create_subject("site", site.config.name):
             raise ConfigurationError(
-                f"the certificate in {directory} has role={role}; pass a site directory"
+                f"the certificate in {directory} is for {subject.rfc4514_string()}, expected "
+                f"site {site.config.name}; pass a site directory"
             )
     Site(site.path, proxy=proxy).run(load_trainer(trainer), until_version=until_version)
 
