@@ -29,7 +29,7 @@ def select_worker_count(directory: NodeDirectory) -> int:
     if config.worker_count is not None:
         return config.worker_count
     sharing_count = max(1, sum(item.host == config.address.host for item in config.replicas))
-    available_count = min(16, math.ceil(get_core_count() / (2 * sharing_count - 1)))
+    available_count = min(16, math.ceil(get_core_count() / (3 * sharing_count - 2)))
     if not directory.genesis_path.exists():
         return available_count
     genesis = decode(directory.genesis_path.read_bytes(), Genesis)
