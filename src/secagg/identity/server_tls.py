@@ -10,6 +10,7 @@ from secagg.errors import ConfigurationError
 
 logger = logging.getLogger(__name__)
 
+_MODE_ENABLE_PARTIAL_WRITE = 1
 _CIPHER_SUITES = b"TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256"
 
 
@@ -45,6 +46,7 @@ class ServerCredentials:
         context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
         context.set_session_id(b"secagg")
         context.set_mode(SSL.MODE_RELEASE_BUFFERS)
+        context.clear_mode(_MODE_ENABLE_PARTIAL_WRITE)  # One call then sends many records.
         directory = self._directory
         try:
             context.use_certificate_file(str(directory.certificate_path))

@@ -151,6 +151,10 @@ class TlsTransport(asyncio.Transport):
 
     def _send_unsent(self) -> bool:
         """Return False if the socket is full."""
+        # Uncorked, every 16 KiB record would be a segment of its own, and would wake the peer.
+        is_bulk = self._unsent_size > _RECORD_BYTES
+        if is_bulk:
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)
         try:
             while self._unsent:
                 size = self._tls.send(self._unsent[0])
@@ -163,6 +167,9 @@ class TlsTransport(asyncio.Transport):
             return False
         except SSL.Error as error:
             self._finish(ConnectionResetError(str(error)))
+        finally:
+            if is_bulk and not self._is_closed:
+                self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)
         return True
 
     def _continue_writing(self) -> None:
