@@ -17,6 +17,7 @@ from blake3 import blake3
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from xxhash import xxh3_128
 
 from secagg.protocol.descriptor import Descriptor, RunContext, RunKind
 from secagg.protocol.encoding import Encoding, UploadFormat
@@ -158,7 +159,7 @@ def create_reference_upload(added_seed, subtracted_seed, bundle):
         trailer += sign * int.from_bytes(read_keystream(seed, 2**46, 144), "little")
     body = vector.to_bytes(math.ceil(4 * width / 8), "little")
     body += (trailer % 2 ** (8 * 144)).to_bytes(144, "little") + bundle
-    return body + blake3(RUN + ENCODING_DIGEST + struct.pack("<I", POSITION) + body).digest()
+    return body + xxh3_128(RUN + ENCODING_DIGEST + struct.pack("<I", POSITION) + body).digest()
 
 
 @pytest.fixture(scope="module")

@@ -113,7 +113,8 @@ class _RunningSum:
                 continue
             upload = staging.get_upload(run, position)
             is_counted = position in self._members or position in self._foreign_members
-            if run.committed[position] or is_counted:
+            is_short = is_complete and upload.get_size() != self._format.get_upload_size(position)
+            if run.committed[position] or is_counted or is_short:
                 upload.delete()
             elif is_complete and len(positions) < _MAX_BATCH_COUNT:
                 positions.append(position)

@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
+import math
 import os
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
-import aiohttp
 from aiohttp import web
 
 from secagg.concurrency import run_until_first_returns, wait_for_event
@@ -21,6 +22,7 @@ from secagg.coordinator.http import (
 )
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.staging import StagedUpload
+from secagg.coordinator.upload_writer import UploadWriter
 from secagg.errors import SecaggError, UnavailableError
 from secagg.protocol.state import Phase
 from secagg.protocol.view import RunView
@@ -39,7 +41,7 @@ _MIN_READ_TIMEOUT_SECONDS = 10.0
 _VIEW_LAG_SECONDS = 1.0
 
 
-def _find_open_run(follower: Follower, run_digest: bytes) -> RunView | None:
+def find_open_run(follower: Follower, run_digest: bytes) -> RunView | None:
     run = follower.view.run if follower.view else None
     return run if run and run.step == (run_digest, Phase.UPLOAD) else None
 
@@ -52,41 +54,9 @@ async def get_open_run(follower: Follower, run_digest: bytes) -> RunView:
         return run is None or run.step in ((run_digest, Phase.KEYS), (run_digest, Phase.SHARES))
 
     await follower.changed.wait_until(lambda: not is_early(), _VIEW_LAG_SECONDS)
-    if (run := _find_open_run(follower, run_digest)) is None:
+    if (run := find_open_run(follower, run_digest)) is None:
         raise RequestError(ErrorCode.UPLOAD_CLOSED, "the run does not accept uploads")
     return run
-
-
-async def write_stream(
-    follower: Follower,
-    run: RunView,
-    upload: StagedUpload,
-    offset: int,
-    stream: aiohttp.StreamReader,
-    on_chunk: Callable[[bytes], None] = lambda chunk: None,
-) -> None:
-    stall_seconds = 2 * run.attempt.settings.silence_seconds
-    loop, descriptor = asyncio.get_running_loop(), upload.open_partial()
-    try:
-        if os.fstat(descriptor).st_size < offset:
-            raise RequestError(
-                ErrorCode.WRONG_OFFSET, f"offset={offset} is beyond the staged bytes"
-            )
-        checked_at = loop.time()
-        async with asyncio.timeout(stall_seconds) as timeout:
-            async for chunk in stream.iter_any():
-                on_chunk(chunk)
-                remaining = memoryview(chunk)
-                while remaining:
-                    written_size = os.pwrite(descriptor, remaining, offset)
-                    remaining, offset = remaining[written_size:], offset + written_size
-                if (now := loop.time()) > checked_at + 0.25:
-                    checked_at = now
-                    timeout.reschedule(now + stall_seconds)
-                    if _find_open_run(follower, run.run.digest) is None:
-                        raise RequestError(ErrorCode.UPLOAD_CLOSED, "the upload phase has closed")
-    finally:
-        os.close(descriptor)
 
 
 class Mirroring:
@@ -113,7 +83,9 @@ class Mirroring:
         get_content_length(request, run.upload_format.get_upload_size(position) - offset)
         is_needed = not (run.committed[position] or upload.complete_path.exists())
         if is_needed and offset <= (upload.get_size() or 0):
-            await write_stream(self._follower, run, upload, offset, request.content)
+            with UploadWriter(upload, offset) as writer:
+                is_open = functools.partial(find_open_run, self._follower, run.run.digest)
+                await writer.write_stream(request.content, run.attempt.settings, is_open)
         return create_response(upload.get_size() or 0)
 
     async def send_piece(self, request: web.Request) -> web.Response:
@@ -147,7 +119,7 @@ class Mirroring:
             await wait_for_event(has_ended, settings.heartbeat_seconds)
             is_last_pass, staged_size = has_ended.is_set(), upload.get_size() or 0
             elapsed_seconds = time.monotonic() - started_at
-            repeat_seconds = elapsed_seconds * size / max(1, staged_size - initial_size)
+            repeat_seconds = elapsed_seconds * size / ((staged_size - initial_size) or math.inf)
             seconds_left = run.attempt.upload_deadline - self._follower.clock.get_time()
             is_slow |= elapsed_seconds >= settings.heartbeat_seconds and (
                 repeat_seconds > _MIRRORED_FRACTION * seconds_left

@@ -5,6 +5,7 @@ stale connection, a mirror and a resumed upload, cannot conflict. Nothing here i
 file passed its digest check, which a restarted core repeats.
 """
 
+import contextlib
 import os
 import shutil
 from dataclasses import dataclass
@@ -17,6 +18,10 @@ from secagg.protocol.view import RunView
 class StagedUpload:
     partial_path: Path
     complete_path: Path
+
+    @property
+    def spare_directory(self) -> Path:
+        return self.partial_path.parent / "spare"
 
     def get_size(self) -> int | None:
         """Return None if the upload has no file."""
@@ -64,7 +69,8 @@ class Staging:
             names = sorted(os.listdir(self._get_run_directory(run)), reverse=True)
         except FileNotFoundError:
             return {}
-        return {int(name[:-5]): name.endswith(".done") for name in names}
+        upload_names = (name for name in names if name.endswith((".part", ".done")))
+        return {int(name[:-5]): name.endswith(".done") for name in upload_names}
 
     def has_room(self, run: RunView, upload_size: int, disk_fraction: float) -> bool:
         """Whether all staged uploads and one more fit in `disk_fraction` of the usable space."""
@@ -73,7 +79,12 @@ class Staging:
         free_size = shutil.disk_usage(self._directory).free
         if reserved_size <= disk_fraction * free_size:
             return True
-        staged_size = sum(self.get_upload(run, item).get_size() or 0 for item in positions)
+        sizes_by_inode = {}
+        for path in self._get_run_directory(run).rglob("*"):
+            with contextlib.suppress(FileNotFoundError):
+                status = path.stat()
+                sizes_by_inode[status.st_ino] = status.st_size
+        staged_size = sum(sizes_by_inode.values())
         return reserved_size <= (disk_fraction if positions else 1) * (free_size + staged_size)
 
     def delete_runs_before(self, sequence_number: int) -> None:

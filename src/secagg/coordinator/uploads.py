@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 from collections.abc import Callable
 
@@ -15,14 +16,15 @@ from secagg.coordinator.http import (
     parse_integer,
     read_body,
 )
-from secagg.coordinator.mirroring import Mirroring, get_open_run, write_stream
+from secagg.coordinator.mirroring import Mirroring, find_open_run, get_open_run
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.staging import StagedUpload
 from secagg.coordinator.upload_queue import UploadQueue
+from secagg.coordinator.upload_writer import UploadWriter
 from secagg.errors import UnavailableError
+from secagg.protocol.encoding import UPLOAD_DIGEST_BYTES
 from secagg.protocol.messages import MAX_PROBE_BYTES, UploadProgress
 from secagg.protocol.view import RunView
-from secagg.protocol.wire import DIGEST_BYTES
 from secagg.storage.blobs import map_file
 from secagg.transport.errors import ErrorCode, RequestError
 
@@ -34,7 +36,7 @@ _SLOW_UPLOAD_FRACTION = 0.1
 _QUEUE_FRACTION = 0.25
 """Of the upload window. After this, no upload waits for a core."""
 _MAX_QUEUE_SECONDS = 15.0
-_MIN_QUEUED_BYTES = 4 * 2**20
+_MIN_LARGE_BYTES = 4 * 2**20
 
 
 class UploadHandlers:
@@ -84,7 +86,7 @@ class UploadHandlers:
         staging, settings = self._services.staging, run.attempt.settings
         queue_until = run.attempt.opened_at + _QUEUE_FRACTION * settings.upload_window_seconds
         queue_seconds = queue_until - self._services.follower.clock.get_time()
-        if not is_urgent and size >= _MIN_QUEUED_BYTES and queue_seconds > 0:
+        if not is_urgent and size >= _MIN_LARGE_BYTES and queue_seconds > 0:
             try:
                 async with asyncio.timeout(min(queue_seconds, _MAX_QUEUE_SECONDS)):
                     await self._queue.wait_for_turn()
@@ -114,22 +116,24 @@ class UploadHandlers:
 
         def hash_chunk(chunk: bytes | memoryview) -> None:
             nonlocal hashed_size
-            split = max(0, size - DIGEST_BYTES - hashed_size)
+            split = max(0, size - UPLOAD_DIGEST_BYTES - hashed_size)
             hasher.update(memoryview(chunk)[:split])
             digest.extend(chunk[split:])
             hashed_size += len(chunk)
 
         if offset:
             await asyncio.to_thread(_hash_prefix, upload, offset, hash_chunk)
-        with self._queue.track_upload(), self._mirroring.watch_upload(run, position):
-            await write_stream(
-                self._services.follower, run, upload, offset, request.content, hash_chunk
-            )
-        if hasher.digest() != digest:
-            upload.partial_path.unlink(missing_ok=True)
-            raise RequestError(ErrorCode.BAD_REQUEST, "the upload does not match its digest")
-        with contextlib.suppress(FileNotFoundError):
-            os.replace(upload.partial_path, upload.complete_path)
+        is_open = functools.partial(find_open_run, self._services.follower, run.run.digest)
+        with (
+            self._queue.track_upload(),
+            self._mirroring.watch_upload(run, position),
+            UploadWriter(upload, offset, may_reuse_file=size >= _MIN_LARGE_BYTES) as writer,
+        ):
+            await writer.write_stream(request.content, run.attempt.settings, is_open, hash_chunk)
+            if hasher.digest() != digest:
+                writer.discard()
+                raise RequestError(ErrorCode.BAD_REQUEST, "the upload does not match its digest")
+            writer.mark_complete()
         await self._wake_accumulator()
         return web.Response()
 

@@ -3,6 +3,7 @@
 import struct
 
 from blake3 import blake3
+from xxhash import xxh3_128
 
 from secagg.errors import ProtocolError
 from secagg.protocol.descriptor import RunContext, RunKind
@@ -10,10 +11,11 @@ from secagg.protocol.kernel import SEED_BYTES, get_packed_size
 from secagg.protocol.model import Model
 from secagg.protocol.shares import get_bundle_size
 from secagg.protocol.trailer import TrailerFormat
-from secagg.protocol.wire import DIGEST_BYTES, Document, compute_digest, decode
+from secagg.protocol.wire import Document, compute_digest, decode
 
 MIN_STEP, MAX_STEP = 2.0**-960, 2.0**1000
 MIN_WIDTH_BITS = 8
+UPLOAD_DIGEST_BYTES = 16
 MAX_METRIC_COUNT = 32
 
 
@@ -51,17 +53,27 @@ class UploadFormat:
         return get_packed_size(self.word_count, self.get_width(position))
 
     def get_upload_size(self, position: int) -> int:
-        return self.get_vector_size(position) + self.trailer.size + self.bundle_size + DIGEST_BYTES
+        return (
+            self.get_vector_size(position)
+            + self.trailer.size
+            + self.bundle_size
+            + UPLOAD_DIGEST_BYTES
+        )
 
-    def create_hasher(self, position: int) -> blake3:
-        """The digest of an upload binds its run, encoding (and so its width) and sender."""
-        return blake3(self.run + self.encoding_digest + struct.pack("<I", position))
+    def create_hasher(self, position: int) -> xxh3_128:
+        """The digest of an upload binds its run, encoding (and so its width) and sender.
+
+        It detects accidents only: TLS authenticates the bytes, and their sender could upload
+        anything. A cryptographic hash would cost the coordinator a tenth of its CPU.
+        """
+        return xxh3_128(self.run + self.encoding_digest + struct.pack("<I", position))
 
     def is_upload_intact(self, position: int, upload: memoryview) -> bool:
         if len(upload) != self.get_upload_size(position):
             return False
-        digest = self.create_hasher(position).update(upload[:-DIGEST_BYTES]).digest()
-        return digest == upload[-DIGEST_BYTES:]
+        hasher = self.create_hasher(position)
+        hasher.update(upload[:-UPLOAD_DIGEST_BYTES])
+        return hasher.digest() == upload[-UPLOAD_DIGEST_BYTES:]
 
     def split_upload(
         self, position: int, upload: memoryview
@@ -72,7 +84,7 @@ class UploadFormat:
         return (
             upload[:trailer_start],
             upload[trailer_start:bundle_start],
-            upload[bundle_start:-DIGEST_BYTES],
+            upload[bundle_start:-UPLOAD_DIGEST_BYTES],
         )
 
 

@@ -147,4 +147,5 @@ class MaskedUpload:
             trailer = trailer_format.encode_update(self._update, checksum)
         ending = trailer_format.to_bytes(trailer_format.apply_masks(trailer, self._seeds))
         ending += self._bundle
-        return ending + self._hasher.update(ending).digest()
+        self._hasher.update(ending)
+        return ending + self._hasher.digest()
