@@ -11,7 +11,7 @@ counting a site twice or losing one that was told "committed". Consensus cannot 
 | --- | --- | --- |
 | Every upload, to one more replica | 48 GB (calculated) | Adds a second TLS send and receive for every byte; about twice the coordinator's CPU |
 | Nothing until the phase closes | 0.24 GB (calculated) | A lost node costs a third of the sites their whole upload, and nobody can be told "committed" early |
-| Running sums, as checkpoints | 80 MB for each checkpoint; one for at most 32 uploads or 7.5 s | Chosen |
+| Running sums, as checkpoints | 80 MB for each checkpoint; one for at most 32 uploads or 15 s | Chosen |
 
 Only the third was built; the first two fail on arithmetic. Slow uploads are the exception: they are
 mirrored as they arrive (`upload-mirroring.md`).

@@ -29,7 +29,7 @@ logger = logging.getLogger(__name__)
 _POLL_SECONDS = 0.25
 _MAX_BATCH_COUNT = 8
 _MIN_CHECKPOINT_SECONDS = 0.1
-_CHECKPOINT_BYTES_PER_SECOND = 8e6
+_CHECKPOINT_BYTES_PER_SECOND = 4e6
 """Checkpoints are spaced so that they replicate no more than this, unless the leader hurries."""
 _MAX_UNCOMMITTED_BYTES_FACTOR = 32
 _MIN_UNCOMMITTED_BYTES = 2**30
@@ -148,7 +148,7 @@ class _RunningSum:
             return 0.0
         interval_seconds = min(
             max(size / _CHECKPOINT_BYTES_PER_SECOND, _MIN_CHECKPOINT_SECONDS),
-            self.run.attempt.settings.silence_seconds / 2,
+            self.run.attempt.settings.silence_seconds,
         )
         return self._uncommitted_since + interval_seconds - time.monotonic()
 
