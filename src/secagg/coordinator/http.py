@@ -26,6 +26,8 @@ HANDLER_OPTIONS: dict[str, Any] = {
     "read_bufsize": CHUNK_BYTES,
 }
 _BODY_TIMEOUT_SECONDS = 60.0
+_RESPONSE_CHUNK_BYTES = 2**20
+"""The server's transport does not copy a chunk, so a large one only saves calls."""
 
 
 @web.middleware
@@ -132,7 +134,7 @@ async def send_bytes(request: web.Request, data: BytesLike) -> web.StreamRespons
     if request.method == "HEAD":  # `web.get` routes it here, and `write` would send a body.
         return response
     await response.prepare(request)
-    async for chunk in iterate_chunks(memoryview(data)[start:stop]):
+    async for chunk in iterate_chunks(memoryview(data)[start:stop], _RESPONSE_CHUNK_BYTES):
         await response.write(chunk)
         await asyncio.sleep(0)  # A fast reader never blocks the write; let control messages pass.
     return response

@@ -68,10 +68,10 @@ async def read_limited(stream: aiohttp.StreamReader, max_bytes: int) -> bytes:
     return b"".join(chunks)
 
 
-async def iterate_chunks(data: BytesLike) -> AsyncIterator[BytesLike]:
+async def iterate_chunks(data: BytesLike, size: int = CHUNK_BYTES) -> AsyncIterator[BytesLike]:
     view = memoryview(data)
-    for start in range(0, len(view), CHUNK_BYTES):
-        yield view[start : start + CHUNK_BYTES]
+    for start in range(0, len(view), size):
+        yield view[start : start + size]
 
 
 async def _limit_write_time(
