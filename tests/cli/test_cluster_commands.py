@@ -9,10 +9,14 @@ from pathlib import Path
 import numpy as np
 import psutil
 import pytest
+from msgspec.structs import replace
 from safetensors.numpy import load_file, save_file
 
+from secagg.administration.client import ClusterClient
 from secagg.administration.directories import FederationDirectory
+from secagg.cli.session import run_with_client
 from secagg.cluster.status import read_supervisor_status
+from secagg.protocol.operations import ChangeSettings
 from tests.support.commands import COMMAND, read_error_output, read_json_output, run_command
 from tests.support.replica_group import has_exited, wait_until
 
@@ -220,5 +224,29 @@ def test_status_warns_while_roster_cannot_fill_sample(start_command):
     run_command("authority", "sync", "federation")
     (warning,) = wait_for_status(lambda report: report["enrolled_site_count"] == 3)["warnings"]
     assert "sample_size=4 exceeds the 3 sites" in warning
+    cluster.terminate()
+    cluster.wait()
+
+
+def test_running_site_reloads_renewed_certificate(start_command):
+    run_command(*INIT, "--sites", 3, "--replicas", 1)
+    with (log_path := Path("site.log")).open("w") as log_file:
+        arguments = ("site", "run", "federation/sites/site-1", "--trainer", "trainer:train")
+        start_command(*arguments, stderr=log_file)
+    wait_until(lambda: "no node is reachable" in log_path.read_text(), "the site runs")
+    run_command("authority", "renew", "federation", "--site", "site-1")
+    wait_until(lambda: "reloaded certificate" in log_path.read_text(), "the site reloads it")
+
+
+def test_settings_change_from_stale_status_keeps_other_keys(start_command):
+    run_command(*INIT, "--sites", 3, "--replicas", 1)
+    cluster = start_command("cluster", "up", "federation")
+    wait_for_status(lambda report: True)
+    stale_settings = run_with_client(Path("federation"), 60, ClusterClient.get_status).settings
+    run_command("pause", "federation")
+    command = ChangeSettings(replace(stale_settings, modulus_bits=24), ("modulus_bits",))
+    run_with_client(Path("federation"), 60, lambda client: client.send_command(command))
+    settings = read_json_output("settings", "show", "federation")
+    assert (settings["paused"], settings["modulus_bits"]) == (True, 24)
     cluster.terminate()
     cluster.wait()

@@ -60,6 +60,7 @@ def test_status_without_cluster_reports_nodes_and_fails(tmp_path):
     create_small_federation(tmp_path / "federation")
     report = read_json_output("status", "federation", "--timeout", 0.1, expected_exit_code=1)
     assert report["leader"] is None and "secagg cluster up" in report["error"]
+    assert report["error"].endswith("is unavailable: Connection refused")
     assert [(node["name"], node["state"]) for node in report["nodes"]] == [
         ("replica-1", "unreachable")
     ]

@@ -1,3 +1,4 @@
+import asyncio
 import dataclasses
 import shutil
 import threading
@@ -14,6 +15,7 @@ from secagg.identity.issuance import decode_request, encode_request
 from secagg.protocol.settings import Settings
 from secagg.site.check import judge_deadline
 from secagg.site.deadline_estimate import DeadlineEstimate
+from secagg.site.guard import open_guard
 from tests.support.commands import read_json_output, run_command
 from tests.support.federations import create_small_federation
 from tests.support.site_runs import list_site_paths, run_sites, run_small_cluster
@@ -165,3 +167,11 @@ def test_judge_deadline(download_mbps, upload_mbps, training_seconds, outcome, e
     finding = judge_deadline(estimate, training_seconds)
     assert finding.outcome == outcome
     assert expected_text in f"{finding.detail} {finding.remedy}"
+
+
+def test_check_fails_if_cluster_lacks_seen_version(tmp_path):
+    with run_small_cluster(tmp_path / "federation", MODEL) as federation:
+        path = list_site_paths(federation)[0]
+        with open_guard(path / "data") as guard:
+            asyncio.run(guard.store_version(2, bytes(32)))
+        assert "accept-loss" in run_check(path, expected_exit_code=1)["cluster"]["remedy"]

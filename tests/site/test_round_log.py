@@ -37,3 +37,11 @@ def test_round_log_states_outcome_of_main_run_once(state, expected_line, caplog)
     assert sampled == "attempt 7: sampled on version 2, upload due in 570 s"
     assert version == "the newest version is 2"
     assert outcome.startswith(f"attempt 7: {expected_line}")
+
+
+def test_cycling_through_nodes_logs_each_once(caplog):
+    caplog.set_level(logging.INFO)
+    log = RoundLog(None)
+    for name in ["replica-1", "replica-2"] * 5:
+        log.on_connected(name)
+    assert caplog.messages == ["connected to replica-1", "connected to replica-2"]

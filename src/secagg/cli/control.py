@@ -33,7 +33,8 @@ def _change_settings(directory: Path, values: Mapping[str, Any], timeout_seconds
 
     async def send_change(client: "ClusterClient") -> None:
         status = await client.get_status()
-        await client.send_command(ChangeSettings(apply_settings(status.settings, values)))
+        settings = apply_settings(status.settings, values)
+        await client.send_command(ChangeSettings(settings, tuple(values)))
 
     run_with_client(directory, timeout_seconds, send_change)
 

@@ -114,7 +114,7 @@ def request_certificate(
 
 @app.command("install")
 def install_certificate(directory: SitePath, certificate: CertificatePath) -> None:
-    """Install a first or a renewed certificate."""
+    """Install a first or a renewed certificate. A running site needs no restart."""
     from secagg.administration.directories import require_site_directory
 
     install_and_report(require_site_directory(directory), certificate)

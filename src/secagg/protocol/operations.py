@@ -58,6 +58,8 @@ class ChangeSettings(Command, frozen=True):
     """Takes effect from the next attempt."""
 
     settings: Settings
+    keys: tuple[str, ...] | None = None
+    """The fields to change, so that a concurrent change of the others is kept. None is all."""
 
 
 class ChangeMembership(Command, frozen=True):

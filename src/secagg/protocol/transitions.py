@@ -354,7 +354,12 @@ def _end_attempt(state: ClusterState, record: AttemptRecord, records: dict[str, 
 def apply_command(view: StateView, command: OperatorCommand) -> Proposal:
     match command:
         case ChangeSettings():
-            return Proposal(replace(view.state, settings=command.settings))
+            changes = {
+                key: getattr(command.settings, key)
+                for key in Settings.__struct_fields__
+                if command.keys is None or key in command.keys
+            }
+            return Proposal(replace(view.state, settings=replace(view.state.settings, **changes)))
         case AllowRetry():
             return Proposal(replace(view.state, revealed_sets=(), abort_count=1))
         case ChangeMembership():

@@ -7,6 +7,7 @@ import logging
 from secagg.concurrency import run_until_first_returns
 from secagg.configuration import ClientDirectory
 from secagg.errors import ProtocolError
+from secagg.identity.tls import reload_certificates_forever
 from secagg.protocol.messages import Report
 from secagg.site.connection import Connection, create_socket
 from secagg.site.downloads import Downloader
@@ -52,6 +53,7 @@ class SiteAgent:
                 await run_until_first_returns(
                     self._connection.run(),
                     self._runs.run(),
+                    reload_certificates_forever(self._directory, [client.ssl_context]),
                     self._uploader.probe_when_sampled(),
                     self._follow_head(until_version),
                 )

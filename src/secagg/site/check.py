@@ -24,6 +24,7 @@ from secagg.protocol.model import Model
 from secagg.protocol.operations import ClusterStatus
 from secagg.protocol.wire import decode
 from secagg.site.deadline_estimate import DeadlineEstimate
+from secagg.site.guard import Guard
 from secagg.site.link_measurement import fetch_model, measure_upload_rate
 from secagg.site.training import TrainContext, Trainer, TrainerRunner
 from secagg.transport.client import NodeClient
@@ -106,6 +107,8 @@ class SiteCheck:
     async def _check_nodes(self, client: NodeClient) -> tuple[Endpoint, Manifest]:
         """Return the node with the newest head, and the lowest latency among those."""
         heads: list[tuple[Manifest, float, Endpoint]] = []
+        # Read first, because a running site may advance while the nodes are asked.
+        seen_version = Guard(self.directory.data_directory / "guard.bin").state.version
 
         async def check_node(endpoint: Endpoint) -> tuple[str, str | None]:
             proxy, started_at = select_proxy(endpoint, self.proxy), time.monotonic()
@@ -127,6 +130,10 @@ class SiteCheck:
         if not heads:
             raise _CheckFailedError("cluster", "no node answers", "apply the remedies above")
         head, _, endpoint = min(heads, key=lambda item: (-item[0].version, item[1]))
+        if head.version < seen_version:
+            detail = f"the nodes have version {head.version}, but this site has seen {seen_version}"
+            remedy = "tell the operator; if versions were lost, run `secagg accept-loss`"
+            raise _CheckFailedError("cluster", detail, remedy)
         return endpoint, head
 
     async def _check_leader(self, client: NodeClient, endpoint: Endpoint) -> ClusterStatus:

@@ -292,7 +292,8 @@ class Connection:
         if status.head_version < self._guard.state.version:
             raise UnavailableError(
                 f"{self._endpoint.name} is behind: it has version {status.head_version}, and this "
-                f"site has seen version {self._guard.state.version}"
+                f"site has seen version {self._guard.state.version}; if the operator confirms "
+                "that versions were lost, run `secagg accept-loss`"
             )
         previous, self.status = self.status, status
         self._suspected_at.update(dict.fromkeys(self._absent_names, time.monotonic()))

@@ -22,6 +22,8 @@ class RoundLog(SiteObserver):
     def __init__(self, produce_update: UpdateProducer) -> None:
         self._produce_update = produce_update
         self._node_name: str | None = None
+        self._logged_node_names: set[str] = set()
+        """Since the last new version, so that a site that cycles through the nodes logs little."""
         self._head_version = -1
         self._attempt = -1
         self._main_run: bytes | None = None
@@ -41,8 +43,9 @@ class RoundLog(SiteObserver):
         return update
 
     def on_connected(self, node_name: str) -> None:
-        if node_name != self._node_name:
+        if node_name != self._node_name and node_name not in self._logged_node_names:
             self._node_name = node_name
+            self._logged_node_names.add(node_name)
             logger.info("connected to %s", node_name)
 
     def on_received(self, message: NodeMessage) -> None:
@@ -82,4 +85,5 @@ class RoundLog(SiteObserver):
             self._main_run = None
         if status.head_version > self._head_version:
             self._head_version = status.head_version
+            self._logged_node_names.clear()
             logger.info("the newest version is %d", status.head_version)

@@ -49,8 +49,8 @@ class TrainedUpdate:
     def __init__(self, base: Model, result: TrainResult) -> None:
         if not isinstance(result, TrainResult) or not isinstance(result.model, Mapping):
             raise InvalidResultError(
-                f"trainer returned {type(result).__name__}, expected a TrainResult whose model "
-                "maps tensor names to arrays"
+                f"trainer returned {type(result).__name__}, expected "
+                "secagg.TrainResult(model, sample_count), where model maps tensor names to arrays"
             )
         names = {tensor.name for tensor in base.tensors}
         if result.model.keys() != names:
@@ -113,7 +113,8 @@ def _flatten_tensor(tensor: Tensor, trained: Any) -> NDArray[Any]:
     except (TypeError, ValueError, RuntimeError):
         raise InvalidResultError(
             f"tensor {tensor.name!r} has type {type(trained).__name__}, "
-            "which does not convert to a NumPy array"
+            "which does not convert to a NumPy array; for PyTorch, return tensor.detach().cpu() "
+            "or use secagg.adapters.pytorch.create_trainer"
         ) from None
     if values.shape != tensor.shape:
         raise InvalidResultError(

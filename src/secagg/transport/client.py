@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 import socket
 import ssl
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterator, Mapping
@@ -44,17 +45,33 @@ class _ErrorBody(msgspec.Struct):
     message: str
 
 
+def _describe_network_error(error: Exception) -> str:
+    if isinstance(error, aiohttp.ClientResponseError):
+        return f"HTTP status {error.status}"  # Its text holds the proxy URL with the password.
+    if isinstance(error, aiohttp.ClientConnectorCertificateError):
+        return str(error.certificate_error)
+    if isinstance(error, aiohttp.ClientConnectorDNSError):
+        return f"cannot resolve {error.host}: {error.strerror}"
+    if isinstance(error, aiohttp.ClientConnectorError):
+        cause = error.os_error
+        # asyncio replaces strerror with the socket address. An SSLError's errno is OpenSSL's.
+        has_errno = not isinstance(cause, ssl.SSLError)
+        text = os.strerror(cause.errno) if has_errno and cause.errno else str(cause)
+        prefix = "cannot connect to the proxy: " * isinstance(
+            error, aiohttp.ClientProxyConnectionError
+        )
+        return prefix + (text or type(cause).__name__)
+    return str(error) or type(error).__name__
+
+
 @contextlib.contextmanager
 def translate_network_errors(endpoint: Endpoint) -> Iterator[None]:
     try:
         yield
     except (aiohttp.ClientError, TimeoutError, ConnectionError, ssl.SSLError) as error:
-        # A proxy error's text would hold the proxy URL with its password.
-        is_response = isinstance(error, aiohttp.ClientResponseError)
-        cause = f"HTTP status {error.status}" if is_response else str(error)  # type: ignore[union-attr]
         raise UnavailableError(
             f"{endpoint.name} at {endpoint.host}:{endpoint.port} is unavailable: "
-            f"{cause or type(error).__name__}"
+            f"{_describe_network_error(error)}"
         ) from None
 
 
