@@ -1,6 +1,7 @@
 """A process's links to the replicas, and its view of the newest committed state."""
 
 import asyncio
+import ctypes
 import gc
 import logging
 import time
@@ -42,9 +43,12 @@ _GARBAGE_COLLECTION_SECONDS = 20.0
 
 async def _collect_garbage_forever() -> NoReturn:
     """Python schedules collections by object count, so cycles would pin old views and blobs."""
+    trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", None)  # Only glibc has and needs it.
     while True:
         await asyncio.sleep(_GARBAGE_COLLECTION_SECONDS)
         gc.collect()
+        if trim_heap is not None:
+            trim_heap(0)
 
 
 @dataclass(eq=False)
