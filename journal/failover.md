@@ -1,0 +1,67 @@
+# Failover without an abort or a cut-off
+
+## Problem
+
+Losing a minority of replicas must cost time only. Safety comes from the compare-and-swap, and no run of the
+fault matrix broke P1 to P5. Liveness did fail: the first run of 60 cells at `round_seconds = 8`, where the
+upload deadline is at 4.8 s and a setup phase has 0.96 s, passed 51. Two of the nine failures were a race in the
+simulator's snapshots; the rest cut off up to 6 of 20 live sites or aborted. All runs shared a 32-core machine with a load
+average of 60 to 170.
+
+## What was changed
+
+The first three rows were measured together (56 of the 60 cells passed; two failures were the first-boot bug below), and so were
+the others (60 of 60). They were not measured one by one. Times are computed from the timeouts of an 8 s round.
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| Partition: a third of the sites cut off, or an abort | The isolated node kept its sites for 3.9 s, or 5.2 s if it led, because it could not tell a partition from an election | Every replica sends heartbeats. A process that hears neither a remote leader nor a majority releases its sites after 1.5 s |
+| Pause: sites cut off in the *next* round | An idle site allowed three idle heartbeat intervals (6 s) for a reply | It sends as rarely, but expects a reply as soon as an active site does |
+| Pause in keys or shares | The phase's deadline passed before the sites could move | A phase stays open for the sites of a silent link, if the later phases keep their time |
+| A restarted site cut off | Its first choice was the paused node, with a timeout of 15 s | Connections are hedged across nodes |
+| Four sites missed the keys, then too few members were left | Pauses too short to be noticed added up | A setup phase stays open while answers arrive |
+| Abort at the upload deadline with 3.2 s unused | The reserve was only for a failover during unmasking | Half of it may go to a failover, or to reaching `min_survivors` |
+
+One more cut-off appeared only after these changes: a site vanished, the leader failed, and the site returned just after the
+next attempt opened. The new leader had never seen it leave, so it did not wait. It now waits one `silence_seconds` for unknown
+sites in the attempt after a takeover.
+
+A floor of a few `silence_seconds` for the setup phases was considered and not built: two silent dropouts would
+use up the whole window of an 8 s round. The extensions apply only where there is evidence of a node's failure or of progress.
+
+On separate machines with a saturated link, live sites were dropped as `disconnected` 5 s into a window of 34 s. Raising
+`silence_seconds` would also have slowed every failover. Instead a site tolerates up to 2 s without a reply, and the upload
+phase waits up to 6 s for a lost connection. Packet loss is the inferred cause; the simulator does not model it.
+
+## Disks and processes
+
+- **A wrong version was published.** Sixteen bytes changed in the leader's file of the base model during a round went into
+  the next version (error 0.78), because the file is mapped and was verified only when loaded. The checksum covers the
+  updates, not the base. The base is now hashed again after decoding, beside replication. A private copy would cost the
+  model's size in memory and a copy on the critical path.
+- **A leader with a full disk stalled in the reveal phase**, since fetching a partial sum wrote it to disk first. Stepping down
+  would need a test of the disk that predicts a large write. It now keeps such blobs in memory, and the other replicas form the majority.
+- **A stopped child** keeps its locks and its share of the port. The supervisor replaces one that it sees stopped for 1 s.
+  A process that hangs without being stopped is not detected.
+- **One broken path** between two replicas would make them claim leadership in turn. A replica now does not claim while
+  the leader and its followers form a majority. The first version compared epochs with `>=`, which is true for epoch 0, and hung a first boot
+  whenever the links came up before the claim.
+- **A dropped cancellation** is the suspected cause of one run in which a node committed no upload for three attempts. It was
+  not reproduced. Retry loops now end when their task is being cancelled, and cancellations repeat.
+
+## Memory
+
+Three soaks of 1,000 versions with 95 to 99 faults had no violation. The first had two aborts for a change of update scale; the others
+had no abort and no cut-off. Open files stayed flat, and every replica ended with exactly the versions and the roster.
+Resident memory of the three Python processes of the replica that is never killed, as the median of each quarter:
+
+| Variant | MiB | Growth from the second quarter |
+| --- | --- | --- |
+| No periodic collection (earlier TLS server, data on disk) | 288, 324, 348, 371 | 47 |
+| `gc.collect` every 20 s (data on tmpfs) | 256, 275, 285, 296 | 21 |
+| The same and `malloc_trim` (data on tmpfs) | 254, 268, 271, 278 | 10.1 |
+
+Python starts a full collection by object count, so reference cycles kept old views and blob mappings. A collection took 8 to 36 ms.
+The last variant is the product, and it still misses the soak's limit of 10 MiB. Over 450 rounds without faults, a process
+grew by 1 to 2 MiB after trimming, in steps. Under faults, free heap space grew faster than used space, which suggests
+fragmentation by the buffers of short-lived connections. That it levels off has not been shown.
