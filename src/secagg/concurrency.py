@@ -5,7 +5,7 @@ import contextlib
 import logging
 import time
 from collections.abc import Awaitable, Callable, Coroutine
-from typing import Any, NoReturn, TypeVar
+from typing import Any, NoReturn, TypeVar, assert_never
 
 from secagg.errors import UnavailableError
 
@@ -66,6 +66,16 @@ async def run_until_first_returns(*coroutines: Coroutine[Any, Any, ResultT]) -> 
         return next(task for task in tasks if task in done).result()
     finally:
         await _cancel_tasks(tasks)
+
+
+async def run_until_first_raises(*coroutines: Coroutine[Any, Any, NoReturn]) -> NoReturn:
+    """Like `run_until_first_returns`, for coroutines that never return."""
+    assert_never(await run_until_first_returns(*coroutines))
+
+
+async def wait_until_cancelled() -> NoReturn:
+    while True:
+        await asyncio.Future()
 
 
 async def _cancel_tasks(tasks: list[asyncio.Task[ResultT]]) -> None:

@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 
 from secagg.cluster.etcd_process import get_peer_url
+from secagg.concurrency import wait_until_cancelled
 from secagg.configuration import NodeConfig
 from secagg.errors import UnavailableError
 from secagg.storage.etcd_gateway import EtcdError, EtcdGateway, Reply
@@ -73,7 +74,7 @@ async def wait_for_lost_announcement(gateway: EtcdGateway, etcd_directory: Path)
     await asyncio.sleep(ANNOUNCEMENT_TIMEOUT_SECONDS)
     with contextlib.suppress(UnavailableError):
         await gateway.get_status(ANNOUNCEMENT_TIMEOUT_SECONDS)
-        await asyncio.Event().wait()
+        await wait_until_cancelled()
 
 
 async def promote_learner(gateway: EtcdGateway, learner_id: int) -> None:

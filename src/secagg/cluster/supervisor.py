@@ -10,7 +10,7 @@ from secagg.cluster.guarded_disk import lock_node_directory
 from secagg.cluster.member import ReplicaMember
 from secagg.cluster.processes import run_child
 from secagg.cluster.status import StatusWriter, SupervisorState
-from secagg.concurrency import run_until_first_returns
+from secagg.concurrency import run_until_first_returns, wait_until_cancelled
 from secagg.configuration import NodeDirectory
 
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
@@ -36,7 +36,7 @@ async def run_supervisor(
     async def run_children() -> None:
         status.set_status(SupervisorState.SERVING)
         await run_until_first_returns(
-            asyncio.Event().wait(), *(run_child(*child) for child in child_commands.items())
+            wait_until_cancelled(), *(run_child(*child) for child in child_commands.items())
         )
 
     loop = asyncio.get_running_loop()

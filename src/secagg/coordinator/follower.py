@@ -11,7 +11,12 @@ from typing import NoReturn
 
 import aiohttp
 
-from secagg.concurrency import Notifier, repeat_forever, run_until_first_returns
+from secagg.concurrency import (
+    Notifier,
+    repeat_forever,
+    run_until_first_raises,
+    run_until_first_returns,
+)
 from secagg.configuration import NodeAddress
 from secagg.coordinator.clock import ClusterClock
 from secagg.coordinator.link_messages import (
@@ -117,12 +122,11 @@ class Follower:
                 link.should_send.set()
 
     async def run(self) -> NoReturn:
-        await run_until_first_returns(
+        await run_until_first_raises(
             repeat_forever(self._load_next_view, 0.0),
             _collect_garbage_forever(),
             *(self._keep_link(replica) for replica in self._peers.config.replicas),
         )
-        raise AssertionError
 
     async def _load_next_view(self) -> None:
         await self.changed.wait_until(

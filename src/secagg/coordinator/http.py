@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable, Iterable
-from typing import Any, NoReturn
+from typing import Any, NoReturn, cast
 
 import aiohttp
 from aiohttp import web
@@ -62,8 +62,7 @@ async def serve_forever(
     application.add_routes(routes)
     runner = web.AppRunner(application, handler_cancellation=True, **HANDLER_OPTIONS)
     await runner.setup()
-    if (server := runner.server) is None:
-        raise AssertionError
+    server = cast(web.Server, runner.server)  # It is None only before `setup`.
     try:
         listener = create_listener(host, port)
     except OSError as error:

@@ -11,7 +11,7 @@ from typing import NoReturn
 
 from aiohttp import web
 
-from secagg.concurrency import repeat_forever, run_until_first_returns
+from secagg.concurrency import repeat_forever, run_until_first_raises, run_until_first_returns
 from secagg.configuration import Genesis
 from secagg.coordinator.driver import Driver
 from secagg.coordinator.http import create_response, parse_integer, read_body
@@ -79,12 +79,11 @@ class Leadership:
         return create_response(await self._get_driver().commit_checkpoint(checkpoint))
 
     async def run(self) -> NoReturn:
-        await run_until_first_returns(
+        await run_until_first_raises(
             self._tick_forever(),
             self._announce_followed_epoch(),
             repeat_forever(self._stand_for_election, 0.02),
         )
-        raise AssertionError
 
     async def _tick_forever(self) -> NoReturn:
         while True:

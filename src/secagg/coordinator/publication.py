@@ -102,8 +102,7 @@ class Publication:
         self._started_at_by_step[step] = time.monotonic()
 
     async def _unmask(self, job: UnmaskJob) -> Outcome:
-        if (run := job.view.run) is None:
-            raise AssertionError
+        run = job.run
         await self._enter_step(run, "restore")
         secrets = await asyncio.to_thread(
             restore_secrets, run.context, self.statement, run.reveal_tables, job.reveals

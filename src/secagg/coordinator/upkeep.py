@@ -12,7 +12,11 @@ from collections import deque
 from collections.abc import AsyncIterator
 from typing import NoReturn
 
-from secagg.concurrency import repeat_forever, retry_until_available, run_until_first_returns
+from secagg.concurrency import (
+    repeat_forever,
+    retry_until_available,
+    run_until_first_raises,
+)
 from secagg.coordinator.queries import MAX_PAGE_SIZE
 from secagg.coordinator.services import NodeServices
 from secagg.errors import UnavailableError
@@ -52,8 +56,7 @@ class BlobUpkeep:
         if self._services.config.is_replica:
             loops += [self._repair_forever(), repeat_forever(self._scrub_versions, 5.0)]
             loops.append(self._sweep_forever())
-        await run_until_first_returns(*loops)
-        raise AssertionError
+        await run_until_first_raises(*loops)
 
     def _get_state(self) -> ClusterState:
         if self._follower.view is None:

@@ -8,7 +8,7 @@ from safetensors.numpy import load_file
 from secagg import forecaster
 from secagg.administration.client import ClusterClient
 from secagg.administration.provisioning import create_federation, create_numbered_rows
-from secagg.concurrency import run_until_first_returns
+from secagg.concurrency import run_until_first_returns, wait_until_cancelled
 from secagg.demo.display import Display
 from secagg.demo.oracle import MAX_RELATIVE_ERROR, OracleMismatchError, verify_average
 from secagg.demo.sites import SiteGroup
@@ -125,8 +125,7 @@ class _Demo:
             self._display.print_event(f"{successor} is the leader; restarting {name}", "yellow")
             self.cluster.start_nodes(name)
         self._sites.release_sites()
-        await asyncio.Future()
-        raise AssertionError
+        await wait_until_cancelled()
 
     async def _wait_for_version(self, version: int) -> None:
         if not await self._sites.changed.wait_until(

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from secagg.administration.directories import FederationDirectory
-from secagg.concurrency import Notifier, run_until_first_returns
+from secagg.concurrency import Notifier, run_until_first_returns, wait_until_cancelled
 from secagg.demo.oracle import PlaintextUpdate
 from secagg.forecaster import Model, SiteData, train_model
 from secagg.protocol import messages, wire
@@ -129,7 +129,7 @@ class _DropoutObserver(SiteObserver):
 
     async def before_send(self, message: messages.SiteMessage) -> None:
         if self.is_lost.is_set():
-            await asyncio.Future()  # The group cancels the agent.
+            await wait_until_cancelled()  # The group cancels the agent.
 
     async def before_upload_chunk(self, run: bytes, offset: int, size: int) -> None:
         if run == self._main_run:

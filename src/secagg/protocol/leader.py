@@ -27,7 +27,7 @@ from secagg.protocol.presence import Presence
 from secagg.protocol.scheduling import Scheduler, draw_sample, find_retry_conflict
 from secagg.protocol.state import Phase
 from secagg.protocol.transitions import Proposal
-from secagg.protocol.view import StateView
+from secagg.protocol.view import RunView, StateView
 from secagg.protocol.wire import Flags, encode, list_positions, pack_indexes, pack_positions
 
 _SETUP_PHASE_FRACTION = 0.2
@@ -46,6 +46,7 @@ class UnmaskJob:
     """Enough members have revealed. The caller unmasks, then publishes or aborts."""
 
     view: StateView
+    run: RunView
     reveals: dict[int, bytes] = field(repr=False)
     """By member index."""
     largest_values: list[float]
@@ -270,6 +271,7 @@ class Leader:
         reports = map(self.presence.get_report, self.view.next_sample.union(view.context.sample))
         return UnmaskJob(
             self.view,
+            view,
             {index: answer.shares for index, answer in reveals.items()},
             self._get_largest_values(),
             has_slow_downloads(reports, view.attempt.settings, len(view.base_model.data)),

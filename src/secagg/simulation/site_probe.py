@@ -4,6 +4,7 @@ import asyncio
 from dataclasses import dataclass, field
 from typing import Protocol
 
+from secagg.concurrency import wait_until_cancelled
 from secagg.protocol import messages
 from secagg.protocol.manifest import Manifest, Statement
 from secagg.simulation import history as events
@@ -204,4 +205,4 @@ class SiteProbe(SiteObserver):
 
     async def _block_if_vanished(self) -> None:
         if self.vanished.done():
-            await asyncio.Future()  # The host cancels the agent.
+            await wait_until_cancelled()  # The host cancels the agent.

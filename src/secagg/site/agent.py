@@ -4,7 +4,7 @@ import asyncio
 import functools
 import logging
 
-from secagg.concurrency import run_until_first_returns
+from secagg.concurrency import run_until_first_returns, wait_until_cancelled
 from secagg.configuration import ClientDirectory
 from secagg.errors import ProtocolError
 from secagg.identity.tls import reload_certificates_forever
@@ -113,7 +113,7 @@ class SiteAgent:
                     if until_version is not None and version >= until_version:
                         return True
                     await self._downloader.fetch_version(manifests)
-                    await asyncio.Event().wait()
+                    await wait_until_cancelled()
                 except (ProtocolError, RequestError, OSError) as error:
                     logger.error("cannot accept version %d: %s", version, error)
                     if not isinstance(error, OSError):

@@ -5,7 +5,7 @@ import logging
 from dataclasses import dataclass
 from typing import NoReturn
 
-from secagg.concurrency import run_until_first_returns
+from secagg.concurrency import run_until_first_raises, run_until_first_returns
 from secagg.configuration import ClientDirectory
 from secagg.errors import ProtocolError, SecaggError
 from secagg.identity.certificates import load_identity_key
@@ -92,8 +92,7 @@ class RunHandler:
 
     async def run(self) -> NoReturn:
         try:
-            await run_until_first_returns(self._answer_requests(), self._release_old_updates())
-            raise AssertionError
+            await run_until_first_raises(self._answer_requests(), self._release_old_updates())
         finally:
             self._leave_run()
             self._updates.discard_update()

@@ -8,7 +8,7 @@ import time
 from collections.abc import AsyncIterator
 from typing import NoReturn
 
-from secagg.concurrency import wait_for_event
+from secagg.concurrency import wait_for_event, wait_until_cancelled
 from secagg.errors import ProtocolError, UnavailableError
 from secagg.protocol.masking import MaskedUpload
 from secagg.protocol.messages import MAX_PROBE_BYTES, Endpoint, UploadProgress
@@ -50,8 +50,7 @@ class Uploader:
             with contextlib.suppress(RequestError, ProtocolError):
                 await self._measure_rate(status.model_bytes, status.round_seconds)
         self._has_probed.set()
-        await asyncio.Event().wait()
-        raise AssertionError
+        await wait_until_cancelled()
 
     async def _measure_rate(self, model_bytes: int, round_seconds: float) -> None:
         """Keep the best times, because a stall can only make a request look slower.
