@@ -17,7 +17,7 @@ from secagg.site.observer import SiteObserver
 from secagg.site.runs import RunHandler
 from secagg.site.training import UpdateProducer
 from secagg.site.update_source import UpdateSource
-from secagg.site.uploads import Uploader
+from secagg.site.uplink import UplinkEstimator
 from secagg.site.verification import VerificationCache
 from secagg.site.versions import VersionTracker
 from secagg.transport.client import NodeClient, SocketFactory
@@ -54,7 +54,7 @@ class SiteAgent:
                     self._connection.run(),
                     self._runs.run(),
                     reload_certificates_forever(self._directory, [client.ssl_context]),
-                    self._uploader.probe_when_sampled(),
+                    self._uplink.probe_when_sampled(),
                     self._follow_head(until_version),
                 )
 
@@ -76,12 +76,12 @@ class SiteAgent:
         self._downloader = Downloader(
             connection, models, observer, lambda: self._runs.is_model_needed
         )
-        self._uploader = Uploader(connection, observer)
+        self._uplink = UplinkEstimator(connection, observer)
         updates = UpdateSource(
             config.name, connection, self._downloader, models, self._produce_update
         )
         self._runs = RunHandler(
-            directory, connection, guard, self._versions, updates, self._uploader, observer
+            directory, connection, guard, self._versions, updates, self._uplink, observer
         )
 
     def _build_report(self) -> Report:
@@ -92,7 +92,7 @@ class SiteAgent:
             download_bytes_left=self._downloader.bytes_left,
             upload_bytes_left=self._runs.upload_bytes_left,
             download_rate=self._downloader.meter.rate,
-            upload_rate=self._uploader.meter.rate,
+            upload_rate=self._uplink.meter.rate,
         )
 
     async def _follow_head(self, until_version: int | None) -> None:

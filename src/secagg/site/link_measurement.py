@@ -11,28 +11,22 @@ from secagg.protocol.messages import MAX_PROBE_BYTES, Endpoint
 from secagg.protocol.model import Model
 from secagg.protocol.pacing import MIN_PACED_BYTES
 from secagg.site.model_cache import verify_blob
+from secagg.site.uplink import MIN_PROBE_BYTES, subtract_latency, time_probe
 from secagg.transport.client import NodeClient
 
 _MEASURING_SECONDS = 3.0
-_FIRST_PROBE_BYTES = 16 * 1024
 _MAX_PROBE_COUNT = 12
 
 
 async def measure_upload_rate(client: NodeClient, endpoint: Endpoint) -> int:
     """Return bytes a second. Probes double, and the first half of them only warms the link up."""
-
-    async def time_probe(size: int) -> float:
-        started_at = time.monotonic()
-        await client.request(endpoint, "POST", "/v1/probe", body=bytes(size), timeout_seconds=120)
-        return time.monotonic() - started_at
-
-    latency_seconds = min([await time_probe(0) for _ in range(3)])
+    latency_seconds = min([await time_probe(client, endpoint, 0) for _ in range(3)])
     sizes, durations = list[int](), list[float]()
     while len(sizes) < _MAX_PROBE_COUNT and sum(durations) < _MEASURING_SECONDS:
-        sizes.append(min(_FIRST_PROBE_BYTES << len(sizes), MAX_PROBE_BYTES))
-        durations.append(await time_probe(sizes[-1]))
+        sizes.append(min(MIN_PROBE_BYTES << len(sizes), MAX_PROBE_BYTES))
+        durations.append(await time_probe(client, endpoint, sizes[-1]))
     start = len(sizes) // 2
-    seconds = sum(max(item - latency_seconds, item / 4) for item in durations[start:])
+    seconds = sum(subtract_latency(item, latency_seconds) for item in durations[start:])
     return max(1, int(sum(sizes[start:]) / seconds))
 
 

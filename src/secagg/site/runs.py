@@ -32,7 +32,8 @@ from secagg.site.connection import Connection
 from secagg.site.guard import Guard
 from secagg.site.observer import SiteObserver
 from secagg.site.update_source import TrainingResult, UpdateSource
-from secagg.site.uploads import Uploader, UploadTransfer
+from secagg.site.uplink import UplinkEstimator
+from secagg.site.uploads import UploadTransfer
 from secagg.site.versions import VersionTracker
 
 logger = logging.getLogger(__name__)
@@ -63,13 +64,13 @@ class RunHandler:
         guard: Guard,
         versions: VersionTracker,
         updates: UpdateSource,
-        uploader: Uploader,
+        uplink: UplinkEstimator,
         observer: SiteObserver,
     ) -> None:
         self._config, self._identity_key = directory.config, load_identity_key(directory)
         self._audit_log = AuditLog(directory.data_directory / "audit.jsonl")
         self._connection, self._guard, self._versions = connection, guard, versions
-        self._updates, self._uploader, self._observer = updates, uploader, observer
+        self._updates, self._uplink, self._observer = updates, uplink, observer
         self._run: _Run | None = None
 
     def _get_current_run(self) -> _Run | None:
@@ -199,7 +200,7 @@ class RunHandler:
         self._audit_log.record(
             "keys", context, sample=descriptor.sample, base_digest=descriptor.base_digest.hex()
         )
-        upload_seconds = get_transfer_seconds(manifests[-1].model.size, self._uploader.meter.rate)
+        upload_seconds = get_transfer_seconds(manifests[-1].model.size, self._uplink.meter.rate)
         training = self._updates.start_training(
             manifests[-1], descriptor.attempt, request.seconds_left - upload_seconds
         )
@@ -212,7 +213,7 @@ class RunHandler:
         """The leader fixes the upload widths when the shares of a main run are in."""
         status = self._connection.status
         if status is not None and run.participant.context.descriptor.kind is RunKind.MAIN:
-            await self._uploader.wait_for_rate(_MAX_PROBE_WAIT_FRACTION * status.round_seconds)
+            await self._uplink.wait_for_rate(_MAX_PROBE_WAIT_FRACTION * status.round_seconds)
             await self._connection.send_report()
 
     async def _upload(self, run: _Run, request: UploadRequest) -> None:
@@ -239,7 +240,7 @@ class RunHandler:
                 )
                 await self._audit_log.sync_records()
                 run.transfer = UploadTransfer(
-                    connection, self._observer, self._uploader.meter, run.digest, upload
+                    connection, self._observer, self._uplink.meter, run.digest, upload
                 )
             except (SecaggError, OSError) as error:
                 logger.error("site %s refuses the upload: %s", self._config.name, error)

@@ -1,0 +1,89 @@
+"""The uplink's rate, estimated with probes until a real upload measures it."""
+
+import asyncio
+import contextlib
+import math
+import time
+from typing import NoReturn
+
+from secagg.concurrency import wait_for_event, wait_until_cancelled
+from secagg.errors import ProtocolError
+from secagg.protocol.messages import MAX_PROBE_BYTES, Endpoint
+from secagg.protocol.pacing import MIN_PACED_BYTES
+from secagg.site.connection import Connection
+from secagg.site.observer import SiteObserver
+from secagg.site.rates import RateMeter
+from secagg.transport.client import HttpClient
+from secagg.transport.errors import RequestError
+
+_PROBE_COUNT = 6
+_AWAITED_PROBE_COUNT = 3
+_PROBE_FRACTION = 1 / 256
+"""Of the model's size."""
+MIN_PROBE_BYTES = 16 * 1024
+_FAST_UPLOAD_FRACTION = 0.1
+"""Of `round_seconds`. A link that is proved this fast needs no better measurement."""
+_PROBE_INTERVAL_FRACTION = 0.005
+
+
+async def time_probe(client: HttpClient, endpoint: Endpoint, size: int) -> float:
+    """Return the seconds that a request with a body of `size` bytes takes."""
+    started_at = time.monotonic()
+    await client.request(endpoint, "POST", "/v1/probe", body=bytes(size), timeout_seconds=120)
+    return time.monotonic() - started_at
+
+
+def subtract_latency(seconds: float, latency_seconds: float) -> float:
+    """Keep at least a quarter of `seconds`, in case `latency_seconds` is overstated."""
+    return max(seconds - latency_seconds, seconds / 4)
+
+
+class UplinkEstimator:
+    def __init__(self, connection: Connection, observer: SiteObserver) -> None:
+        self.meter = RateMeter()
+        self._connection, self._observer = connection, observer
+        self._has_probed = asyncio.Event()
+
+    async def wait_for_rate(self, timeout_seconds: float) -> None:
+        await wait_for_event(self._has_probed, timeout_seconds)
+
+    async def probe_when_sampled(self) -> NoReturn:
+        """Probe the uplink once, so that a slow site's width is known before its first upload."""
+        connection = self._connection
+        while not ((status := connection.status) and (status.run or status.is_in_next_sample)):
+            await connection.changed.wait()
+        if status.model_bytes >= MIN_PACED_BYTES:
+            with contextlib.suppress(RequestError, ProtocolError):
+                await self._measure_rate(status.model_bytes, status.round_seconds)
+        self._has_probed.set()
+        await wait_until_cancelled()
+
+    async def _measure_rate(self, model_bytes: int, round_seconds: float) -> None:
+        """Keep the best times, because a stall can only make a request look slower.
+
+        A busy machine can stall several requests in a row, so a link that looks slow is probed
+        again at intervals, until a real upload measures it.
+        """
+        size = min(max(int(model_bytes * _PROBE_FRACTION), MIN_PROBE_BYTES), MAX_PROBE_BYTES)
+        fast_rate = model_bytes / (_FAST_UPLOAD_FRACTION * round_seconds)
+        latency_seconds = seconds = math.inf
+        for index in range(_PROBE_COUNT):
+            latency_seconds = min(latency_seconds, await self._time_probe(0))
+            seconds = min(seconds, await self._time_probe(size))
+            if self.meter.has_started:
+                return
+            self.meter.rate = max(1, int(size / subtract_latency(seconds, latency_seconds)))
+            # The first empty request includes the handshake, so it overstates the latency.
+            if (self.meter.rate if index else size / seconds) >= fast_rate:
+                return
+            if index + 1 >= _AWAITED_PROBE_COUNT:
+                self._has_probed.set()
+                await asyncio.sleep(_PROBE_INTERVAL_FRACTION * round_seconds)
+
+    async def _time_probe(self, size: int) -> float:
+        async def send_probe(endpoint: Endpoint) -> float:
+            seconds = await time_probe(self._connection.client, endpoint, size)
+            self._observer.on_transferred(uploaded_bytes=size)
+            return seconds
+
+        return await self._connection.call(send_probe)
