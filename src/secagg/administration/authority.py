@@ -5,7 +5,6 @@ ever signed for two different documents, and the cluster is never ahead of this 
 """
 
 import contextlib
-import fcntl
 import secrets
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -28,7 +27,7 @@ from secagg.identity.certificates import (
 from secagg.identity.issuance import CertificateAuthority
 from secagg.protocol import wire
 from secagg.protocol.membership import Policy, Roster, verify_policy, verify_roster
-from secagg.storage.files import write_durably
+from secagg.storage.files import acquire_lock, write_durably
 
 PUBLIC_FILE_MODE = 0o644
 
@@ -118,10 +117,7 @@ def lock_authority(directory: FederationDirectory) -> Iterator[Authority]:
             "federation directory that `secagg init` created"
         )
     with (path / "lock").open("a") as lock_file:
-        try:
-            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise ConfigurationError(
-                f"another command is changing {path}; retry when it has finished"
-            ) from None
+        acquire_lock(
+            lock_file.fileno(), f"another command is changing {path}; retry when it has finished"
+        )
         yield Authority.load(path)

@@ -5,7 +5,6 @@ run leaves the previous backup intact. Files are named by digest and never delet
 """
 
 import contextlib
-import fcntl
 import os
 import time
 from collections.abc import Iterator
@@ -23,7 +22,7 @@ from secagg.protocol.membership import verify_policy, verify_roster
 from secagg.protocol.settings import Settings
 from secagg.protocol.wire import BlobRef
 from secagg.storage.blobs import BlobStore, map_file
-from secagg.storage.files import sync_directory, write_durably
+from secagg.storage.files import acquire_lock, sync_directory, write_durably
 
 
 class BackupIndex(Config, frozen=True, kw_only=True):
@@ -110,10 +109,7 @@ class Backup:
                 f"{self.path} is neither empty nor a backup; choose another path"
             )
         with lock_path.open("ab") as file:
-            try:
-                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
-                raise ConfigurationError(f"another backup is writing to {self.path}") from None
+            acquire_lock(file.fileno(), f"another backup is writing to {self.path}")
             yield
 
 

@@ -224,8 +224,7 @@ class ClusterClient:
 
     async def get_signed_roster(self, digest: bytes) -> bytes:
         def verify_digest(data: bytes) -> bytes:
-            if wire.compute_digest(data) != digest:
-                raise ProtocolError(f"roster does not match digest {digest.hex()}")
+            wire.verify_digest(data, digest, "roster")
             return data
 
         return await self._get(f"/v1/rosters/{digest.hex()}", verify_digest)

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import fcntl
 import os
 import shutil
 import time
@@ -16,19 +15,16 @@ from secagg.cluster.etcd_process import get_peer_url, runs_etcd_member
 from secagg.cluster.etcd_wal import has_log, read_log_position
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
-from secagg.storage.files import TEMPORARY_SUFFIX, sync_directory, write_durably
+from secagg.storage.files import TEMPORARY_SUFFIX, acquire_lock, sync_directory, write_durably
 
 
 @contextlib.contextmanager
 def lock_node_directory(directory: NodeDirectory) -> Iterator[None]:
     descriptor = os.open(directory.path, os.O_RDONLY | os.O_DIRECTORY)
     try:
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise ConfigurationError(
-                f"a coordinator is already running in {directory.path}; stop it first"
-            ) from None
+        acquire_lock(
+            descriptor, f"a coordinator is already running in {directory.path}; stop it first"
+        )
         yield
     finally:
         os.close(descriptor)

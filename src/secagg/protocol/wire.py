@@ -63,6 +63,11 @@ def compute_digest(data: BytesLike) -> bytes:
     return blake3(data, max_threads=thread_count).digest()
 
 
+def verify_digest(data: BytesLike, expected_digest: bytes, description: str) -> None:
+    if compute_digest(data) != expected_digest:
+        raise ProtocolError(f"{description} does not match digest {expected_digest.hex()}")
+
+
 def create_blob_ref(attempt: int, data: BytesLike) -> BlobRef:
     return BlobRef(attempt, compute_digest(data), len(data))
 

@@ -130,10 +130,6 @@ class LocalCluster:
                     raise SecaggError(f"processes of nodes {names} did not exit after SIGKILL")
                 time.sleep(0.005)
 
-    def restart_nodes(self, *names: str) -> None:
-        self.kill_nodes(*names)
-        self.start_nodes(*names)
-
     def pause_nodes(self, *names: str) -> None:
         with self._lock:
             self._paused_names.update(self._signal_nodes(names, signal.SIGSTOP))

@@ -16,8 +16,7 @@ from secagg.errors import ProtocolError
 from secagg.protocol.delta import apply_delta
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.model import Model
-from secagg.protocol.wire import BlobRef
-from secagg.site.model_cache import verify_blob
+from secagg.protocol.wire import BlobRef, verify_digest
 from secagg.storage.blobs import map_file
 
 
@@ -60,11 +59,11 @@ class SharedModels:
                 description = f"shared copy of version {manifest.version}"
                 if base is None or manifest.delta is None:
                     download_path = self._get_download_path(manifest.model)
-                    verify_blob(manifest.model, map_file(download_path), description)
+                    verify_digest(map_file(download_path), manifest.model.digest, description)
                     os.link(download_path, path)
                 else:
                     model = apply_delta(base, map_file(self._get_download_path(manifest.delta)))
-                    verify_blob(manifest.model, model.data, description)
+                    verify_digest(model.data, manifest.model.digest, description)
                     path.write_bytes(model.data)
         return Model(map_file(path))
 

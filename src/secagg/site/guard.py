@@ -16,7 +16,7 @@ from secagg.errors import ConfigurationError, ProtocolError
 from secagg.protocol.descriptor import RunContext
 from secagg.protocol.manifest import Statement
 from secagg.protocol.wire import Document, decode, encode
-from secagg.storage.files import sync_directory, write_durably
+from secagg.storage.files import acquire_lock, sync_directory, write_durably
 
 
 class GuardState(Document, frozen=True, kw_only=True):
@@ -85,12 +85,10 @@ def open_guard(data_directory: Path) -> Iterator[Guard]:
         data_directory.mkdir(mode=0o700, exist_ok=True)
         sync_directory(data_directory.parent)
     with (data_directory / "lock").open("wb") as file:
-        try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise ConfigurationError(
-                f"another process already runs the site in {data_directory.parent}; stop it first"
-            ) from None
+        acquire_lock(
+            file.fileno(),
+            f"another process already runs the site in {data_directory.parent}; stop it first",
+        )
         try:
             yield Guard(data_directory / "guard.bin")
         finally:

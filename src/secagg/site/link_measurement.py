@@ -10,7 +10,7 @@ from secagg.protocol.manifest import Manifest
 from secagg.protocol.messages import MAX_PROBE_BYTES, Endpoint
 from secagg.protocol.model import Model
 from secagg.protocol.pacing import MIN_PACED_BYTES
-from secagg.site.model_cache import verify_blob
+from secagg.protocol.wire import verify_digest
 from secagg.site.uplink import MIN_PROBE_BYTES, subtract_latency, time_probe
 from secagg.transport.client import NodeClient
 
@@ -44,7 +44,7 @@ async def fetch_model(
     held_data = None
     for path in directory.data_directory.glob(f"model/*-{head.model.digest.hex()}.safetensors"):
         with contextlib.suppress(OSError, ProtocolError):  # A running site may replace the file.
-            verify_blob(head.model, file_data := path.read_bytes(), str(path))
+            verify_digest(file_data := path.read_bytes(), head.model.digest, str(path))
             held_data = file_data
     data = bytearray()
     async with client.open_response(
@@ -59,5 +59,5 @@ async def fetch_model(
                 break
         rate = max(1, int(len(data) / (time.monotonic() - started_at)))
     if held_data is None:
-        verify_blob(head.model, data, f"model of version {head.version}")
+        verify_digest(data, head.model.digest, f"model of version {head.version}")
     return Model(held_data or data), rate if head.model.size >= MIN_PACED_BYTES else 0

@@ -8,7 +8,7 @@ from secagg.errors import ProtocolError
 from secagg.protocol.delta import apply_delta
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.model import Model
-from secagg.protocol.wire import BlobRef, BytesLike, compute_digest
+from secagg.protocol.wire import BlobRef, compute_digest, verify_digest
 from secagg.storage.blobs import map_file
 
 
@@ -34,11 +34,6 @@ class ModelCache(Protocol):
 
     def install_delta(self, manifest: Manifest) -> None:
         """Like `install_model`, from the held model and the downloaded `manifest.delta`."""
-
-
-def verify_blob(blob: BlobRef, data: BytesLike, description: str) -> None:
-    if compute_digest(data) != blob.digest:
-        raise ProtocolError(f"{description} does not match digest {blob.digest.hex()}")
 
 
 class DiskModelCache:
@@ -73,7 +68,9 @@ class DiskModelCache:
     def install_model(self, manifest: Manifest) -> None:
         path = self._get_download_path(manifest.model)
         try:
-            verify_blob(manifest.model, map_file(path), f"model of version {manifest.version}")
+            verify_digest(
+                map_file(path), manifest.model.digest, f"model of version {manifest.version}"
+            )
             self._hold_file(manifest, path)
         finally:
             path.unlink(missing_ok=True)
@@ -84,12 +81,14 @@ class DiskModelCache:
         path = self._get_download_path(manifest.delta)
         try:
             delta = map_file(path)
-            verify_blob(manifest.delta, delta, f"delta of version {manifest.version}")
+            verify_digest(delta, manifest.delta.digest, f"delta of version {manifest.version}")
             model = apply_delta(self.get_model(), delta)
         finally:
             path.unlink(missing_ok=True)
         try:
-            verify_blob(manifest.model, model.data, f"rebuilt model of version {manifest.version}")
+            verify_digest(
+                model.data, manifest.model.digest, f"rebuilt model of version {manifest.version}"
+            )
         except ProtocolError:
             # The held file may have changed since it was verified, so the same delta would fail
             # again. Without a held model, the next download is of the whole model.

@@ -8,7 +8,7 @@ from secagg.errors import ProtocolError
 from secagg.protocol.chain import SignatureVerifier, get_roster_digest, verify_evidence, verify_link
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import Roster
-from secagg.protocol.wire import compute_digest, decode
+from secagg.protocol.wire import compute_digest, decode, verify_digest
 from secagg.site.connection import Connection
 from secagg.site.guard import Guard
 from secagg.site.observer import SiteObserver
@@ -51,8 +51,7 @@ class VersionTracker:
                 is_cached = compute_digest(data) == digest
                 if not is_cached:
                     data = await self._fetch(f"/v1/rosters/{digest.hex()}")
-                    if compute_digest(data) != digest:
-                        raise ProtocolError(f"roster does not match digest {digest.hex()}")
+                    verify_digest(data, digest, "roster")
                 roster = self._cache.parse_roster(self._config.authority_key, data)
                 if not is_cached and roster.serial >= self._guard.state.roster_serial:
                     self._roster_path.write_bytes(data)

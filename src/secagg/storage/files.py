@@ -1,9 +1,11 @@
-"""Durable file replacement."""
+"""Durable file replacement and exclusive file locks."""
 
+import fcntl
 import os
 import tempfile
 from pathlib import Path
 
+from secagg.errors import ConfigurationError
 from secagg.protocol.wire import BytesLike
 
 TEMPORARY_SUFFIX = ".tmp"
@@ -31,3 +33,11 @@ def write_durably(path: Path, data: BytesLike, mode: int = 0o600) -> None:
         Path(temporary_name).unlink(missing_ok=True)
         raise
     sync_directory(path.parent)
+
+
+def acquire_lock(descriptor: int, conflict_message: str) -> None:
+    """Take an exclusive lock without blocking, or raise `ConfigurationError(conflict_message)`."""
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        raise ConfigurationError(conflict_message) from None
