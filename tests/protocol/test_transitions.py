@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.protocol import transitions
+from secagg.protocol.commands import apply_command
 from secagg.protocol.membership import sign_document
 from secagg.protocol.messages import Confirmation, RevealAnswer
 from secagg.protocol.operations import AbortReason, AllowRetry, ChangeMembership
@@ -55,7 +56,7 @@ def test_abort_after_certificate_restricts_later_survivor_sets(coordinator):
     assert find_retry_conflict(coordinator.view, [0, 1, 2]) == []
     assert find_retry_conflict(coordinator.view, [0, 1, 2, 4]) == ["site-4"]
     assert find_retry_conflict(coordinator.view, [0, 1, 3, 4]) == []
-    coordinator.commit(transitions.apply_command(coordinator.view, AllowRetry()))
+    coordinator.commit(apply_command(coordinator.view, AllowRetry()))
     assert find_retry_conflict(coordinator.view, [0, 1, 2, 4]) == []
 
 
@@ -87,7 +88,7 @@ def test_membership_change_needs_authority_later_serial_and_same_indexes(coordin
     ]:
         command = ChangeMembership(signed_roster=sign_document(key, document))
         with pytest.raises((ProtocolError, ConfigurationError), match=expected_message):
-            transitions.apply_command(coordinator.view, command)
+            apply_command(coordinator.view, command)
 
 
 def test_node_refuses_invalid_answers_and_ignores_late_ones(coordinator):

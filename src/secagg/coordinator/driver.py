@@ -8,21 +8,18 @@ from collections.abc import Callable
 from typing import NoReturn
 
 from secagg.concurrency import retry_until_available, wait_for_event
+from secagg.coordinator.fault_gate import pass_gate
 from secagg.coordinator.link_messages import CheckpointResult, Hints
 from secagg.coordinator.links import LinkHub
-from secagg.coordinator.publication import Publication, pass_gate
+from secagg.coordinator.publication import Publication
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.state_store import StateRecord, commit_proposal
 from secagg.errors import SecaggError, UnavailableError
+from secagg.protocol.commands import apply_command
 from secagg.protocol.leader import Leader, UnmaskJob
 from secagg.protocol.operations import OperatorCommand
 from secagg.protocol.state import Checkpoint, ClusterState
-from secagg.protocol.transitions import (
-    CheckpointRejectedError,
-    Proposal,
-    apply_command,
-    commit_checkpoint,
-)
+from secagg.protocol.transitions import CheckpointRejectedError, Proposal, commit_checkpoint
 from secagg.protocol.view import StateView
 from secagg.storage.store import Store
 

@@ -13,21 +13,19 @@ from aiohttp import web
 
 from secagg.concurrency import run_until_first_returns, wait_for_event
 from secagg.configuration import NodeAddress
-from secagg.coordinator.follower import Follower
 from secagg.coordinator.http import (
     create_response,
     get_content_length,
     parse_digest,
     parse_integer,
 )
+from secagg.coordinator.open_run import find_open_run, wait_for_open_run
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.staging import StagedUpload
 from secagg.coordinator.upload_writer import UploadWriter
 from secagg.errors import SecaggError, UnavailableError
-from secagg.protocol.state import Phase
 from secagg.protocol.view import RunView
 from secagg.protocol.wire import decode
-from secagg.transport.errors import ErrorCode, RequestError
 
 logger = logging.getLogger(__name__)
 
@@ -38,25 +36,6 @@ _RECOVERY_WAIT_FRACTION = 0.2
 """Of the time since the upload phase began."""
 _MIN_READ_TIMEOUT_SECONDS = 10.0
 """A read that times out makes the site repeat the rest, whereas a write is simply tried again."""
-_VIEW_LAG_SECONDS = 1.0
-
-
-def find_open_run(follower: Follower, run_digest: bytes) -> RunView | None:
-    run = follower.view.run if follower.view else None
-    return run if run and run.step == (run_digest, Phase.UPLOAD) else None
-
-
-async def get_open_run(follower: Follower, run_digest: bytes) -> RunView:
-    """Return the run if it accepts uploads. This process may lag the one that invited the site."""
-
-    def is_early() -> bool:
-        run = follower.view.run if follower.view else None
-        return run is None or run.step in ((run_digest, Phase.KEYS), (run_digest, Phase.SHARES))
-
-    await follower.changed.wait_until(lambda: not is_early(), _VIEW_LAG_SECONDS)
-    if (run := find_open_run(follower, run_digest)) is None:
-        raise RequestError(ErrorCode.UPLOAD_CLOSED, "the run does not accept uploads")
-    return run
 
 
 class Mirroring:
@@ -72,7 +51,7 @@ class Mirroring:
         ]
 
     async def _parse_upload(self, request: web.Request) -> tuple[RunView, int, StagedUpload]:
-        run = await get_open_run(self._follower, parse_digest(request, "run"))
+        run = await wait_for_open_run(self._follower, parse_digest(request, "run"))
         position = parse_integer(request, "position", maximum=run.context.size - 1)
         return run, position, self._services.staging.get_upload(run, position)
 

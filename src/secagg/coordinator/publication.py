@@ -1,15 +1,14 @@
 """From a frozen survivor set to the proposal that ends the run. Revealed secrets stay in memory."""
 
 import asyncio
-import contextlib
 import functools
 import itertools
 import logging
-import os
 import time
 from collections.abc import Callable
 
 from secagg.concurrency import retry_until_available
+from secagg.coordinator.fault_gate import pass_gate
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.unmasking import derive_pairwise_masks, remove_masks
 from secagg.errors import SecaggError
@@ -34,20 +33,6 @@ logger = logging.getLogger(__name__)
 
 Outcome = Callable[[Leader, float], Proposal | None]
 """Takes the leader and the time, because a command may change the state while unmasking runs."""
-
-_GATE_STEPS = ("restore", "unmask", "decode", "replicate", "commit", "published")
-
-
-async def pass_gate(run: RunView, step: str) -> None:
-    """Let a simulation inject a fault at an exact step, if SECAGG_PUBLISH_GATE names its socket."""
-    path = os.environ.get("SECAGG_PUBLISH_GATE")
-    if path and not run.upload_format.is_calibration:
-        with contextlib.suppress(OSError):
-            reader, writer = await asyncio.open_unix_connection(path)
-            with contextlib.closing(writer):
-                line = f"{run.attempt.number} {_GATE_STEPS.index(step)} {len(_GATE_STEPS) - 1}\n"
-                writer.write(line.encode())
-                await reader.read()
 
 
 def _verify_base_model(run: RunView, blob: BlobRef) -> None:

@@ -16,7 +16,8 @@ from secagg.coordinator.http import (
     parse_integer,
     read_body,
 )
-from secagg.coordinator.mirroring import Mirroring, find_open_run, get_open_run
+from secagg.coordinator.mirroring import Mirroring
+from secagg.coordinator.open_run import find_open_run, wait_for_open_run
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.staging import StagedUpload
 from secagg.coordinator.upload_queue import UploadQueue
@@ -57,7 +58,7 @@ class UploadHandlers:
 
     async def _authorize(self, request: web.Request) -> tuple[RunView, int]:
         index = self._admission.get_site_index(request)
-        run = await get_open_run(self._services.follower, parse_digest(request, "run"))
+        run = await wait_for_open_run(self._services.follower, parse_digest(request, "run"))
         position = run.context.position_by_index.get(index)
         if position is None or not run.participants[position]:
             raise RequestError(ErrorCode.FORBIDDEN, "this site is not a participant of the run")

@@ -1,4 +1,4 @@
-"""Every change to the cluster state, as a pure function that returns a proposal.
+"""Every change that an election or a round makes to the cluster state, as a pure function.
 
 The caller stores `Proposal.blobs` on a majority of replicas, then commits the proposal with a
 compare-and-swap against the state that it was derived from, and only then tells any site.
@@ -10,20 +10,15 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from secagg.errors import ConfigurationError, ProtocolError, SecaggError
+from secagg.errors import ProtocolError, SecaggError
 from secagg.protocol.descriptor import Descriptor, RunKind
 from secagg.protocol.keys import SIGNED_KEYS_BYTES
 from secagg.protocol.manifest import Certificate, Evidence, Manifest, Statement
-from secagg.protocol.membership import verify_policy, verify_roster
 from secagg.protocol.messages import KeysAnswer
 from secagg.protocol.operations import (
     AbortReason,
-    AllowRetry,
     AttemptRecord,
-    ChangeMembership,
-    ChangeSettings,
     Exclusion,
-    OperatorCommand,
 )
 from secagg.protocol.precision import Scales
 from secagg.protocol.settings import Settings
@@ -349,44 +344,3 @@ def _end_attempt(state: ClusterState, record: AttemptRecord, records: dict[str, 
         records={**records, get_attempt_key(record.attempt): encode(record)},
         deleted_keys=[get_attempt_key(expired_attempt)] if expired_attempt > 0 else [],
     )
-
-
-def apply_command(view: StateView, command: OperatorCommand) -> Proposal:
-    match command:
-        case ChangeSettings():
-            changes = {
-                key: getattr(command.settings, key)
-                for key in Settings.__struct_fields__
-                if command.keys is None or key in command.keys
-            }
-            return Proposal(replace(view.state, settings=replace(view.state.settings, **changes)))
-        case AllowRetry():
-            return Proposal(replace(view.state, revealed_sets=(), abort_count=1))
-        case ChangeMembership():
-            return _change_membership(view, command)
-
-
-def _change_membership(view: StateView, command: ChangeMembership) -> Proposal:
-    state = view.state
-    if command.signed_policy not in (None, state.signed_policy):
-        policy = verify_policy(view.authority_key, command.signed_policy or b"")
-        _validate_serial("policy", policy.serial, view.policy.serial)
-        _ = policy.parameters  # Raises if the policy is infeasible.
-        state = replace(state, signed_policy=command.signed_policy)
-    if command.signed_roster and compute_digest(command.signed_roster) != state.roster.digest:
-        roster = verify_roster(view.authority_key, command.signed_roster)
-        _validate_serial("roster", roster.serial, view.roster.serial)
-        known_ids = [site.site_id for site in view.roster.sites]
-        if [site.site_id for site in roster.sites[: len(known_ids)]] != known_ids:
-            raise ConfigurationError("a new roster must keep every site at its index")
-        state = replace(state, roster=create_blob_ref(0, command.signed_roster))
-        records = {get_roster_key(state.roster.digest): encode(state.roster)}
-        return Proposal(state, [(state.roster, command.signed_roster)], records)
-    return Proposal(state)
-
-
-def _validate_serial(name: str, serial: int, current_serial: int) -> None:
-    if serial <= current_serial:
-        raise ConfigurationError(
-            f"{name} has serial={serial}, expected more than the installed serial={current_serial}"
-        )

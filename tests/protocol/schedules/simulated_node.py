@@ -3,6 +3,7 @@
 import random
 
 from secagg.protocol import transitions
+from secagg.protocol.commands import apply_command
 from secagg.protocol.leader import Leader, UnmaskJob
 from secagg.protocol.operations import AbortReason, AllowRetry
 from secagg.protocol.presence import Departure
@@ -206,7 +207,7 @@ class Term:
         state = leader.view.state
         is_blocked = state.revealed_sets and not state.attempt
         if is_blocked and state.last_attempt.abort_reason is AbortReason.RETRY_RULE:
-            return self._commit(transitions.apply_command(leader.view, AllowRetry()))
+            return self._commit(apply_command(leader.view, AllowRetry()))
         step = leader.plan(world.now)
         if isinstance(step, UnmaskJob):
             world.schedule(world.draw_delay(), self.node, self._finish_unmasking, step)
