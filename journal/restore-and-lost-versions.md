@@ -4,7 +4,7 @@
 
 A cluster that restarts from a backup or from an old disk goes back in time, and three mechanisms exist to refuse
 exactly that. Sites refuse a used attempt number and an older or forked head. Node processes keep the state with the
-highest `sequence_number` and the leader with the highest epoch. Blob upkeep deletes the files of ended attempts that no
+highest `sequence_number` and the leader with the highest epoch. Blob pruning deletes the files of ended attempts that no
 version names, which after a rollback are the last copies of the lost versions. The first `coordinator recover` handled
 only etcd, and its test ran at version 0 with no site, where none of this shows.
 
@@ -15,7 +15,7 @@ Only the chosen options were built. The others were rejected by reasoning, not b
 | Option | Outcome |
 | --- | --- |
 | A restore file on every replica, which the first leader loads in place of the genesis | A chain over 128 records needs several transactions, so a replica with another file, or none, races with the loader. Old disks are not overridden. |
-| An operator command to the running leader | Attempts with used numbers open, and upkeep deletes, before the command arrives. |
+| An operator command to the running leader | Attempts with used numbers open, and pruning deletes, before the command arrives. |
 | **Edit one stopped replica's store through a temporary one-member etcd** | Chosen. Restore and quorum loss end in the same override, and the leader has no recovery path. The files are on one disk until repair has copied them. |
 
 ## How far the counters jump

@@ -1,5 +1,7 @@
 """Reads of published versions, rosters and attempt records, through any replica's store."""
 
+from collections.abc import AsyncIterator
+
 from secagg.coordinator.follower import Follower
 from secagg.coordinator.peers import Peers
 from secagg.errors import UnavailableError
@@ -8,6 +10,7 @@ from secagg.protocol.state import get_roster_key, get_version_key
 from secagg.protocol.wire import BlobRef, decode
 from secagg.transport.errors import ErrorCode, RequestError
 
+MAX_PAGE_SIZE = 1000
 _TIMEOUT_SECONDS = 3.0
 
 
@@ -49,6 +52,15 @@ class Catalog:
         return await self.list_records(
             get_version_key(start), get_version_key(start + limit), limit
         )
+
+    async def iterate_manifest_pages(self, start: int, last: int) -> AsyncIterator[list[Manifest]]:
+        while start <= last:
+            limit = min(MAX_PAGE_SIZE, last + 1 - start)
+            page = [decode(item, Manifest) for item in await self.list_manifests(start, limit)]
+            if not page or [item.version for item in page] != list(range(start, start + len(page))):
+                raise UnavailableError(f"no replica has version {start} yet")
+            yield page
+            start += len(page)
 
     async def get_manifest(self, version: int) -> Manifest:
         if not (manifests := await self.list_manifests(version, 1)):

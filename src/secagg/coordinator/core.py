@@ -1,4 +1,4 @@
-"""The core process: the node's running sum and blob upkeep, and on a replica the round driver."""
+"""The core process: the running sum and pruning; on a replica also repair and the round driver."""
 
 from aiohttp import web
 
@@ -8,8 +8,9 @@ from secagg.coordinator.accumulator import Accumulator
 from secagg.coordinator.http import serve_forever
 from secagg.coordinator.leadership import Leadership
 from secagg.coordinator.metrics import CoreMetrics
+from secagg.coordinator.pruning import BlobPruner
+from secagg.coordinator.repair import BlobRepairer
 from secagg.coordinator.services import NodeServices
-from secagg.coordinator.upkeep import BlobUpkeep
 
 
 async def run_core(services: NodeServices) -> None:
@@ -31,6 +32,7 @@ async def run_core(services: NodeServices) -> None:
         *services.list_loops(),
         accumulator.run(),
         metrics.run(),
-        BlobUpkeep(services).run(),
+        BlobPruner(services).run(),
+        *([BlobRepairer(services).run()] if config.is_replica else []),
         *([leadership.run()] if leadership else []),
     )

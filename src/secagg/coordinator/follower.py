@@ -104,6 +104,12 @@ class Follower:
         grace_seconds = max(2.0, self.view.state.current_settings.silence_seconds / 2)
         return self.has_leader or time.monotonic() < self._leader_lost_at + grace_seconds
 
+    def get_loaded_state(self) -> ClusterState:
+        """Return the state of `view`, whose blobs are loaded."""
+        if self.view is None:
+            raise UnavailableError("this node has no state yet")
+        return self.view.state
+
     def is_followed_by_majority(self, leader_name: str, epoch: int) -> bool:
         """Whether the leader and the other replicas that still hear it form a majority."""
         names = {name for name, followed in self._followed_epochs.items() if followed >= epoch > 0}

@@ -6,6 +6,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from secagg.coordinator.admission import get_connection
+from secagg.coordinator.catalog import MAX_PAGE_SIZE
 from secagg.coordinator.http import (
     create_response,
     parse_digest,
@@ -22,7 +23,6 @@ from secagg.protocol.wire import BlobRef, decode
 from secagg.transport.errors import ErrorCode, RequestError
 
 MAX_COMMAND_BYTES = 32 * 2**20
-MAX_PAGE_SIZE = 1000
 MAX_EVIDENCE_PAGE_SIZE = 100
 _MIN_QUERY_BYTES = 64 * 1024
 """What a query with a smaller response counts as."""
