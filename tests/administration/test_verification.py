@@ -42,8 +42,11 @@ def publish_version(federation, replica):
             sample=wire.pack_indexes(range(4)),
         )
         context = RunContext(wire.encode(descriptor), state.policy, state.roster)
-        everyone, survivors = wire.pack_positions(range(4), 4), wire.pack_positions([0, 2, 3], 4)
-        statement = Statement(context.digest, everyone, bytes(32), survivors)
+        all_positions, survivors = (
+            wire.pack_positions(range(4), 4),
+            wire.pack_positions([0, 2, 3], 4),
+        )
+        statement = Statement(context.digest, all_positions, bytes(32), survivors)
         signers = [
             forged_signer or context.sites[position].site_id for position in context.committee
         ]
@@ -53,7 +56,7 @@ def publish_version(federation, replica):
             wire.encode(descriptor),
             state.signed_policy,
             statement,
-            Certificate(everyone, signatures),
+            Certificate(all_positions, signatures),
         )
         replica.publish_version(b"model", wire.encode(evidence), 3)
 

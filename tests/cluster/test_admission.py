@@ -41,8 +41,8 @@ def list_violations(names):
             for name in present
         }
         starters = select_starters(names, reports)
-        is_stuck = len(present) == len(names) and len(starters) < quorum_size
-        if is_stuck or len(starters - holders) >= quorum_size:
+        is_deadlocked = len(present) == len(names) and len(starters) < quorum_size
+        if is_deadlocked or len(starters - holders) >= quorum_size:
             violations.append((writers, rolled_back, present))
     return violations
 

@@ -44,27 +44,27 @@ def assert_all_are_voters(replicas, expected_values):
 )
 def test_staged_loss_keeps_the_acknowledged_write(replicas, loss):
     """Only the first replica still holds the write, and the other two start without it."""
-    holder, victim, lagging = replicas
+    holder, target, lagging = replicas
     if loss == "first_boot_copy":
-        victim.copy_disk()
+        target.copy_disk()
     start_replicas(*replicas)
     if loss == "early_block_snapshot":
-        victim.copy_disk()
+        target.copy_disk()
     lagging.kill()
     if loss in ("file_copy", "block_snapshot"):
-        victim.copy_disk()
+        target.copy_disk()
     holder.write_value("key", b"acknowledged")
-    kill_replicas(holder, victim)
+    kill_replicas(holder, target)
     if loss == "wipe":
-        victim.wipe_disk()
+        target.wipe_disk()
     else:
-        victim.restore_disk(as_block_snapshot="block" in loss)
+        target.restore_disk(as_block_snapshot="block" in loss)
 
-    victim.start()
+    target.start()
     lagging.start()
-    for replica in (victim, lagging):
+    for replica in (target, lagging):
         replica.wait_for_reason("replica-0 is unreachable")
-    assert_no_member_starts(victim, lagging)
+    assert_no_member_starts(target, lagging)
     holder.start()
     wait_until_serving(*replicas)
     assert_all_are_voters(replicas, {"key": b"acknowledged"})
@@ -72,15 +72,15 @@ def test_staged_loss_keeps_the_acknowledged_write(replicas, loss):
 
 def test_staged_loss_loses_the_write_if_the_guard_is_overridden(replicas):
     """Shows that the staging above really leaves one copy of the write."""
-    holder, victim, lagging = replicas
+    holder, target, lagging = replicas
     start_replicas(*replicas)
     lagging.kill()
     holder.write_value("key", b"acknowledged")
-    kill_replicas(holder, victim)
-    victim.wipe_disk()
+    kill_replicas(holder, target)
+    target.wipe_disk()
     accept_local_state(lagging.directory)
-    start_replicas(victim, lagging)
-    assert victim.read_value("key") is None
+    start_replicas(target, lagging)
+    assert target.read_value("key") is None
 
 
 def overwrite_file(path, offset, data):
@@ -93,25 +93,25 @@ def overwrite_file(path, offset, data):
     "loss", ["wipe", "file_copy", "block_snapshot", "log", "database", "value", "guard"]
 )
 def test_damaged_replica_rejoins_under_a_new_member_id(replicas, loss):
-    healthy, victim, _ = replicas
+    healthy, target, _ = replicas
     start_replicas(*replicas)
-    member_id = victim.get_member_id()
-    victim.copy_disk()
+    member_id = target.get_member_id()
+    target.copy_disk()
     healthy.write_value("key", b"original value")
     revision = healthy.call_store(lambda store: store.get("key")).revision
     wait_until(
         lambda: healthy.read_guard_state().peer_revisions.get("replica-1", 0) >= revision,
-        "a peer records the victim's progress",
+        "a peer records the target's progress",
     )
-    disk = GuardedDisk(victim.directory)
+    disk = GuardedDisk(target.directory)
     database_path = disk.etcd_directory / "member/snap/db"
     wait_until(lambda: b"original value" in database_path.read_bytes(), "the value is flushed")
-    victim.kill()
+    target.kill()
     match loss:
         case "wipe":
-            victim.wipe_disk()
+            target.wipe_disk()
         case "file_copy" | "block_snapshot":
-            victim.restore_disk(as_block_snapshot=loss == "block_snapshot")
+            target.restore_disk(as_block_snapshot=loss == "block_snapshot")
         case "log":
             (log_path,) = disk.etcd_directory.glob("member/wal/*.wal")
             overwrite_file(log_path, log_path.read_bytes().index(b"original value"), b"modified")
@@ -123,11 +123,11 @@ def test_damaged_replica_rejoins_under_a_new_member_id(replicas, loss):
         case "guard":
             (disk.path / "guard.json").write_bytes(b"{")
 
-    start_replicas(victim)
+    start_replicas(target)
     if loss == "value":
         # Reads fail their checksum until the background scan has replaced the member.
-        assert victim.read_value("key") == b"original value"
-    assert victim.get_member_id() != member_id
+        assert target.read_value("key") == b"original value"
+    assert target.get_member_id() != member_id
     assert_all_are_voters(replicas, {"key": b"original value"})
 
 
@@ -150,13 +150,13 @@ def test_wiped_replica_rejoins_from_a_snapshot(replicas):
 
 def test_data_directory_replaced_under_a_running_supervisor_is_not_used(replicas):
     start_replicas(*replicas)
-    victim = replicas[1]
-    member_id = victim.get_member_id()
-    child = victim.find_process("sleep")
-    victim.write_value("key", b"1")
-    victim.directory.data_directory.rename(victim.path / "moved")
-    wait_until(lambda: victim.find_process("sleep") not in (child, None), "the child is replaced")
-    assert victim.get_member_id() != member_id
+    target = replicas[1]
+    member_id = target.get_member_id()
+    child = target.find_process("sleep")
+    target.write_value("key", b"1")
+    target.directory.data_directory.rename(target.path / "moved")
+    wait_until(lambda: target.find_process("sleep") not in (child, None), "the child is replaced")
+    assert target.get_member_id() != member_id
     assert_all_are_voters(replicas, {"key": b"1"})
 
 

@@ -52,15 +52,15 @@ def inject_fault(replicas, generator):
         for replica in minority:
             replica.copy_disk()
         time.sleep(generator.uniform(0, 0.5))
-    victims = minority + generator.sample(others, generator.randint(0, len(others)))
-    kill_replicas(*victims)
+    targets = minority + generator.sample(others, generator.randint(0, len(others)))
+    kill_replicas(*targets)
     for replica in minority:
         if fault == "wipe":
             replica.wipe_disk()
         elif fault != "kill":
             replica.restore_disk(as_block_snapshot=fault == "block_snapshot")
-    generator.shuffle(victims)
-    start_replicas(*victims)
+    generator.shuffle(targets)
+    start_replicas(*targets)
 
 
 @pytest.mark.parametrize(("replica_count", "seed"), [(3, 1), (3, 2), (5, 3)])

@@ -40,16 +40,16 @@ def test_first_boot_needs_a_majority_and_admits_a_late_replica(replicas):
 
 
 @pytest.mark.parametrize(
-    "victims", [slice(1), slice(1, 2), slice(2), slice(1, 3), slice(3)], ids=str
+    "targets", [slice(1), slice(1, 2), slice(2), slice(1, 3), slice(3)], ids=str
 )
-def test_killed_replicas_resume_with_their_member_ids(replicas, victims):
+def test_killed_replicas_resume_with_their_member_ids(replicas, targets):
     start_replicas(*replicas)
     member_ids = [replica.get_member_id() for replica in replicas]
     for index in range(3):
         ordered = sort_leader_first(replicas)
         ordered[0].write_value(f"key{index}", b"1")
-        kill_replicas(*ordered[victims])
-        start_replicas(*ordered[victims])
+        kill_replicas(*ordered[targets])
+        start_replicas(*ordered[targets])
         assert [replica.read_value(f"key{index}") for replica in replicas] == [b"1"] * 3
     assert [replica.get_member_id() for replica in replicas] == member_ids
 

@@ -19,7 +19,7 @@ class SiteProxy:
     def __init__(self, directory, fault, trigger_bytes, bytes_per_second=float("inf")):
         self.has_triggered, self.upstream_bytes = False, 0
         self._fault, self._trigger_bytes = fault, trigger_bytes
-        self._bytes_per_second, self._muted_endpoint, self._sockets = bytes_per_second, None, []
+        self._bytes_per_second, self._blocked_endpoint, self._sockets = bytes_per_second, None, []
         endpoints = []
         for endpoint in directory.config.endpoints:
             listener = socket.create_server((endpoint.host, 0))
@@ -53,7 +53,7 @@ class SiteProxy:
                     self.has_triggered = True
                     if self._fault == "cut":
                         break
-                    self._muted_endpoint = endpoint
+                    self._blocked_endpoint = endpoint
                 node.sendall(data)
                 time.sleep(len(data) / self._bytes_per_second)
         _close_sockets(site, node)
@@ -61,7 +61,7 @@ class SiteProxy:
     def _forward_replies(self, site, node, endpoint):
         with contextlib.suppress(OSError):
             while data := node.recv(2**16):
-                if endpoint != self._muted_endpoint:
+                if endpoint != self._blocked_endpoint:
                     site.sendall(data)
         _close_sockets(site, node)
 

@@ -257,19 +257,19 @@ def test_member_opens_only_the_certified_kind_from_the_named_sender(coordinator,
 def test_site_cannot_be_isolated_on_a_sparse_ring():
     coordinator = MemoryCoordinator(get_membership(100, 75))
     context = coordinator.run.context
-    everyone = pack_positions(range(100), 100)
+    all_positions = pack_positions(range(100), 100)
     coordinator.close_keys()
-    victim = coordinator.participants[0]
-    victim.answer_shares(coordinator.get_request(0, SharesRequest))
+    target = coordinator.participants[0]
+    target.answer_shares(coordinator.get_request(0, SharesRequest))
     ring = context.topology._ring.tolist()
     window = np.roll(ring, -ring.index(0))[1 : 1 + context.parameters.half_degree].tolist()
     others = pack_positions(set(range(100)) - set(window), 100)
     assert 100 - len(window) >= 75
     member = coordinator.participants[context.committee[0]]
-    statement = Statement(context.digest, everyone, bytes(32), others)
+    statement = Statement(context.digest, all_positions, bytes(32), others)
 
     with pytest.raises(ProtocolError, match="a window of"):
-        victim.accept_upload_request(UploadRequest(context.digest, others, b""))
+        target.accept_upload_request(UploadRequest(context.digest, others, b""))
     with pytest.raises(ProtocolError, match="a window of"):
         member.answer_confirm(ConfirmRequest(context.digest, statement))
     outsider = coordinator.participants[min(set(range(100)) - set(context.committee))]

@@ -7,20 +7,20 @@ from secagg.simulation.site_sockets import SiteSockets, TrackingLoop
 
 
 @pytest.mark.parametrize("is_silent", [True, False])
-def test_severed_site_sends_no_data_and_a_fin_only_if_not_silent(is_silent):
+def test_disconnected_site_sends_no_data_and_a_fin_only_if_not_silent(is_silent):
     sockets = SiteSockets()
 
-    async def connect_and_sever(address):
+    async def connect_and_drop(address):
         endpoint = sockets.create_socket((socket.AF_INET, socket.SOCK_STREAM, 0))
         endpoint.connect(address)
         transport, _ = await loop.create_connection(asyncio.Protocol, sock=endpoint)
-        sockets.sever_connections(is_silent=is_silent)
+        sockets.drop_connections(is_silent=is_silent)
         assert transport.is_closing()
         await asyncio.sleep(0.05)
 
     loop = TrackingLoop()
     with socket.create_server(("127.0.0.1", 0)) as server:
-        loop.run_until_complete(connect_and_sever(server.getsockname()))
+        loop.run_until_complete(connect_and_drop(server.getsockname()))
         loop.close()
         with server.accept()[0] as peer:
             if is_silent:

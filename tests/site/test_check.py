@@ -13,7 +13,7 @@ from secagg.administration.authority import Authority
 from secagg.identity.certificates import encode_certificate, load_identity_key
 from secagg.identity.issuance import decode_request, encode_request
 from secagg.protocol.settings import Settings
-from secagg.site.check import judge_deadline
+from secagg.site.check import evaluate_deadline
 from secagg.site.deadline_estimate import DeadlineEstimate
 from secagg.site.guard import open_guard
 from tests.support.commands import read_json_output, run_command
@@ -160,11 +160,11 @@ ALLIANCE = DeadlineEstimate(
         (0.5, 20, 60, "failed", "download 1000.0 s"),
     ],
 )
-def test_judge_deadline(download_mbps, upload_mbps, training_seconds, outcome, expected_text):
+def test_evaluate_deadline(download_mbps, upload_mbps, training_seconds, outcome, expected_text):
     estimate = dataclasses.replace(
         ALLIANCE, download_rate=int(download_mbps * 125e3), upload_rate=int(upload_mbps * 125e3)
     )
-    finding = judge_deadline(estimate, training_seconds)
+    finding = evaluate_deadline(estimate, training_seconds)
     assert finding.outcome == outcome
     assert expected_text in f"{finding.detail} {finding.remedy}"
 

@@ -1,1 +1,1 @@
-"""Operator tasks: provisioning, enrolment and queries."""
+"""Operator tasks: provisioning, enrollment and queries."""

@@ -53,7 +53,7 @@ class BlobDownload:
             if start == 0:
                 first_endpoint = endpoint
             try:
-                await self._receive_rest(endpoint)
+                await self._receive_remainder(endpoint)
             except SecaggError as error:
                 stalled_count = stalled_count + 1 if self._offset == start else 0
                 if not is_retriable(error) or stalled_count == MAX_STALLED_TRANSFER_COUNT:
@@ -72,7 +72,7 @@ class BlobDownload:
             max_response_bytes=self._blob.size,
         )
 
-    async def _receive_rest(self, endpoint: Endpoint) -> None:
+    async def _receive_remainder(self, endpoint: Endpoint) -> None:
         async with self._client.open_response(
             endpoint,
             "GET",

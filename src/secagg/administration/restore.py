@@ -169,7 +169,7 @@ async def restore_backup(
         )
         state = advance_counters(state, created_at, time.time())
         blobs = [*index.rosters, *(blob for item in items for blob in item.manifest.blobs)]
-        replaced_path = _move_data_aside(node, sum(blob.size for blob in blobs))
+        replaced_path = _archive_data_directory(node, sum(blob.size for blob in blobs))
         node_blobs = BlobStore(node.blob_directory)
         node_blobs.write_blob(0, genesis.signed_roster)
         for count, blob in enumerate(blobs, 1):
@@ -188,7 +188,7 @@ async def restore_backup(
     return RestoreReport(items[-1], replaced_path=replaced_path)
 
 
-def _move_data_aside(node: NodeDirectory, required_bytes: int) -> Path | None:
+def _archive_data_directory(node: NodeDirectory, required_bytes: int) -> Path | None:
     """The old data stays inside the data directory, which may be a mount point."""
     directory = node.data_directory
     directory.mkdir(mode=0o700, exist_ok=True)

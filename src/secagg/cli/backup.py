@@ -75,8 +75,8 @@ def restore_cluster(
         raise ConfigurationError("pass the NODE_DIRECTORY of a stopped replica, or --dry-run")
     node = require_node_directory(directory)
     if not is_confirmed:
-        question = f"Every replica will hold only {description}, and lose later ones. Continue?"
-        typer.confirm(question, abort=True, err=True)
+        prompt = f"Every replica will hold only {description}, and lose later ones. Continue?"
+        typer.confirm(prompt, abort=True, err=True)
     with show_progress("Restoring") as report_progress:
         report = asyncio.run(restore_backup(backup_path, node, report_progress))
     print_restart_steps(node.config.name, report)

@@ -101,12 +101,12 @@ def recover_cluster(
     from secagg.administration.restore import recover_from_disk
 
     node = require_node_directory(directory)
-    question = (
+    prompt = (
         f"Every other replica will discard its log, and versions that {node.config.name} does not "
         "hold will be lost. Continue?"
     )
     if not yes:
-        typer.confirm(question, abort=True, err=True)
+        typer.confirm(prompt, abort=True, err=True)
     print_restart_steps(node.config.name, asyncio.run(recover_from_disk(node)))
 
 

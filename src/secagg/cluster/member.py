@@ -222,12 +222,14 @@ class ReplicaMember:
         # Each announces itself before it looks, so at least one of two sees the other.
         self._is_rejoining = True
         reports = await self._collect_reports()
-        rivals = [r for r in reports.values() if r.is_rejoining and r.name != self._config.name]
-        if rivals:
+        competitors = [
+            r for r in reports.values() if r.is_rejoining and r.name != self._config.name
+        ]
+        if competitors:
             self._is_rejoining = all(
-                not rival.is_running and rival.name > self._config.name for rival in rivals
+                not peer.is_running and peer.name > self._config.name for peer in competitors
             )
-            return f"{rivals[0].name} rejoins first"
+            return f"{competitors[0].name} rejoins first"
         logger.warning("rejoining as a learner: the disk of %s %s", self._config.name, defect)
         await asyncio.to_thread(self._disk.discard_log)
         self._disk.condition = DiskCondition.UNUSABLE

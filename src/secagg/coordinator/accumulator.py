@@ -30,7 +30,8 @@ _POLL_SECONDS = 0.25
 _MAX_BATCH_COUNT = 8
 _MIN_CHECKPOINT_SECONDS = 0.1
 _CHECKPOINT_BYTES_PER_SECOND = 4e6
-"""Checkpoints are spaced so that they replicate no more than this, unless the leader hurries."""
+"""Checkpoints are spaced to replicate at most this, but never more than `silence_seconds` apart.
+The leader's `should_flush` and the limit on uncommitted bytes override the interval."""
 _MAX_UNCOMMITTED_BYTES_FACTOR = 32
 _MIN_UNCOMMITTED_BYTES = 2**30
 
@@ -143,8 +144,8 @@ class _RunningSum:
             return float("inf")
         hints, size = self._services.follower.hints, len(self._sum.data)
         max_size = max(_MAX_UNCOMMITTED_BYTES_FACTOR * size, _MIN_UNCOMMITTED_BYTES)
-        is_hurried = hints.should_flush and hints.run == self.run.run.digest
-        if is_hurried or len(self._uncommitted) * size >= max_size:
+        is_flush_requested = hints.should_flush and hints.run == self.run.run.digest
+        if is_flush_requested or len(self._uncommitted) * size >= max_size:
             return 0.0
         interval_seconds = min(
             max(size / _CHECKPOINT_BYTES_PER_SECOND, _MIN_CHECKPOINT_SECONDS),
@@ -154,7 +155,7 @@ class _RunningSum:
 
     async def commit_checkpoint(self) -> None:
         checkpoint = await retry_until_available(self._replicate_checkpoint, 0.1)
-        # After a timeout the same checkpoint is sent again until the leader gives a verdict.
+        # After a timeout the same checkpoint is sent again until the leader returns a result.
         result = await retry_until_available(lambda: self._send_checkpoint(checkpoint), 0.02)
         if not result.duplicates:
             self._committed, self._uncommitted = checkpoint, {}
@@ -172,8 +173,8 @@ class _RunningSum:
         table_blob = create_blob_ref(attempt, table)
         sum_blob = await asyncio.to_thread(create_blob_ref, attempt, self._sum.data)
         await asyncio.gather(
-            blobs.store_on_majority(table_blob, table, everywhere=True),
-            blobs.store_on_majority(sum_blob, self._sum.data, everywhere=False),
+            blobs.store_on_majority(table_blob, table, copy_to_all=True),
+            blobs.store_on_majority(sum_blob, self._sum.data, copy_to_all=False),
         )
         self._sequence_number += 1
         return Checkpoint(

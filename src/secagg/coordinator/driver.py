@@ -68,18 +68,18 @@ class Driver:
             raise UnavailableError("this replica is no longer the leader")
         future = asyncio.get_running_loop().create_future()
         self._changes.append((change, future))
-        self._hub.has_news.set()
+        self._hub.should_wake_driver.set()
         await future
 
     async def run(self) -> NoReturn:
         try:
             while True:
-                self._hub.has_news.clear()
-                self._take_events()
+                self._hub.should_wake_driver.clear()
+                self._process_link_events()
                 has_changed = await self._apply_next_change() or await self._plan_step()
                 self._broadcast_hints()
                 if not has_changed:
-                    await wait_for_event(self._hub.has_news, _PLAN_INTERVAL_SECONDS)
+                    await wait_for_event(self._hub.should_wake_driver, _PLAN_INTERVAL_SECONDS)
         finally:
             self._has_stopped = True
             if self._publication is not None:
@@ -88,7 +88,7 @@ class Driver:
                 if not future.done():
                     future.set_exception(UnavailableError("this replica is no longer the leader"))
 
-    def _take_events(self) -> None:
+    def _process_link_events(self) -> None:
         hub, presence, now = self._hub, self.leader.presence, self._get_time()
         max_silent_seconds = _SUSPECT_TICK_COUNT * self._services.follower.tick_seconds
         for link in (*hub.closed_links, *hub.links):
@@ -100,8 +100,8 @@ class Driver:
                     presence.disconnect_site(link.name, event.index, event.departure, now)
                 else:
                     presence.connect_site(link.name, event.index, now)
-            if now - link.heard_at > max_silent_seconds or link in hub.closed_links:
-                presence.suspect_link(link.name, link.heard_at)
+            if now - link.last_received_at > max_silent_seconds or link in hub.closed_links:
+                presence.suspect_link(link.name, link.last_received_at)
         while hub.closed_links:
             presence.disconnect_link(hub.closed_links.pop().name, now)
 
@@ -151,12 +151,14 @@ class Driver:
             self._publication.cancel()
             self._publication = None
         if self._publication is None and run is not None and statement is not None:
-            self._publication = Publication(self._services, run, statement, self._hub.has_news.set)
+            self._publication = Publication(
+                self._services, run, statement, self._hub.should_wake_driver.set
+            )
         return self._publication
 
     async def _replicate_blobs(self, proposal: Proposal | None) -> None:
         for blob, data in proposal.blobs if proposal else ():
-            await self._services.blobs.store_on_majority(blob, data, everywhere=True)
+            await self._services.blobs.store_on_majority(blob, data, copy_to_all=True)
 
     async def _commit(self, proposal: Proposal) -> None:
         record = await commit_proposal(self._store, self._revision, proposal, self._get_time())

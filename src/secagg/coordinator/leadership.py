@@ -83,7 +83,7 @@ class Leadership:
         await run_until_first_raises(
             self._tick_forever(),
             self._announce_followed_epoch(),
-            repeat_forever(self._stand_for_election, 0.02),
+            repeat_forever(self._claim_if_leaderless, 0.02),
         )
 
     async def _tick_forever(self) -> NoReturn:
@@ -96,7 +96,7 @@ class Leadership:
             self._hub.set_followed_epoch(self._follower.epoch if self._follower.has_leader else 0)
             await self._follower.changed.wait()
 
-    async def _stand_for_election(self) -> None:
+    async def _claim_if_leaderless(self) -> None:
         follower, name = self._follower, self._services.config.name
         await follower.changed.wait_until(lambda: not follower.has_leader)
         # The stored state lets this node's workers serve published versions without a quorum.

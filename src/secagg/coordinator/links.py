@@ -28,7 +28,7 @@ class Link:
     hello: Hello
     request: web.Request
     watchdog: Watchdog
-    heard_at: float
+    last_received_at: float
     name: str = field(default_factory=lambda: secrets.token_hex(8))
     should_send: asyncio.Event = field(default_factory=asyncio.Event)
     events: list[SiteEvent] = field(default_factory=list)
@@ -39,7 +39,7 @@ class LinkHub:
     def __init__(self, clock: ClusterClock) -> None:
         self.links: list[Link] = []
         self.closed_links: list[Link] = []
-        self.has_news = asyncio.Event()
+        self.should_wake_driver = asyncio.Event()
         self._clock = clock
         self._epoch = self._followed_epoch = 0
         self._state: bytes | None = None
@@ -98,22 +98,22 @@ class LinkHub:
         hello = decode(frame.data, Hello)
         link = Link(hello, request, Watchdog(hello.address.name), self._clock.get_time())
         self.links.append(link)
-        self.has_news.set()
+        self.should_wake_driver.set()
         sender = asyncio.create_task(self._send_updates(link, websocket))
         try:
             while (frame := await websocket.receive()).type is WSMsgType.BINARY:
                 link.watchdog.reset()
-                link.heard_at = self._clock.get_time()
+                link.last_received_at = self._clock.get_time()
                 batch = decode(frame.data, EventBatch)
                 if batch.events and batch.epoch == self._epoch:
                     link.events += batch.events
-                    self.has_news.set()
+                    self.should_wake_driver.set()
         finally:
             sender.cancel()
             self.links.remove(link)
             if self._epoch:
                 self.closed_links.append(link)
-                self.has_news.set()
+                self.should_wake_driver.set()
         return websocket
 
     async def _send_updates(self, link: Link, websocket: web.WebSocketResponse) -> None:

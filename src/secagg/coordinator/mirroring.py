@@ -147,7 +147,7 @@ class Mirroring:
             with contextlib.suppress(SecaggError):
                 sizes[node] = decode(await self._request(node, run, position, "GET", "/size"), int)
 
-        async def wait_while_worthwhile() -> None:
+        async def wait_for_size_or_timeout() -> None:
             upload_seconds = self._follower.clock.get_time() - run.run.phase_started_at
             stop_at = time.monotonic() + _RECOVERY_WAIT_FRACTION * upload_seconds
             while True:
@@ -155,10 +155,10 @@ class Mirroring:
                 if has_prefix or any(sizes.values()) or time.monotonic() > stop_at:
                     return
 
-        async def ask_all_nodes() -> None:
+        async def query_all_nodes() -> None:
             await asyncio.gather(*map(get_size, self._peers.list_other_nodes()))
 
-        await run_until_first_returns(ask_all_nodes(), wait_while_worthwhile())
+        await run_until_first_returns(query_all_nodes(), wait_for_size_or_timeout())
         return sizes
 
     async def _request(

@@ -148,7 +148,7 @@ class Publication:
         async def store_blob(data: BytesLike) -> BlobRef:
             blob = await asyncio.to_thread(create_blob_ref, run.attempt.number, data)
             store = self._services.blobs.store_on_majority
-            await retry_until_available(functools.partial(store, blob, data, everywhere=True), 0.1)
+            await retry_until_available(functools.partial(store, blob, data, copy_to_all=True), 0.1)
             return blob
 
         await self._enter_step(run, "replicate")

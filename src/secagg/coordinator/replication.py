@@ -93,7 +93,7 @@ class BlobReplicator:
     async def _load(self, blob: BlobRef) -> memoryview:
         data = await asyncio.to_thread(self.local.read_blob, blob.attempt, blob.digest)
         if data is None:
-            # One process fetches while the others, which want the same blob, wait for the file.
+            # One process fetches while the others, which need the same blob, wait for the file.
             async with self.local.lock_blob(blob):
                 if not self.local.has_blob(blob):
                     sources = self._list_other_replicas()
@@ -121,14 +121,14 @@ class BlobReplicator:
                     timeout.reschedule(asyncio.get_running_loop().time() + _STALL_SECONDS)
             await asyncio.to_thread(writer.commit)
 
-    async def store_on_majority(self, blob: BlobRef, data: BytesLike, *, everywhere: bool) -> None:
+    async def store_on_majority(self, blob: BlobRef, data: BytesLike, *, copy_to_all: bool) -> None:
         """Return once a majority of replicas has fsynced `data`.
 
-        With `everywhere`, copies to the rest continue afterwards, so `data` must never change.
+        With `copy_to_all`, the remaining copies continue afterwards, so `data` must never change.
         """
         replicas = self._peers.list_replicas()
         copies = (self._store(replica, blob, data) for replica in replicas)
-        await self._run_hedged(blob, copies, len(replicas) // 2 + 1, run_all=everywhere)
+        await self._run_hedged(blob, copies, len(replicas) // 2 + 1, run_all=copy_to_all)
 
     async def _store(self, replica: NodeAddress, blob: BlobRef, data: BytesLike) -> None:
         if replica.name == self._peers.config.name:

@@ -72,7 +72,7 @@ class Staging:
         upload_names = (name for name in names if name.endswith((".part", ".done")))
         return {int(name[:-5]): name.endswith(".done") for name in upload_names}
 
-    def has_room(self, run: RunView, upload_size: int, disk_fraction: float) -> bool:
+    def has_free_space(self, run: RunView, upload_size: int, disk_fraction: float) -> bool:
         """Whether all staged uploads and one more fit in `disk_fraction` of the usable space."""
         positions = self.list_uploads(run)
         reserved_size = (len(positions) + 1) * upload_size

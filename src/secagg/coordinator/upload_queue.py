@@ -1,4 +1,4 @@
-"""Makes fast uploads wait their turn while the machine has no idle core.
+"""Queues fast uploads while the machine has no idle core.
 
 More concurrent uploads would then finish no sooner; they would only enlarge the staged data, and
 filling fresh page cache costs more CPU than reusing what a finished upload has released.

@@ -93,7 +93,9 @@ class UploadHandlers:
                     await self._queue.wait_for_turn()
             except TimeoutError:
                 raise RequestError(ErrorCode.BUSY, "other uploads are ahead; try again") from None
-        if staging.has_room(run, size, _SLOW_DISK_FRACTION if is_urgent else _FAST_DISK_FRACTION):
+        if staging.has_free_space(
+            run, size, _SLOW_DISK_FRACTION if is_urgent else _FAST_DISK_FRACTION
+        ):
             return
         if staging.list_uploads(run):
             raise RequestError(ErrorCode.BUSY, "the staging area is full; try again shortly")

@@ -158,9 +158,9 @@ def _round_integer_means(means: NDArray[np.float64], base: NDArray[Any]) -> NDAr
     unsigned_base = base.astype(np.uint64)
     parity = unsigned_base & np.uint64(1)
     changes = np.rint(means + parity) - parity
-    room_below = unsigned_base - np.uint64(minimum % 2**64)
-    room = np.where(changes < 0, room_below, np.uint64(maximum - minimum) - room_below)
+    max_decrease = unsigned_base - np.uint64(minimum % 2**64)
+    max_distances = np.where(changes < 0, max_decrease, np.uint64(maximum - minimum) - max_decrease)
     distances = np.minimum(np.abs(changes), np.nextafter(2.0**64, 0)).astype(np.uint64)
-    signed_distances: NDArray[np.int64] = np.minimum(distances, room).view(np.int64)
+    signed_distances: NDArray[np.int64] = np.minimum(distances, max_distances).view(np.int64)
     np.negative(signed_distances, out=signed_distances, where=changes < 0)
     return signed_distances

@@ -16,7 +16,7 @@ from secagg.protocol.model import Model, split_range
 from secagg.protocol.wire import BytesLike, Document, decode
 
 BLOCK_VALUES = 2**18
-# The planes have no repeats to find, so only zstd's Huffman stage is wanted.
+# The planes have no repeats to find, so only zstd's Huffman stage is needed.
 _COMPRESSION = zstandard.ZstdCompressionParameters.from_level(1, hash_log=6, min_match=7)
 
 

@@ -1,7 +1,7 @@
 """The error budget: steps, upload widths and the rounding of the published average.
 
-The sum of a tensor must fit the modulus, which wants a large step; its rounding noise must stay
-under the accuracy floor, which wants a small one. docs/encoding.md derives the constants.
+The sum of a tensor must fit the modulus, which needs a large step; its rounding noise must stay
+under the accuracy floor, which needs a small one. docs/encoding.md derives the constants.
 """
 
 import math

@@ -51,7 +51,7 @@ class Presence:
         # A new leader has not heard of any site yet.
         grace = _GRACE_BY_DEPARTURE[Departure.LINK_LOST] if is_takeover else 0.0
         self._unknown_awaited_until = now + grace * silence_seconds
-        self._took_over_at = now if is_takeover else float("-inf")
+        self._takeover_at = now if is_takeover else float("-inf")
         self._suspected_since: dict[str, float] = {}
         self._displaced_at: dict[int, float] = {}
         # The sites of the previous leader had the length of the election to notice its loss.
@@ -93,11 +93,13 @@ class Presence:
         self._sites_by_link.pop(link, None)
         self._suspected_since.pop(link, None)
 
-    def suspect_link(self, link: str, heard_at: float) -> None:
-        """The link has been silent since `heard_at`, so its sites may have to change nodes."""
-        if self._suspected_since.get(link) != heard_at:
-            self._suspected_since[link] = heard_at
-            self._displaced_at.update(dict.fromkeys(self._sites_by_link.get(link, ()), heard_at))
+    def suspect_link(self, link: str, last_received_at: float) -> None:
+        """The link has been silent since `last_received_at`, so its sites may have to change nodes."""
+        if self._suspected_since.get(link) != last_received_at:
+            self._suspected_since[link] = last_received_at
+            self._displaced_at.update(
+                dict.fromkeys(self._sites_by_link.get(link, ()), last_received_at)
+            )
 
     def suspect_all_links(self, now: float) -> None:
         self._all_displaced_at = now
@@ -109,7 +111,7 @@ class Presence:
 
     def await_returning_sites(self, departed_since: float, now: float) -> None:
         """Give sites that left during the last attempt a moment to return for the new one."""
-        if self._took_over_at >= departed_since:  # Only the previous leader saw some of them leave.
+        if self._takeover_at >= departed_since:  # Only the previous leader saw some of them leave.
             until = max(self._unknown_awaited_until, now + self.silence_seconds)
             self._unknown_awaited_until = until
         for index, departed_at in self._departed_at.items():

@@ -55,7 +55,7 @@ class Scheduler:
 
     def select_sample(self, view: StateView, now: float) -> list[int] | None:
         """Return the sample if an attempt should open now; otherwise set `waiting_reason`."""
-        outcome = self._find_schedule_obstacle(view, now)
+        outcome = self._find_waiting_reason(view, now)
         if outcome is not None:
             self.waiting_reason, self._due_since = outcome, None
             return None
@@ -68,7 +68,7 @@ class Scheduler:
         self.waiting_reason = self._due_since = None
         return result
 
-    def _find_schedule_obstacle(self, view: StateView, now: float) -> str | None:
+    def _find_waiting_reason(self, view: StateView, now: float) -> str | None:
         state, settings = view.state, view.state.settings
         if settings.paused:
             return "training is paused; run `secagg resume`"

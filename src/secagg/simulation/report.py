@@ -64,7 +64,7 @@ class _AttemptReporter:
         self._samples = {item.attempt: item.sample for item in list_events(events.AttemptPlanned)}
         self._audits = {item.attempt: item for item in list_events(events.VersionAudited)}
         self._accuracies = {item.version: item for item in list_events(events.AccuracyMeasured)}
-        self._vanishings = _group_by_attempt(list_events(events.SiteVanished))
+        self._vanished_events = _group_by_attempt(list_events(events.SiteVanished))
         self._phase_starts = _group_by_attempt(list_events(events.PhaseStarted))
         self._transfers = _group_by_attempt(list_events(events.BytesTransferred))
         self._upload_times = {
@@ -91,7 +91,7 @@ class _AttemptReporter:
         version, sample = record.version or 0, self._samples.get(record.attempt, ())
         end_time = self._read_times.get(version, record.ended_at)
         previous_time = self._read_times.get(version - 1)
-        vanished = {event.site for event in self._vanishings[record.attempt]}
+        vanished = {event.site for event in self._vanished_events[record.attempt]}
         audit, accuracy = self._audits.get(record.attempt), self._accuracies.get(version)
         delta = self._manifests[version].delta if audit else None
         return {

@@ -199,7 +199,7 @@ class SiteProbe(SiteObserver):
         dropout = plan.pending_dropouts.get(self._site) if plan else None
         if plan and dropout and dropout.phase == phase and plan.attempt > self._host.ended_attempt:
             del plan.pending_dropouts[self._site]
-            self.sockets.sever_connections(is_silent=dropout.mode == "silent")
+            self.sockets.drop_connections(is_silent=dropout.mode == "silent")
             self._host.record_event(events.SiteVanished(plan.attempt, self._site))
             self.vanished.set_result((plan.attempt, dropout))
 

@@ -32,10 +32,10 @@ class SiteSockets:
         self._link = link
         self._sockets: weakref.WeakSet[_TrackedSocket] = weakref.WeakSet()
         self._duplicates: list[socket.socket] = []
-        self.is_severed = False
+        self.is_disconnected = False
 
     def create_socket(self, address_info: Any) -> socket.socket:
-        if self.is_severed:
+        if self.is_disconnected:
             raise ConnectionAbortedError("the simulated site has vanished")
         endpoint = _TrackedSocket(*address_info[:3])
         if self._link:
@@ -43,9 +43,9 @@ class SiteSockets:
         self._sockets.add(endpoint)
         return endpoint
 
-    def sever_connections(self, *, is_silent: bool) -> None:
+    def drop_connections(self, *, is_silent: bool) -> None:
         """Abort every transport. If `is_silent`, a duplicate descriptor suppresses the FIN."""
-        self.is_severed = True
+        self.is_disconnected = True
         for endpoint in list(self._sockets):
             if is_silent and endpoint.fileno() >= 0:
                 self._duplicates.append(endpoint.dup())

@@ -99,14 +99,14 @@ class SiteAgent:
         """Return once `until_version` is verified. An idle site fetches nothing."""
         connection = self._connection
 
-        def get_goal() -> tuple[int, bytes] | None:
+        def get_target() -> tuple[int, bytes] | None:
             if (status := connection.status) is None:
                 return None
             is_final = until_version is not None and status.head_version >= until_version
-            is_wanted = is_final or status.is_in_next_sample or self._runs.is_model_needed
-            return (status.head_version, status.head_digest) if is_wanted else None
+            is_needed = is_final or status.is_in_next_sample or self._runs.is_model_needed
+            return (status.head_version, status.head_digest) if is_needed else None
 
-        async def reach_goal(version: int, digest: bytes) -> bool:
+        async def fetch_target(version: int, digest: bytes) -> bool:
             while True:
                 try:
                     manifests = await self._versions.verify_version(version, digest)
@@ -120,13 +120,13 @@ class SiteAgent:
                         connection.move_to_next_node()
                     await asyncio.sleep(connection.heartbeat_seconds)
 
-        async def wait_for_other_goal(goal: tuple[int, bytes] | None) -> bool:
-            await connection.changed.wait_until(lambda: get_goal() != goal)
+        async def wait_for_other_target(target: tuple[int, bytes] | None) -> bool:
+            await connection.changed.wait_until(lambda: get_target() != target)
             return False
 
         while True:
-            goal = get_goal()
+            target = get_target()
             if await run_until_first_returns(
-                wait_for_other_goal(goal), *([reach_goal(*goal)] if goal else [])
+                wait_for_other_target(target), *([fetch_target(*target)] if target else [])
             ):
                 return

@@ -28,7 +28,7 @@ class Site:
         except RuntimeError:
             pass
         else:
-            return self._run_beside_event_loop(trainer, until_version)
+            return self._run_in_thread(trainer, until_version)
         uvloop.run(self.run_async(trainer, until_version))
 
     async def run_async(self, trainer: Trainer, until_version: int | None = None) -> None:
@@ -40,7 +40,7 @@ class Site:
         agent = SiteAgent(self._directory, log.produce_update, observer=log, proxy=self._proxy)
         await agent.run(until_version)
 
-    def _run_beside_event_loop(self, trainer: Trainer, until_version: int | None) -> None:
+    def _run_in_thread(self, trainer: Trainer, until_version: int | None) -> None:
         """A notebook's thread already runs an event loop, so the site gets its own thread."""
         loop = uvloop.new_event_loop()
         task = loop.create_task(self.run_async(trainer, until_version))

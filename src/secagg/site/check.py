@@ -74,7 +74,7 @@ class SiteCheck:
                 status = await self._check_leader(client, endpoint)
                 model, estimate = await self._check_link(client, endpoint, head, status)
             training_seconds = await self._check_training(model, head.version, estimate)
-            self.report_finding(judge_deadline(estimate, training_seconds))
+            self.report_finding(evaluate_deadline(estimate, training_seconds))
         except _CheckFailedError as error:
             self.report_finding(error.finding)
 
@@ -206,7 +206,7 @@ class SiteCheck:
         return seconds
 
 
-def judge_deadline(estimate: DeadlineEstimate, training_seconds: float) -> Finding:
+def evaluate_deadline(estimate: DeadlineEstimate, training_seconds: float) -> Finding:
     settings = estimate.settings
     window_seconds, bits = settings.upload_window_seconds, settings.modulus_bits
     is_safe = training_seconds + estimate.get_transfer_total(bits) <= estimate.safe_seconds

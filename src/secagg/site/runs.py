@@ -135,7 +135,7 @@ class RunHandler:
         if isinstance(request, KeysRequest):
             run = run or await self._join_run(request)
         if run is None:
-            # The keys lived only in memory, so a restarted site sits the run out.
+            # The keys lived only in memory, so a restarted site withdraws from the run.
             return Withdrawal(digest, WithdrawalReason.RESTARTED)
         participant = run.participant
         match request:
@@ -219,7 +219,7 @@ class RunHandler:
     async def _upload(self, run: _Run, request: UploadRequest) -> None:
         connection = self._connection
 
-        def is_wanted() -> bool:
+        def is_upload_pending() -> bool:
             status = connection.status
             return (
                 status is not None
@@ -248,10 +248,10 @@ class RunHandler:
             try:
                 # A new leader may withdraw a cut-off; the transfer then resumes.
                 while True:
-                    await connection.changed.wait_until(is_wanted)
+                    await connection.changed.wait_until(is_upload_pending)
                     await run_until_first_returns(
                         run.transfer.send_until_cancelled(),
-                        connection.changed.wait_until(lambda: not is_wanted()),
+                        connection.changed.wait_until(lambda: not is_upload_pending()),
                     )
             except SecaggError as error:
                 logger.error("site %s stops its upload: %s", self._config.name, error)

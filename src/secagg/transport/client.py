@@ -30,14 +30,14 @@ Body = BytesLike | AsyncIterable[BytesLike] | None
 Params = Mapping[str, str | int] | None
 
 
-def _is_worth_logging(record: logging.LogRecord) -> bool:
+def _should_log_record(record: logging.LogRecord) -> bool:
     """uvloop logs an error if a connection is cancelled just as its TLS handshake completes."""
     error = record.exc_info[1] if record.exc_info else None
     is_closed = isinstance(error, RuntimeError) and str(error).endswith("the handler is closed")
     return not (is_closed and record.getMessage().startswith("Fatal error on SSL protocol"))
 
 
-logging.getLogger("asyncio").addFilter(_is_worth_logging)
+logging.getLogger("asyncio").addFilter(_should_log_record)
 
 
 class _ErrorBody(msgspec.Struct):

@@ -140,7 +140,7 @@ class Node:
             )
         self._send_to_leader(Term.receive_checkpoint, self, total.pending)
 
-    def receive_verdict(self, checkpoint, duplicates):
+    def receive_checkpoint_result(self, checkpoint, duplicates):
         total = self.running_sum
         if total and total.pending is checkpoint:
             total.pending, total.has_changed = None, bool(duplicates)
@@ -201,7 +201,7 @@ class Term:
                 duplicates = error.duplicates or None
             self.checkpoints.pop(0)
             if duplicates is not None:
-                world.send(self.node, node, node.receive_verdict, checkpoint, duplicates)
+                world.send(self.node, node, node.receive_checkpoint_result, checkpoint, duplicates)
         if self.is_committing or self.node.term is not self:
             return
         state = leader.view.state
