@@ -2,7 +2,7 @@
 
 ## Problem
 
-The product's own fault tests run on one machine and share its authors' assumptions. `kill -9` keeps the page
+The product's own fault tests run on one machine and share the implementation's assumptions. `kill -9` keeps the page
 cache, so they cannot show a missing fsync, and loopback has no congestion. This check was written from the
 design documents, the manual and `secagg --help`, without reading the source or the tests.
 [benchmarks/promise_check](../benchmarks/promise_check/README.md) lists each promise and its check.
