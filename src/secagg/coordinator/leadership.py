@@ -20,12 +20,7 @@ from secagg.coordinator.link_messages import LINK_PATH, MAX_MISSED_TICKS
 from secagg.coordinator.links import LinkHub
 from secagg.coordinator.queries import MAX_COMMAND_BYTES
 from secagg.coordinator.services import NodeServices
-from secagg.coordinator.state_store import (
-    StateRecord,
-    SupersededError,
-    commit_proposal,
-    read_state,
-)
+from secagg.coordinator.state_store import StateRecord, SupersededError, commit_proposal, read_state
 from secagg.coordinator.status import build_status
 from secagg.errors import UnavailableError
 from secagg.protocol.operations import OperatorCommand
@@ -83,7 +78,7 @@ class Leadership:
         await run_until_first_raises(
             self._tick_forever(),
             self._announce_followed_epoch(),
-            repeat_forever(self._claim_if_leaderless, 0.02),
+            repeat_forever(self._claim_and_lead, 0.02),
         )
 
     async def _tick_forever(self) -> NoReturn:
@@ -96,7 +91,7 @@ class Leadership:
             self._hub.set_followed_epoch(self._follower.epoch if self._follower.has_leader else 0)
             await self._follower.changed.wait()
 
-    async def _claim_if_leaderless(self) -> None:
+    async def _claim_and_lead(self) -> None:
         follower, name = self._follower, self._services.config.name
         await follower.changed.wait_until(lambda: not follower.has_leader)
         # The stored state lets this node's workers serve published versions without a quorum.
@@ -111,7 +106,7 @@ class Leadership:
         if state.leader not in ("", name) and state.epoch > max(
             follower.epoch, self._suspected_epoch
         ):
-            # That leader has not been heard yet, so it has not been missed either.
+            # No message has arrived from that leader yet, so it gets one full timeout.
             timeout_seconds = MAX_MISSED_TICKS * follower.tick_seconds
             if not await follower.changed.wait_until(lambda: follower.has_leader, timeout_seconds):
                 self._suspected_epoch = state.epoch

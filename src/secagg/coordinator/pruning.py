@@ -10,11 +10,7 @@ import functools
 from collections import deque
 from typing import NoReturn
 
-from secagg.concurrency import (
-    repeat_forever,
-    retry_until_available,
-    run_until_first_raises,
-)
+from secagg.concurrency import repeat_forever, retry_until_available, run_until_first_raises
 from secagg.coordinator.services import NodeServices
 from secagg.protocol.state import ClusterState
 from secagg.protocol.wire import BlobRef

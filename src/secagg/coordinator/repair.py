@@ -4,10 +4,7 @@ import asyncio
 import logging
 from typing import NoReturn
 
-from secagg.concurrency import (
-    repeat_forever,
-    run_until_first_raises,
-)
+from secagg.concurrency import repeat_forever, run_until_first_raises
 from secagg.coordinator.catalog import MAX_PAGE_SIZE
 from secagg.coordinator.services import NodeServices
 from secagg.errors import UnavailableError

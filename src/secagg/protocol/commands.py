@@ -4,23 +4,12 @@ from msgspec.structs import replace
 
 from secagg.errors import ConfigurationError
 from secagg.protocol.membership import verify_policy, verify_roster
-from secagg.protocol.operations import (
-    AllowRetry,
-    ChangeMembership,
-    ChangeSettings,
-    OperatorCommand,
-)
+from secagg.protocol.operations import AllowRetry, ChangeMembership, ChangeSettings, OperatorCommand
 from secagg.protocol.settings import Settings
-from secagg.protocol.state import (
-    get_roster_key,
-)
+from secagg.protocol.state import get_roster_key
 from secagg.protocol.transitions import Proposal
 from secagg.protocol.view import StateView
-from secagg.protocol.wire import (
-    compute_digest,
-    create_blob_ref,
-    encode,
-)
+from secagg.protocol.wire import compute_digest, create_blob_ref, encode
 
 
 def apply_command(view: StateView, command: OperatorCommand) -> Proposal:

@@ -94,7 +94,7 @@ class Presence:
         self._suspected_since.pop(link, None)
 
     def suspect_link(self, link: str, last_received_at: float) -> None:
-        """The link has been silent since `last_received_at`, so its sites may have to change nodes."""
+        """`link` is silent since `last_received_at`, so its sites may have to change nodes."""
         if self._suspected_since.get(link) != last_received_at:
             self._suspected_since[link] = last_received_at
             self._displaced_at.update(

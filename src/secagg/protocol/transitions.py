@@ -15,11 +15,7 @@ from secagg.protocol.descriptor import Descriptor, RunKind
 from secagg.protocol.keys import SIGNED_KEYS_BYTES
 from secagg.protocol.manifest import Certificate, Evidence, Manifest, Statement
 from secagg.protocol.messages import KeysAnswer
-from secagg.protocol.operations import (
-    AbortReason,
-    AttemptRecord,
-    Exclusion,
-)
+from secagg.protocol.operations import AbortReason, AttemptRecord, Exclusion
 from secagg.protocol.precision import Scales
 from secagg.protocol.settings import Settings
 from secagg.protocol.shares import encode_share_table
