@@ -155,7 +155,7 @@ class BlobStore:
                 path.unlink(missing_ok=True)
 
     def read_blob(self, attempt: int, digest: bytes) -> memoryview | None:
-        """Return the verified bytes, or None if missing. A corrupt file is set aside."""
+        """Return the verified bytes, or None if missing. A corrupt file is renamed."""
         path = self.get_path(attempt, digest)
         try:
             status = path.stat()
