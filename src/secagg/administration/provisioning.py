@@ -162,9 +162,11 @@ def _load_model(source: Path | Mapping[str, NDArray[Any]]) -> bytes:
     try:
         data = source.read_bytes() if isinstance(source, Path) else _serialize_arrays(source)
         model = Model(data)
+        # Every version keeps this header, and the library's JSON parser is stricter than Python's.
+        safetensors.deserialize(data)  # type: ignore[no-untyped-call]
     except OSError as error:
         raise ConfigurationError(f"cannot read {description}: {error.strerror}") from None
-    except ProtocolError as error:
+    except (ProtocolError, safetensors.SafetensorError) as error:
         raise ConfigurationError(
             f"cannot use {description}: {error}; save it with safetensors.numpy.save_file "
             "or safetensors.torch.save_file"

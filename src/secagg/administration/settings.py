@@ -12,6 +12,9 @@ from secagg.errors import ConfigurationError
 from secagg.protocol.parameters import MAX_SAMPLE_SIZE, MIN_SAMPLE_SIZE
 from secagg.protocol.settings import Settings
 
+_MAX_STORED_SAMPLE_SIZE = 8000
+"""The state record of a larger sample may not fit into one store transaction."""
+
 MAX_METRIC_COUNT = 32
 POLICY_KEYS = (
     "sample_size",
@@ -76,7 +79,7 @@ _RULES = {
         _parse_metrics,
     ),
     "paused": _BOOLEAN_RULE,
-    "sample_size": _create_number_rule(int, MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE, "auto"),
+    "sample_size": _create_number_rule(int, MIN_SAMPLE_SIZE, _MAX_STORED_SAMPLE_SIZE, "auto"),
     "min_survivors": _create_number_rule(int, MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE, "auto"),
     "max_colluding_sites": _create_number_rule(int, 0, MAX_SAMPLE_SIZE, "auto"),
     "min_organizations": _create_number_rule(int, 1, MAX_SAMPLE_SIZE),

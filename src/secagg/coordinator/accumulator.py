@@ -8,7 +8,7 @@ import asyncio
 import logging
 import secrets
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NoReturn
 
 from aiohttp import web
@@ -21,7 +21,14 @@ from secagg.protocol.shares import encode_share_table
 from secagg.protocol.state import Checkpoint, Phase, ShareTableRef
 from secagg.protocol.summation import PartialSum
 from secagg.protocol.view import RunView
-from secagg.protocol.wire import create_blob_ref, decode, encode, pack_positions
+from secagg.protocol.wire import (
+    create_blob_ref,
+    decode,
+    encode,
+    list_positions,
+    pack_positions,
+    unpack_flags,
+)
 from secagg.storage.blobs import map_file
 
 logger = logging.getLogger(__name__)
@@ -34,6 +41,23 @@ _CHECKPOINT_BYTES_PER_SECOND = 4e6
 The leader's `should_flush` and the limit on uncommitted bytes override the interval."""
 _MAX_UNCOMMITTED_BYTES_FACTOR = 32
 _MIN_UNCOMMITTED_BYTES = 2**30
+_MAX_TABLE_REFERENCE_BYTES = 16 * 1024
+"""Of one checkpoint in the state record, which must fit into one transaction."""
+
+
+def plan_share_table(
+    tables: Sequence[ShareTableRef], new_positions: Iterable[int], sample_size: int
+) -> tuple[list[ShareTableRef], list[int]]:
+    """Return the tables to keep, and the senders of the new one, which absorbs small tables."""
+    kept_tables, positions = list(tables), list(new_positions)
+    if len(encode(tables)) > _MAX_TABLE_REFERENCE_BYTES:
+        while kept_tables:
+            senders = list_positions(unpack_flags(kept_tables[-1].senders, sample_size))
+            if len(senders) > 2 * len(positions):
+                break
+            positions += senders
+            kept_tables.pop()
+    return kept_tables, sorted(positions)
 
 
 class Accumulator:
@@ -95,6 +119,7 @@ class _RunningSum:
         """The share bundles of the members that no committed checkpoint holds yet."""
         self._uncommitted_since = 0.0
         self._committed: Checkpoint | None = None
+        self._committed_bundles: dict[int, bytes] = {}
 
     def delete_damaged_uploads(self) -> None:
         staging = self._services.staging
@@ -158,6 +183,7 @@ class _RunningSum:
         # After a timeout the same checkpoint is sent again until the leader returns a result.
         result = await retry_until_available(lambda: self._send_checkpoint(checkpoint), 0.02)
         if not result.duplicates:
+            self._committed_bundles |= self._uncommitted
             self._committed, self._uncommitted = checkpoint, {}
         else:
             duplicates = {item: self._uncommitted.pop(item) for item in result.duplicates}
@@ -168,8 +194,10 @@ class _RunningSum:
 
     async def _replicate_checkpoint(self) -> Checkpoint:
         attempt, size, blobs = self.run.attempt.number, self.run.context.size, self._services.blobs
-        positions = sorted(self._uncommitted)
-        table = encode_share_table([self._uncommitted[position] for position in positions])
+        tables = self._committed.self_mask_shares if self._committed else ()
+        kept_tables, positions = plan_share_table(tables, self._uncommitted, size)
+        bundles = self._committed_bundles | self._uncommitted
+        table = encode_share_table([bundles[position] for position in positions])
         table_blob = create_blob_ref(attempt, table)
         sum_blob = await asyncio.to_thread(create_blob_ref, attempt, self._sum.data)
         await asyncio.gather(
@@ -184,7 +212,7 @@ class _RunningSum:
             members=pack_positions(self._members, size),
             partial_sum=sum_blob,
             self_mask_shares=(
-                *(self._committed.self_mask_shares if self._committed else ()),
+                *kept_tables,
                 ShareTableRef(pack_positions(positions, size), table_blob),
             ),
         )
