@@ -2,6 +2,7 @@
 
 import asyncio
 import signal
+import socket
 from collections.abc import Mapping, Sequence
 
 from secagg.cluster.etcd_binary import require_etcd
@@ -11,9 +12,24 @@ from secagg.cluster.member import ReplicaMember
 from secagg.cluster.processes import run_child
 from secagg.cluster.status import StatusWriter, SupervisorState
 from secagg.concurrency import run_until_first_returns, wait_until_cancelled
-from secagg.configuration import NodeDirectory
+from secagg.configuration import NodeConfig, NodeDirectory
+from secagg.errors import ConfigurationError
 
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+
+
+def _reserve_site_port(config: NodeConfig) -> socket.socket:
+    """Workers bind with SO_REUSEPORT, so a second node could silently share their connections."""
+    address = f"{config.listen_host}:{config.listen_ports.site}"
+    reservation = socket.socket(socket.AF_UNIX)
+    try:
+        reservation.bind(f"\0secagg/{address}")
+    except OSError:
+        reservation.close()
+        raise ConfigurationError(
+            f"another node already listens on {address}; stop it, or give this node other ports"
+        ) from None
+    return reservation
 
 
 async def run_supervisor(
@@ -40,7 +56,7 @@ async def run_supervisor(
         )
 
     loop = asyncio.get_running_loop()
-    with lock_node_directory(directory):
+    with lock_node_directory(directory), _reserve_site_port(directory.config):
         for signal_number in _STOP_SIGNALS:
             loop.add_signal_handler(signal_number, stop_requested.set)
         try:
