@@ -151,7 +151,13 @@ class Leadership:
             if record is not None and epoch is not None and record.state.epoch > epoch:
                 raise SupersededError(f"{record.state.leader} leads in epoch {record.state.epoch}")
 
+        def get_max_missed_ticks() -> int:
+            # A saturated machine or network delays reads by seconds; a long round can wait.
+            state = self._follower.state
+            silence_seconds = state.current_settings.silence_seconds if state else 0.0
+            return max(2 * MAX_MISSED_TICKS, int(silence_seconds / self._follower.tick_seconds))
+
         await run_until_first_returns(
             repeat_forever(read_epoch, 2 * self._follower.tick_seconds),
-            watchdog.run(lambda: self._follower.tick_seconds, lambda: 2 * MAX_MISSED_TICKS),
+            watchdog.run(lambda: self._follower.tick_seconds, get_max_missed_ticks),
         )
