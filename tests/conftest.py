@@ -1,0 +1,5 @@
+import signal
+
+# A shell starts a background job with SIGINT ignored, and the processes under test would inherit
+# that. A handler is reset to the default action by exec.
+signal.signal(signal.SIGINT, signal.default_int_handler)
