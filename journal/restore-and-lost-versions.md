@@ -26,7 +26,7 @@ Only the chosen options were built. The others were rejected by reasoning, not b
 | Sites report their highest number | One lying site exhausts the key space. |
 | **100 attempts for each second of the federation's age, plus one day** | Chosen. It needs no knowledge of the lost history. It depends on a sane clock, and attempt numbers become large. A wrong clock costs only progress, since sites still refuse. |
 
-Upkeep iterated over every attempt number since the last version, which the jump would make millions.
+Pruning iterated over every attempt number since the last version, which the jump would make millions.
 `first_prunable_attempt` removes that loop and protects the lost versions' files at once.
 
 ## Consent
