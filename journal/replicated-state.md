@@ -43,7 +43,7 @@ disk, and 558 core-seconds in its first round.
 - Every download mapped the model file again, and every uncommitted upload stayed mapped. Readers
   now share one mapping, and an upload is mapped only while it is added.
 - All 600 uploads were staged at once. Fresh page cache is several times as expensive as reused
-  pages on a virtual machine. Fast uploads now wait their turn while no core is idle.
+  pages on a virtual machine. Fast uploads now wait their turn (`coordinator-cpu.md`).
 
 With both changes: 11 to 12 GB, 17 GB of disk, and 195 core-seconds in the first round.
 

@@ -56,5 +56,5 @@ several scaled runs. The allowance is now 25%, and no later run lost one.
 
 - A link reset costs a site about 1 s of handshakes whatever the scale, so scaled intervals vary
   more than full-size ones.
-- Control messages have their own connection, but the node does not limit concurrent downloads. When
-  they saturate the node's link, the keys phase waits for retransmissions (`separate-machines.md`).
+- Control messages have their own connection, which shares a site's full link fairly with a transfer,
+  but has no priority over it.

@@ -113,7 +113,9 @@ def create_response(document: object) -> web.Response:
     return web.Response(body=encode(document))
 
 
-async def send_bytes(request: web.Request, data: BytesLike) -> web.StreamResponse:
+async def send_bytes(
+    request: web.Request, data: BytesLike, on_sent: Callable[[int], None] = lambda size: None
+) -> web.StreamResponse:
     """Stream `data`, or the part that a Range header selects."""
     try:
         start, stop, _ = request.http_range.indices(len(data))
@@ -135,5 +137,6 @@ async def send_bytes(request: web.Request, data: BytesLike) -> web.StreamRespons
     await response.prepare(request)
     async for chunk in iterate_chunks(memoryview(data)[start:stop], _RESPONSE_CHUNK_BYTES):
         await response.write(chunk)
+        on_sent(len(chunk))
         await asyncio.sleep(0)  # A fast reader never blocks the write; let control messages pass.
     return response

@@ -20,11 +20,12 @@ from secagg.coordinator.mirroring import Mirroring
 from secagg.coordinator.open_run import find_open_run, wait_for_open_run
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.staging import StagedUpload
-from secagg.coordinator.upload_queue import UploadQueue
+from secagg.coordinator.transfer_queue import TransferQueue, is_slow_transfer
 from secagg.coordinator.upload_writer import UploadWriter
 from secagg.errors import UnavailableError
 from secagg.protocol.encoding import UPLOAD_DIGEST_BYTES
 from secagg.protocol.messages import MAX_PROBE_BYTES, UploadProgress
+from secagg.protocol.pacing import MIN_QUEUED_BYTES
 from secagg.protocol.view import RunView
 from secagg.storage.blobs import map_file
 from secagg.transport.errors import ErrorCode, RequestError
@@ -32,18 +33,14 @@ from secagg.transport.errors import ErrorCode, RequestError
 # Fractions of the usable disk. A slow upload cannot afford to wait, so it may use more.
 _FAST_DISK_FRACTION = 0.25
 _SLOW_DISK_FRACTION = 0.7
-_SLOW_UPLOAD_FRACTION = 0.1
-"""Of `round_seconds`."""
-_QUEUE_FRACTION = 0.25
-"""Of the upload window. After this, no upload waits for a core."""
-_MAX_QUEUE_SECONDS = 15.0
-_MIN_LARGE_BYTES = 4 * 2**20
+_QUEUE_FRACTION = 0.5
+"""Of the upload window. After this, no upload waits for a turn."""
 
 
 class UploadHandlers:
     def __init__(self, services: NodeServices, admission: Admission, mirroring: Mirroring) -> None:
         self._services, self._admission, self._mirroring = services, admission, mirroring
-        self._queue = UploadQueue()
+        self._queue = TransferQueue()
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -74,7 +71,7 @@ class UploadHandlers:
         sent_size = parse_integer(request, "sent", default=0)
         if upload.get_size() is None:
             rate = parse_integer(request, "rate", default=0)
-            is_slow = 0 < rate * _SLOW_UPLOAD_FRACTION * run.attempt.settings.round_seconds < size
+            is_slow = is_slow_transfer(size, rate, run.attempt.settings)
             await self._reserve_space(run, size, is_urgent=is_slow or sent_size > 0)
             os.close(upload.open_partial())
         if sent_size > (upload.get_size() or 0):
@@ -86,13 +83,9 @@ class UploadHandlers:
     async def _reserve_space(self, run: RunView, size: int, *, is_urgent: bool) -> None:
         staging, settings = self._services.staging, run.attempt.settings
         queue_until = run.attempt.opened_at + _QUEUE_FRACTION * settings.upload_window_seconds
-        queue_seconds = queue_until - self._services.follower.clock.get_time()
-        if not is_urgent and size >= _MIN_LARGE_BYTES and queue_seconds > 0:
-            try:
-                async with asyncio.timeout(min(queue_seconds, _MAX_QUEUE_SECONDS)):
-                    await self._queue.wait_for_turn()
-            except TimeoutError:
-                raise RequestError(ErrorCode.BUSY, "other uploads are ahead; try again") from None
+        is_late = self._services.follower.clock.get_time() > queue_until
+        if size >= MIN_QUEUED_BYTES and not (is_urgent or is_late):
+            await self._queue.wait_for_turn()
         if staging.has_free_space(
             run, size, _SLOW_DISK_FRACTION if is_urgent else _FAST_DISK_FRACTION
         ):
@@ -124,15 +117,19 @@ class UploadHandlers:
             digest.extend(chunk[split:])
             hashed_size += len(chunk)
 
+        def record_chunk(chunk: bytes) -> None:
+            hash_chunk(chunk)
+            transfer.add_bytes(len(chunk))
+
         if offset:
             await asyncio.to_thread(_hash_prefix, upload, offset, hash_chunk)
         is_open = functools.partial(find_open_run, self._services.follower, run.run.digest)
         with (
-            self._queue.track_upload(),
+            self._queue.track_transfer() as transfer,
             self._mirroring.watch_upload(run, position),
-            UploadWriter(upload, offset, may_reuse_file=size >= _MIN_LARGE_BYTES) as writer,
+            UploadWriter(upload, offset, may_reuse_file=size >= MIN_QUEUED_BYTES) as writer,
         ):
-            await writer.write_stream(request.content, run.attempt.settings, is_open, hash_chunk)
+            await writer.write_stream(request.content, run.attempt.settings, is_open, record_chunk)
             if hasher.digest() != digest:
                 writer.discard()
                 raise RequestError(ErrorCode.BAD_REQUEST, "the upload does not match its digest")

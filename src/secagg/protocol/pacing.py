@@ -11,6 +11,8 @@ from secagg.protocol.settings import Settings
 
 MIN_PACED_BYTES = 128 * 1024
 """A smaller transfer is dominated by latency, so its duration says nothing about the link."""
+MIN_QUEUED_BYTES = 4 * 2**20
+"""A smaller transfer never waits for its turn at a node."""
 
 # Fractions of `round_seconds`.
 PREFETCH_FRACTION = 0.05

@@ -1,5 +1,6 @@
 """Brings the site's model to the head version with the fewest bytes, resuming on any node."""
 
+import asyncio
 import functools
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -8,14 +9,21 @@ from secagg.concurrency import run_in_thread_to_completion
 from secagg.errors import ProtocolError
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.messages import Endpoint
-from secagg.protocol.pacing import MIN_PACED_BYTES, PREFETCH_FRACTION, get_transfer_seconds
+from secagg.protocol.pacing import (
+    MIN_PACED_BYTES,
+    MIN_QUEUED_BYTES,
+    PREFETCH_FRACTION,
+    get_transfer_seconds,
+)
 from secagg.protocol.wire import BlobRef
 from secagg.site.connection import Connection
 from secagg.site.model_cache import ModelCache
 from secagg.site.observer import SiteObserver
 from secagg.site.rates import RateMeter
+from secagg.transport.errors import ErrorCode, RequestError
 
 _FIRST_PREFETCH_FRACTION = 1 / 128
+_BUSY_RETRY_SECONDS = 0.05
 
 
 @dataclass(frozen=True)
@@ -64,7 +72,12 @@ class Downloader:
                     # Pieces double, so that a fast link proves itself early and stops prefetching.
                     piece_size = max(MIN_PACED_BYTES, int(stop * _FIRST_PREFETCH_FRACTION), offset)
                     stop = min(stop, offset + piece_size)
-                await self._connection.call(functools.partial(self._download, step, stop))
+                try:
+                    await self._connection.call(functools.partial(self._download, step, stop))
+                except RequestError as error:
+                    if error.code is not ErrorCode.BUSY:
+                        raise
+                    await asyncio.sleep(_BUSY_RETRY_SECONDS)
             install = self._models.install_delta if step.is_delta else self._models.install_model
             self.held_digest = None
             try:
@@ -102,16 +115,20 @@ class Downloader:
         offset = self._models.get_downloaded_size(step.blob)
         if offset >= stop:
             return
+        may_wait = stop - offset >= MIN_QUEUED_BYTES
         self.meter.start_transfer()
         async with self._connection.client.open_response(
             endpoint,
             "GET",
             f"/v1/versions/{step.manifest.version}/{'delta' if step.is_delta else 'model'}",
+            params={"rate": self.meter.rate} if may_wait else None,
             headers={"Range": f"bytes={offset}-{stop - 1}"},
             timeout_seconds=max(10.0, 10 * self._connection.heartbeat_seconds),
         ) as response:
             if response.status != 206 or response.content_length != stop - offset:
                 raise ProtocolError(f"{endpoint.name} did not answer with the requested range")
+            if may_wait:
+                self.meter.start_transfer()  # Time in the node's queue says nothing of the link.
             async for chunk in response.content.iter_any():
                 self._models.append_download(step.blob, chunk)
                 self.bytes_left = max(0, self.bytes_left - len(chunk))

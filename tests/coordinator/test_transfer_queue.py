@@ -1,0 +1,38 @@
+import asyncio
+import contextlib
+
+import pytest
+
+from secagg.coordinator import transfer_queue
+from secagg.transport.errors import ErrorCode, RequestError
+
+
+def request_turn(monkeypatch, rates):
+    """Ask for a turn after transfers have run for one second at `rates`, in bytes a second."""
+    now = [0.0]
+    monkeypatch.setattr(transfer_queue, "time", type("Clock", (), {"monotonic": lambda: now[0]}))
+    monkeypatch.setattr(transfer_queue, "_MAX_WAIT_SECONDS", 0.05)
+    queue = transfer_queue.TransferQueue()
+    with contextlib.ExitStack() as stack:
+        for rate in rates:
+            stack.enter_context(queue.track_transfer()).add_bytes(rate)
+        now[0] = 1.0
+        try:
+            asyncio.run(queue.wait_for_turn())
+        except RequestError as error:
+            return error.code
+    return None
+
+
+@pytest.mark.parametrize(
+    ("rates", "expected_refusal"),
+    [
+        pytest.param([10**9] * 2, None, id="two_very_fast"),
+        pytest.param([20 * 10**6] * 3, ErrorCode.BUSY, id="three_fast"),
+        pytest.param([5 * 10**6] * 12, ErrorCode.BUSY, id="many_on_a_saturated_link"),
+        pytest.param([250_000] * 100, None, id="slow_links"),
+        pytest.param([0] * 100, None, id="stalled"),
+    ],
+)
+def test_turn_depends_on_the_rates_of_running_transfers(monkeypatch, rates, expected_refusal):
+    assert request_turn(monkeypatch, rates) == expected_refusal
