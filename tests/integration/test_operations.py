@@ -70,6 +70,10 @@ def test_quorum_loss_with_a_current_disk_needs_no_step_at_the_sites(create_deplo
     survivor, *lost_names = deployment.cluster.nodes
     deployment.wait_until_complete(survivor)
     replace_machines(deployment, *lost_names)
+    # If the survivor leads, it still reports its settings until it notices the loss of the quorum.
+    wait_until(
+        lambda: run_command("status", deployment.path, expected_exit_code=None).returncode != 0
+    )
 
     report = read_json_output("backup", deployment.path, tmp_path / "backup", "--timeout", 5)
     assert (report["head_version"], report["has_current_settings"]) == (2, False)
