@@ -72,7 +72,8 @@ def test_quorum_loss_with_a_current_disk_needs_no_step_at_the_sites(create_deplo
     replace_machines(deployment, *lost_names)
     # If the survivor leads, it still reports its settings until it notices the loss of the quorum.
     wait_until(
-        lambda: run_command("status", deployment.path, expected_exit_code=None).returncode != 0
+        lambda: run_command("status", deployment.path, expected_exit_code=None).returncode != 0,
+        "no replica leads",
     )
 
     report = read_json_output("backup", deployment.path, tmp_path / "backup", "--timeout", 5)
