@@ -172,6 +172,8 @@ class _RunningSum:
         is_flush_requested = hints.should_flush and hints.run == self.run.run.digest
         if is_flush_requested or len(self._uncommitted) * size >= max_size:
             return 0.0
+        if not self._services.staging.has_free_space(self.run, size):
+            return 0.0  # Committing deletes the files that keep other uploads waiting.
         interval_seconds = min(
             max(size / _CHECKPOINT_BYTES_PER_SECOND, _MIN_CHECKPOINT_SECONDS),
             self.run.attempt.settings.silence_seconds,

@@ -8,10 +8,15 @@ file passed its digest check, which a restarted core repeats.
 import contextlib
 import os
 import shutil
+import time
 from dataclasses import dataclass
 from pathlib import Path
 
 from secagg.protocol.view import RunView
+
+# Fractions of the usable disk. A slow or resumed upload cannot afford to wait, so it may use more.
+_DISK_FRACTION = 0.25
+_URGENT_DISK_FRACTION = 0.7
 
 
 @dataclass(frozen=True)
@@ -72,20 +77,23 @@ class Staging:
         upload_names = (name for name in names if name.endswith((".part", ".done")))
         return {int(name[:-5]): name.endswith(".done") for name in upload_names}
 
-    def has_free_space(self, run: RunView, upload_size: int, disk_fraction: float) -> bool:
-        """Whether all staged uploads and one more fit in `disk_fraction` of the usable space."""
-        positions = self.list_uploads(run)
-        reserved_size = (len(positions) + 1) * upload_size
+    def has_free_space(self, run: RunView, upload_size: int, *, is_urgent: bool = False) -> bool:
+        """Whether the live uploads and one more fit in their fraction of the usable space."""
+        disk_fraction = _URGENT_DISK_FRACTION if is_urgent else _DISK_FRACTION
         free_size = shutil.disk_usage(self._directory).free
-        if reserved_size <= disk_fraction * free_size:
+        if (len(self.list_uploads(run)) + 1) * upload_size <= disk_fraction * free_size:
             return True
-        sizes_by_inode = {}
+        # The partial file of a vanished site will not grow, so it reserves nothing.
+        abandoned_before = time.time() - 2 * run.attempt.settings.silence_seconds
+        live_count, sizes_by_inode = 0, {}
         for path in self._get_run_directory(run).rglob("*"):
             with contextlib.suppress(FileNotFoundError):
                 status = path.stat()
-                sizes_by_inode[status.st_ino] = status.st_size
-        staged_size = sum(sizes_by_inode.values())
-        return reserved_size <= (disk_fraction if positions else 1) * (free_size + staged_size)
+                if path.suffix != ".part" or status.st_mtime >= abandoned_before:
+                    live_count += path.suffix in (".part", ".done")
+                    sizes_by_inode[status.st_ino] = status.st_size
+        usable_size = free_size + sum(sizes_by_inode.values())
+        return (live_count + 1) * upload_size <= (disk_fraction if live_count else 1) * usable_size
 
     def delete_runs_before(self, sequence_number: int) -> None:
         for path in self._directory.iterdir():

@@ -30,9 +30,6 @@ from secagg.protocol.view import RunView
 from secagg.storage.blobs import map_file
 from secagg.transport.errors import ErrorCode, RequestError
 
-# Fractions of the usable disk. A slow upload cannot afford to wait, so it may use more.
-_FAST_DISK_FRACTION = 0.25
-_SLOW_DISK_FRACTION = 0.7
 _QUEUE_FRACTION = 0.5
 """Of the upload window. After this, no upload waits for a turn."""
 
@@ -86,9 +83,7 @@ class UploadHandlers:
         is_late = self._services.follower.clock.get_time() > queue_until
         if size >= MIN_QUEUED_BYTES and not (is_urgent or is_late):
             await self._queue.wait_for_turn()
-        if staging.has_free_space(
-            run, size, _SLOW_DISK_FRACTION if is_urgent else _FAST_DISK_FRACTION
-        ):
+        if staging.has_free_space(run, size, is_urgent=is_urgent):
             return
         if staging.list_uploads(run):
             raise RequestError(ErrorCode.BUSY, "the staging area is full; try again shortly")
