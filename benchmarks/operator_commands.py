@@ -30,6 +30,7 @@ import secagg
 from secagg.administration.authority import read_authority_state
 from secagg.administration.directories import FederationDirectory
 from secagg.cluster.local_store import open_local_store
+from secagg.cluster.status import read_supervisor_status
 from secagg.configuration import Genesis
 from secagg.coordinator.state_store import read_state
 from secagg.identity.certificates import load_signing_key
@@ -168,6 +169,16 @@ async def commit_history(cluster, manifests, records):
     await store.close()
 
 
+def wait_until_serving(cluster):
+    """Wiping a replica while another has not joined would lose the quorum."""
+    deadline = time.monotonic() + CATCH_UP_TIMEOUT_SECONDS
+    for node in cluster.nodes.values():
+        while not (status := read_supervisor_status(node)) or status.state != "serving":
+            if time.monotonic() > deadline:
+                raise SystemExit(f"{node.config.name} is not serving:\n{cluster.read_logs()}")
+            time.sleep(0.05)
+
+
 def require_equal(name, actual, expected):
     if actual != expected:
         raise SystemExit(f"{name}={actual}, expected {expected}")
@@ -185,12 +196,13 @@ class Benchmark:
         for source in self.sources * self.repetition_count:
             if prepare:
                 prepare()
+            python_path = os.pathsep.join([str(source), *sys.path[1:]])
             before, start = resource.getrusage(resource.RUSAGE_CHILDREN), time.perf_counter()
             with self.output_path.open("wb") as output:
                 subprocess.run(
                     [sys.executable, *map(str, arguments)],
                     stdout=output,
-                    env={**os.environ, "PYTHONPATH": str(source), **environment},
+                    env={**os.environ, "PYTHONPATH": python_path, **environment},
                     check=True,
                 )
             seconds = time.perf_counter() - start
@@ -233,6 +245,7 @@ class Benchmark:
         manifests, records = fabricate_history(self.federation, case)
         with LocalCluster(path) as cluster:
             cluster.start_all_nodes()
+            wait_until_serving(cluster)
             asyncio.run(commit_history(cluster, manifests, records))
             os.sync()
             for _ in range(self.repetition_count):
@@ -240,6 +253,7 @@ class Benchmark:
                 with self.time_cluster("start of 3 replicas", cluster):
                     cluster.start_all_nodes()
                     asyncio.run(cluster.get_leader_name())
+                    wait_until_serving(cluster)
             self.wait_until_idle(cluster)
             self.measure_reads()
             for _ in range(self.repetition_count):
@@ -290,6 +304,7 @@ class Benchmark:
                     if time.monotonic() > deadline:
                         raise SystemExit(f"{name} did not catch up:\n{cluster.read_logs()}")
                     time.sleep(0.05)
+            wait_until_serving(cluster)
         corrupt_count = sum(store.read_blob(blob.attempt, blob.digest) is None for blob in blobs)
         require_equal("corrupt_count", corrupt_count, 0)
 

@@ -95,9 +95,6 @@ class Machine:
             await asyncio.sleep(NODE_EXIT_DELAY_SECONDS)
             for task in tasks:
                 task.cancel()
-        if self.options.control:
-            nodes = [cluster.nodes[name] for name in self.options.nodes]
-            await audit_versions(self.history, self.scenario, nodes, self.groups)
 
     async def kill_during_upload(self, cluster):
         """Kill the node once uploads of half its expected share of the sample have begun."""
@@ -198,6 +195,9 @@ class Machine:
         try:
             async with self.client, asyncio.timeout(self.options.timeout):
                 await (self.run_sites() if self.options.sites else self.run_nodes())
+            if self.options.control:
+                nodes = list(map(self.federation.get_node_directory, self.options.nodes))
+                await audit_versions(self.history, self.scenario, nodes, self.groups)
         except (SecaggError, TimeoutError) as error:
             self.history.append_event(events.RunFailed(f"{socket.gethostname()}: {error!r}"))
             raise
@@ -230,7 +230,7 @@ def main():
     parser.add_argument(
         "--control",
         type=int,
-        metavar="NODE_COUNT",
+        metavar="EXPECTED_NODES",
         help="on one replica: start training, and check each version against the oracle",
     )
     parser.add_argument("--kill-in-attempt", type=int, help="kill this machine's node mid-upload")
