@@ -12,7 +12,7 @@ import workload
 
 @dataclass
 class Fault:
-    """One fault, in the readers' clock. `replicas` names the replicas that it disables."""
+    """One fault, in the readers' clock. `replicas` names the nodes that it disables."""
 
     start: float
     end: float
@@ -47,19 +47,34 @@ class History:
     def get_round_seconds(self):
         return self.get_statuses()[0]["settings"]["round_seconds"]
 
+    def get_replica_names(self):
+        nodes = self.get_statuses()[0]["nodes"]
+        return {node["name"] for node in nodes if node["role"] == "replica"}
+
+    def get_final_samples(self):
+        """Return {version: roster indexes sampled by the last attempt on its base version}."""
+        records = [record for record in self.audit if record["event"] == "keys"]
+        return {
+            record["base_version"] + 1: decode_sample(record["sample"])
+            for record in sorted(records, key=lambda record: record["attempt"])
+        }
+
     def is_majority_fault(self, fault):
-        replicas = {node["name"] for node in self.get_statuses()[0]["nodes"]}
+        replicas = self.get_replica_names()
         return 2 * len(replicas.intersection(fault.replicas)) > len(replicas)
 
     def get_overlapping_faults(self, start, end):
         return [fault for fault in self.faults if fault.start <= end and start <= fault.end]
 
 
+def decode_sample(sample):
+    return [index for (index,) in struct.iter_unpack("<I", base64.b64decode(sample))]
+
+
 def decode_site_indexes(bitmap, sample):
     """Return the roster indexes that an audit record's bitmap selects from its run's sample."""
     bits = int.from_bytes(base64.b64decode(bitmap), "little")
-    indexes = struct.iter_unpack("<I", base64.b64decode(sample))
-    return {index for position, (index,) in enumerate(indexes) if bits >> position & 1}
+    return {index for position, index in enumerate(decode_sample(sample)) if bits >> position & 1}
 
 
 def get_survivor_indexes(entry):
@@ -98,4 +113,9 @@ def load_history(directories, faults_path):
         for path in find_paths("site-*.log")
         for attempt in re.findall(r"attempt (\d+): upload committed", path.read_text())
     ]
-    return History(read_all("*.jsonl") + commits, read_all("*.audit"), faults)
+    receipts = [
+        {"event": "received", "client": path.stem, "node": node}
+        for path in find_paths("site-*.log")
+        for node in re.findall(r"(\S+) received the masked upload", path.read_text())
+    ]
+    return History(read_all("*.jsonl") + commits + receipts, read_all("*.audit"), faults)

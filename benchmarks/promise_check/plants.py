@@ -54,9 +54,17 @@ def plant_missing_survivors(history):
     del get_quiet_entry(history)["survivors"][2:]
 
 
+def plant_unsampled_survivor(history):
+    get_quiet_entry(history)["survivors"].append("site-9999")
+
+
+def plant_unaudited_upload(history):
+    history.events.append({**history.select("committed")[0], "attempt": -1})
+
+
 def plant_publication_without_majority(history):
     seen_at = history.get_entries()[get_quiet_entry(history)["version"]]["seen_at"]
-    replicas = [node["name"] for node in history.get_statuses()[0]["nodes"]]
+    replicas = list(history.get_replica_names())
     history.faults.append(Fault(seen_at - 10, seen_at + 1, "replicas", replicas, "planted"))
 
 
@@ -94,6 +102,8 @@ PLANTS = (
     (plant_missing_survivors, promises.check_thresholds),
     (plant_missing_survivors, promises.check_live_sites_counted),
     (plant_missing_survivors, promises.check_committed_uploads),
+    (plant_unsampled_survivor, promises.check_samples),
+    (plant_unaudited_upload, promises.check_audit_coverage),
     (plant_publication_without_majority, promises.check_thresholds),
     (plant_late_publication, promises.check_deadlines),
     (plant_stale_read, promises.check_monotonic_reads),

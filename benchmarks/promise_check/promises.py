@@ -1,7 +1,7 @@
 """One generator for each promise. It yields a message for each violation in a History."""
 
 from collections import Counter, defaultdict
-from itertools import pairwise
+from itertools import pairwise, product
 
 import workload
 from history import decode_site_indexes, get_survivor_indexes
@@ -95,11 +95,15 @@ def check_share_separation(history):
 
 
 def check_audit_coverage(history):
-    """The audit logs hold each published survivor set, and each survivor's upload."""
+    """The audit logs hold each published survivor set, and each committed upload with its keys."""
     if count := sum(record["event"] == "unreadable" for record in history.audit):
         yield f"{count} audit lines are not JSON"
     revealed = get_revealed_sets(history)
     uploads = {(r["client"], r["run"]) for r in history.audit if r["event"] == "upload"}
+    audited = {(r["client"], r.get("attempt"), r["event"]) for r in history.audit}
+    for record, event in product(history.select("committed"), ("keys", "upload")):
+        if (record["client"], record["attempt"], event) not in audited:
+            yield f"{record['client']} has no {event} line for attempt {record['attempt']}"
     end = max(fault.end for fault in history.faults)
     for version, entry in history.get_entries().items():
         if version == 0 or entry["seen_at"] > end:
@@ -111,6 +115,17 @@ def check_audit_coverage(history):
         ]
         if not any(all((site, run) in uploads for site in entry["survivors"]) for run in runs):
             yield f"no audited run has the survivor set and the uploads of version {version}"
+
+
+def check_samples(history):
+    """A sample has sample_size distinct sites, and contains the survivors of its version."""
+    sample_size = history.get_statuses()[0]["settings"]["sample_size"]
+    entries = history.get_entries()
+    for version, sample in history.get_final_samples().items():
+        if not len(sample) == len(set(sample)) == sample_size:
+            yield f"version {version} has the sample {sample}, expected {sample_size} sites"
+        if version in entries and not get_survivor_indexes(entries[version]) <= set(sample):
+            yield f"version {version} has a survivor outside its sample"
 
 
 def check_thresholds(history):
@@ -197,12 +212,13 @@ def check_no_abort(history):
 
 
 def check_live_sites_counted(history):
-    """P6: such a round counts each site that the recorder never kills."""
-    sites = {record["client"] for record in history.select("train")}
-    stable_sites = sites - {record["client"] for record in history.select("kill")}
+    """P6: such a round counts each sampled site that the recorder never kills."""
+    samples = history.get_final_samples()
+    killed = {workload.get_site_index(record["client"]) for record in history.select("kill")}
     for entry, descriptions in iterate_rounds_with_minority_faults(history):
-        if missing := sorted(stable_sites - set(entry["survivors"]), key=workload.get_site_index):
-            yield f"version {entry['version']} lacks {missing} during {descriptions}"
+        if missing := set(samples.get(entry["version"], ())) - killed - get_survivor_indexes(entry):
+            numbers = sorted(index + 1 for index in missing)
+            yield f"version {entry['version']} lacks sites {numbers} during {descriptions}"
 
 
 def check_committed_uploads(history):
@@ -245,6 +261,7 @@ CHECKS = (
     check_average,
     check_share_separation,
     check_audit_coverage,
+    check_samples,
     check_thresholds,
     check_deadlines,
     check_monotonic_reads,

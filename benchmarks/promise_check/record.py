@@ -28,12 +28,13 @@ def append_event(path, event, **fields):
 
 
 def write_model(arguments):
-    save_file(workload.create_model(arguments.parameters, arguments.sites), arguments.output)
+    model = workload.create_model(arguments.parameters, arguments.sites, arguments.seed)
+    save_file(model, arguments.output)
 
 
-def run_site(directory, record_path):
+def run_site(directory, record_path, seed):
     def train(model, context):
-        trained, sample_count = workload.train_model(model, context.site_id, context.version)
+        trained, sample_count = workload.train_model(model, context.site_id, context.version, seed)
         append_event(
             record_path,
             "train",
@@ -52,9 +53,11 @@ def supervise_site(arguments):
     """Run one site. With --mean-lifetime, SIGKILL and restart it at seeded random times."""
     site_id = arguments.directory.name
     record_path = arguments.output / f"{site_id}.jsonl"
-    generator = random.Random(site_id)
+    generator = random.Random(f"{site_id} {arguments.seed}")
     while True:
-        process = multiprocessing.Process(target=run_site, args=(arguments.directory, record_path))
+        process = multiprocessing.Process(
+            target=run_site, args=(arguments.directory, record_path, arguments.seed)
+        )
         process.start()
         process.join(
             arguments.mean_lifetime and generator.uniform(0.2, 1.8) * arguments.mean_lifetime
@@ -73,6 +76,7 @@ class Reader:
 
     def __init__(self, arguments, name, endpoint=None):
         self.name = name
+        self.seed = arguments.seed
         self.directory = arguments.scratch / name
         self.record_path = arguments.output / f"{name}.jsonl"
         self.model_path = arguments.scratch / f"{name}.safetensors"
@@ -150,7 +154,9 @@ class Reader:
                 entries = self.list_versions()
             if base is not None:
                 survivors = entries[version]["survivors"]
-                tensors = workload.compare_with_average(base, model, version - 1, survivors)
+                tensors = workload.compare_with_average(
+                    base, model, version - 1, survivors, self.seed
+                )
                 self.append("comparison", version=version, tensors=tensors)
             base = model
 
@@ -184,6 +190,7 @@ def parse_arguments():
     readers.set_defaults(function=run_readers)
     for command in (model, site, readers):
         command.add_argument("--output", type=Path, required=True)
+        command.add_argument("--seed", type=int, default=0, help="equal for all commands of a run")
     return parser.parse_args()
 
 

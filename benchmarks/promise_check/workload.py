@@ -9,9 +9,9 @@ MIN_SAMPLE_COUNT = 2_000
 MAX_SAMPLE_COUNT = 1_000_000
 
 
-def create_model(parameter_count, site_count):
+def create_model(parameter_count, site_count, seed):
     """Return version 0. Element i of `membership` is changed only by the site with index i."""
-    generator = np.random.default_rng(0)
+    generator = np.random.default_rng(seed)
     return {
         "weight": generator.standard_normal(parameter_count, dtype=np.float32),
         "membership": np.zeros(site_count, dtype=np.float64),
@@ -24,9 +24,9 @@ def get_site_index(site_id):
     return int(site_id.rpartition("-")[2]) - 1
 
 
-def train_model(base, site_id, version):
+def train_model(base, site_id, version, seed):
     """Return (trained model, sample count), which depend only on the arguments."""
-    generator = np.random.default_rng([zlib.crc32(site_id.encode()), version])
+    generator = np.random.default_rng([zlib.crc32(site_id.encode()), version, seed])
     sample_count = int(
         MIN_SAMPLE_COUNT * (MAX_SAMPLE_COUNT / MIN_SAMPLE_COUNT) ** generator.random()
     )
@@ -45,13 +45,13 @@ def hash_model(model):
     return digest.hexdigest()
 
 
-def compare_with_average(base, published, base_version, survivors):
+def compare_with_average(base, published, base_version, survivors, seed):
     """Return, for each tensor, the error against float64 and the terms of its tolerance."""
     sums = {name: np.zeros(tensor.shape) for name, tensor in base.items()}
     magnitudes = dict.fromkeys(base, 0.0)
     total_count = 0
     for site_id in survivors:
-        trained, sample_count = train_model(base, site_id, base_version)
+        trained, sample_count = train_model(base, site_id, base_version, seed)
         total_count += sample_count
         for name, tensor in base.items():
             update = trained[name].astype(np.float64) - tensor
