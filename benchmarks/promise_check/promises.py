@@ -57,10 +57,12 @@ def check_average(history):
                 yield f"survivor {site_id} of version {version} never trained on its base"
         if version and version not in comparisons and entry["seen_at"] <= end:
             yield f"version {version} was never downloaded and compared"
-        for name, result in comparisons.get(version, {}).items():
+    for record in history.select("comparison"):
+        version = record["version"]
+        for name, result in record["tensors"].items():
             previous = comparisons.get(version - 1, {}).get(name, result)
             magnitude = max(result["magnitude"], previous["magnitude"])
-            limit = min(entry["error_bound"], ACCURACY_FLOOR * magnitude) + result["ulp"]
+            limit = min(entries[version]["error_bound"], ACCURACY_FLOOR * magnitude) + result["ulp"]
             if not result["error"] <= (limit if result["magnitude"] else 0):
                 yield f"version {version}, tensor {name}: error {result['error']} > {limit}"
 
