@@ -51,6 +51,9 @@ def run_node(directory: NodeDirectory) -> None:
     # By default glibc returns each freed transfer buffer to the kernel, and faults it in again.
     os.environ.setdefault("MALLOC_MMAP_THRESHOLD_", str(4 * 2**20))
     os.environ.setdefault("MALLOC_TRIM_THRESHOLD_", str(16 * 2**20))
+    # Each pool thread would keep free memory in an arena of its own. The GIL already serializes
+    # nearly all allocations.
+    os.environ.setdefault("MALLOC_ARENA_MAX", "1")
     loops = [run_supervisor(directory, child_commands)]
     if address := directory.config.monitoring:
         loops.append(serve_monitoring(directory, address))
