@@ -14,7 +14,7 @@ design documents, the manual and `secagg --help`, without reading the source or 
 | How to know the right average | Updates and sample counts are functions of site and base version, so a reader recomputes the float64 average | Storing the updates takes 144 MB a round |
 | How to see one miscounted site | A float64 tensor in which each site changes only its own element | In a dense tensor, a site with 2,000 of 3,000,000 records moves the mean by little more than the tolerance |
 | How to observe P3 | One survivor set for each run in all audit logs | Capturing shares needs the private wire format. So P3 is inferred, not observed |
-| How to trust the checker | 18 violations planted in a copy of the real records | A synthetic record would not notice that a log format changed |
+| How to trust the checker | Violations planted in a copy of the real records | A synthetic record would not notice that a log format changed |
 
 The last choice paid off: the first run had no site logs at level INFO, and the plant showed that
 `check_committed_uploads` passed with no data. All 18 plants were detected in the other runs.
@@ -54,14 +54,47 @@ and training always resumed without an operator. Run 3 passed every check.
 | 1 | The total sample count fell to 0.455 of the previous round's. The attempt aborted after the reveal with `update_scale_changed`, and the retry rule then aborted four more, because sites were restarting. | af06980 | No, but the round with those counts is not known to have recurred |
 | 2 | 13 of the 308 versions of runs 1 and 2 lacked a running site, two of them with no fault active. The usual reason was `disconnected`, 5 to 12 s into a 34 s upload window. | 9fb7830 | No, in 89 versions; run 3 had no packet loss |
 | 3 | `Site.run` raised `AttributeError` twice, when a late confirm or reveal request overlapped the next attempt. | f167a62 | No |
-| 4 | Power loss removed up to two minutes of each site's audit log, and left NUL bytes that made the next line unreadable. | f66370d, 34e0287 | Not repeated: the changes came after run 3 |
+| 4 | Power loss removed up to two minutes of each site's audit log, and left NUL bytes that made the next line unreadable. | f66370d, 34e0287 | The changes came after run 3; see run 4 |
 
 Finding 1 has a remaining consequence: when every site is sampled, any abort after the reveal blocks training
 until the same survivors return or the operator runs `secagg retry allow`.
 
+## Run 4: aggregators, partial samples and slow links
+
+Commit d982b59, seeds 43 and 45, thirteen machines. The setup above gained a second reader machine and one aggregator
+for each federation. The 3-replica federation sampled 14 of 20 sites (`min_survivors=8`), two of them on links of 6 and
+12 Mbit/s with 60 ms of added delay. A full-width upload was 8 MB.
+
+The 19 faults were 3% packet loss on the replicas and then on the sites; partitions of a replica (the leaders too), of the
+aggregator, one-way and three-way; power loss of a replica, a majority, the aggregator, site machines, and all nodes
+with the fast sites; clock steps from -2 h to +2 h; and the destruction of the aggregator.
+
+| | 3 replicas | 5 replicas |
+| --- | --- | --- |
+| Versions, all compared with the float64 average | 49 | 129 |
+| Committed uploads | 668 | 2,240 |
+| Uploads that the aggregator received | 138 | 481 |
+| Aborts, each after a loss of the majority or of most sites | 3 | 3 |
+| Longest round during a minority fault | 20 s | 9 s |
+| Planted violations detected | 20 of 20 | 20 of 20 |
+
+P1 to P6 held. `check_live_sites_counted` failed for finding 5, and `check_audit_coverage` for finding 6.
+Finding 2 did not recur on the 200 Mbit/s links in 105 s of packet loss.
+
+| | Symptom, open at d982b59 |
+| --- | --- |
+| 5 | The 6 Mbit/s site was left out as `disconnected` in 2 of the 20 rounds that sampled it before the site faults, 5 and 12 s into a 34 s window: once under packet loss, once during a partition of another replica. It opened 17 control connections in that time, against 3 for the 12 Mbit/s site. Its own transfers probably delay control messages beyond the silence timeout, which is 2 s at `round_seconds=40`. |
+| 6 | Finding 4 is mostly fixed: each committed upload kept its `keys` and `upload` lines. Power loss still left 41 lines of only NUL bytes, and removed every `confirm` and `reveal` line of a version published 2 s earlier, so P3 is unobserved for that version. The threat model allows the loss of these lines; the check does not. |
+| 7 | After a power loss of all nodes, a slow site's resumed upload failed its digest. The site stopped with 9 s left for a 5.5 s upload, and was listed as `training_failed`. The staged file had probably lost unsynced bytes. |
+| 8 | A killed and restarted site rejected one delta for its digest, with no node fault. It was counted in the next round. The cause is unknown. |
+
+A preceding run on four cores of one machine (a78cda2, 7 of 9 sites, `SIGKILL` of the aggregator, each replica and a
+majority) passed every check for 20 versions. Its reader fell behind, so the last comparisons were made after a restart.
+
 ## Wrong guesses and gaps
 
 - The checker first compared the audit log's `base_digest` with a version's `digest`. It is the `manifest_digest`.
+- `check_average` kept only the last comparison of a version, so a restarted reader could hide a wrong one. A plant showed it.
 - Finding 4 left P3 unobserved for 21 versions of run 2.
-- Not covered: aggregators, samples smaller than the roster, an old disk, `recover` and `restore`, proxies, and
-  links as slow as the alliance's.
+- Not covered: an old disk, `recover` and `restore`, proxies, roster and policy changes under faults, samples above 32 sites
+  (the sparse graph and a partial committee), the 1e-5 floor, and the alliance's 80 MB uploads on 2 Mbit/s links.
