@@ -42,6 +42,8 @@ class UploadTransfer:
                 await self._connection.call(self._send_to_node)
             except RequestError as error:
                 if error.code is ErrorCode.BAD_REQUEST:
+                    # A copy on another node may be the damaged one, so none is claimed.
+                    self._sent_size = 0
                     rejection_count += 1
                     if rejection_count > 3:
                         raise
