@@ -32,7 +32,7 @@ were not built, because every connection must be mutual TLS.
 
 ## Later changes
 
-These were measured alone only as shown. Their joint effect is in `baseline.md`.
+These were measured alone only as shown. `docs/performance.md` names the commit of each current figure.
 
 | Change | Measured alone |
 | --- | --- |

@@ -33,6 +33,8 @@ On separate machines with a saturated link, live sites were dropped as `disconne
 `silence_seconds` would also have slowed every failover. Instead a site tolerates up to 2 s without a reply, and the upload
 phase waits up to 6 s for a lost connection. Packet loss is the inferred cause; the simulator does not model it.
 
+All 492 cases of `benchmarks/fault_matrix.py --seed 7` then passed in one run on f6d9a6b, at a load average near 100.
+
 ## Disks and processes
 
 - **A wrong version was published.** Sixteen bytes changed in the leader's file of the base model during a round went into
@@ -62,6 +64,20 @@ Resident memory of the three Python processes of the replica that is never kille
 | The same and `malloc_trim` (data on tmpfs) | 254, 268, 271, 278 | 10.1 |
 
 Python starts a full collection by object count, so reference cycles kept old views and blob mappings. A collection took 8 to 36 ms.
-The last variant is the product, and it still misses the soak's limit of 10 MiB. Over 450 rounds without faults, a process
+The last variant still missed the soak's limit of 10 MiB. Over 450 rounds without faults, a process
 grew by 1 to 2 MiB after trimming, in steps. Under faults, free heap space grew faster than used space, which suggests
 fragmentation by the buffers of short-lived connections. That it levels off has not been shown.
+
+Three more soaks, with seed 5, showed that glibc's per-thread arenas held the free space:
+
+| `MALLOC_ARENA_MAX` | MiB | Growth from the second quarter | Other failures |
+| --- | --- | --- | --- |
+| Default | 271, 301, 316, 344 | 43 | Open files grew by 17 |
+| 2 | 260, 281, 292, 293 | 11.1 | None |
+| **1** (the product) | 255, 268, 275, 277 | 9.2 | One P4 report |
+
+The P4 report says that version 73 was published without a majority. `benchmarks/soak.py` records the
+start of an outage before it applies the fault to the first of its targets. That record is 3 ms older than
+the manifest, and the commit ended 25 ms after it, so the majority was most likely still running. This is
+not proved. The script should record the outage after its last target is hit; it has not been changed, and no
+soak has passed every check at once.
