@@ -37,11 +37,16 @@ These were measured alone only as shown. `docs/performance.md` names the commit 
 | Change | Measured alone |
 | --- | --- |
 | XXH3-128 for the upload digest | 0.015 against 0.18 s for each GB; BLAKE3 fell from 7% of the profile to 1% |
-| Overwriting the files of committed uploads | 0.3 s less for each GB (table above). A node's first 35 or so uploads of a run still fill new files |
 | One `SSL_write` for each chunk, with `TCP_CORK` | 0.53 and 0.70 against 0.54 and 0.52 in two runs: within the noise |
 | libsodium for Ed25519 verification | 55 against 92 microseconds |
 | Importing `ml_dtypes` only for bfloat16 | 0.6 s less CPU at the start of every process |
 | Fewer workers when replicas share a machine, larger response chunks, checkpoints up to 15 s apart, glibc's trim threshold | Not measured alone |
+
+Overwriting the files of committed uploads saved 0.3 s for each GB in the table above, and lost in the
+full round. It is in 97bc8fb, and was removed. With it, publishing took 6.8 and 8.3 s, at 261 and 254
+core-seconds and 25 GB of disk; without it, 2.8 and 3.8 s, at 241 and 224 core-seconds and 13 GB. These
+are single runs on a shared machine, and tests overlapped the first. The likely cause: reused pages
+stay dirty until the kernel writes them back, which delays every fsync, while a new file is deleted first.
 
 ## Concurrency
 

@@ -23,40 +23,13 @@ def create_upload(directory, position):
 
 
 def receive_upload(upload, *chunks, offset=0):
-    with UploadWriter(upload, offset, may_reuse_file=True) as writer:
+    with UploadWriter(upload, offset) as writer:
         asyncio.run(writer.write_stream(Stream(*chunks), Settings(), lambda: True))
         writer.mark_complete()
 
 
-def test_file_is_reused_only_after_its_upload_was_deleted(tmp_path):
-    first, second, third = (create_upload(tmp_path, position) for position in range(3))
-    receive_upload(first, b"first upload")
-    receive_upload(second, b"second")
-    assert first.complete_path.read_bytes() == b"first upload"
-    inode = first.complete_path.stat().st_ino
-
-    first.delete()
-    receive_upload(third, b"third")
-
-    assert third.complete_path.stat().st_ino == inode
-    assert third.complete_path.read_bytes() == b"third"
-    assert second.complete_path.read_bytes() == b"second"
-
-
-def test_concurrent_uploads_get_different_files(tmp_path):
-    first, second = create_upload(tmp_path, 0), create_upload(tmp_path, 1)
-    with UploadWriter(first, 0, may_reuse_file=True) as writer:
-        asyncio.run(writer.write_stream(Stream(b"first"), Settings(), lambda: True))
-        receive_upload(second, b"other")
-        writer.mark_complete()
-
-    assert first.complete_path.read_bytes() == b"first"
-
-
-def test_broken_upload_resumes_without_the_old_contents(tmp_path):
-    old, upload = create_upload(tmp_path, 0), create_upload(tmp_path, 1)
-    receive_upload(old, b"x" * 100)
-    old.delete()
+def test_broken_upload_resumes_at_its_offset(tmp_path):
+    upload = create_upload(tmp_path, 0)
 
     with pytest.raises(ConnectionError):
         receive_upload(upload, b"abc", ConnectionResetError())

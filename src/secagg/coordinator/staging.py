@@ -24,10 +24,6 @@ class StagedUpload:
     partial_path: Path
     complete_path: Path
 
-    @property
-    def spare_directory(self) -> Path:
-        return self.partial_path.parent / "spare"
-
     def get_size(self) -> int | None:
         """Return None if the upload has no file."""
         # The complete file is tried again in case a rename happened in between.

@@ -122,7 +122,7 @@ class UploadHandlers:
         with (
             self._queue.track_transfer() as transfer,
             self._mirroring.watch_upload(run, position),
-            UploadWriter(upload, offset, may_reuse_file=size >= MIN_QUEUED_BYTES) as writer,
+            UploadWriter(upload, offset) as writer,
         ):
             await writer.write_stream(request.content, run.attempt.settings, is_open, record_chunk)
             if hasher.digest() != digest:
