@@ -27,3 +27,10 @@ An earlier commit, d8286a9, had a `max_relative_error` of at most 2.1e-6 in this
 On 8 cores, 100 sites x 1M took 17 s a round in `baseline` and 2.1 s at 658593d; 600 x 100k took 31 and
 16.6 s. Most of that gain is not computation: `baseline` waited the whole silence timeout of 15 s for a
 site whose connection had been closed.
+
+## With reused staging files
+
+Three runs of a78cda2 on a noisier machine of the same kind published in 3.58 s (5.40 s with the leader
+killed, and 9.06 s at worst), with 268 core-seconds and 6.3 GiB. The one `baseline` run beside them timed out,
+so they have no alternating reference. The slower publication fits the reuse of staging files, which was
+then removed (`coordinator-cpu.md`). The code after that removal has not been measured on an idle machine.
