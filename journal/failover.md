@@ -35,6 +35,13 @@ phase waits up to 6 s for a lost connection. Packet loss is the inferred cause; 
 
 All 492 cases of `benchmarks/fault_matrix.py --seed 7` then passed in one run on f6d9a6b, at a load average near 100.
 
+One later run of `minority_5x120s-pause-follower-confirm` cut off a live site in the round after the pause. It did not recur in 43
+repeats, so its cause is inferred. A trace of departures showed that every site that had moved away from the paused node was
+reported as killed when that node resumed: aiohttp replaces the peer's close code with 1006 if its own reply cannot be sent. A killed
+site is awaited for as little as 0.4 s, so a site whose move was still under way could be dropped. The close frame now decides, an
+abandoned handshake no longer counts as a kill, and the keys phase waits up to 3 s for a killed site, which can still join.
+The first guess, a slow restart of a simulated site, was not confirmed by delaying restarts by 1.2 s.
+
 ## Disks and processes
 
 - **A wrong version was published.** Sixteen bytes changed in the leader's file of the base model during a round went into

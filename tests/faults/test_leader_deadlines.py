@@ -111,6 +111,14 @@ def test_grace_of_a_closed_connection_follows_the_attempts_age(age_seconds, grac
     assert presence.list_available_sites(age_seconds + grace_seconds + 0.01) == set()
 
 
+def test_keys_phase_waits_for_a_killed_site_to_restart():
+    round_ = Round(round_seconds=600)
+    round_.start_keys(range(4))
+    round_.leader.presence.disconnect_site("other", LATE_SITE, Departure.CLOSED, round_.now)
+
+    assert round_.find_closing_time() == 3.0
+
+
 @pytest.mark.parametrize(
     ("departure", "expected_time"), [(Departure.SILENT, 5.0), (Departure.STOPPED, 0.0)]
 )

@@ -97,6 +97,7 @@ class Driver:
                 if event.message is not None:
                     self.leader.receive(event.index, event.message)
                 elif event.departure is not None:
+                    logger.debug("site index=%d departed: %s", event.index, event.departure)
                     presence.disconnect_site(link.name, event.index, event.departure, now)
                 else:
                     presence.connect_site(link.name, event.index, now)

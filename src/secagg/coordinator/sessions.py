@@ -43,7 +43,7 @@ class _Session:
         self.transport = cast(TlsTransport, request.transport)
         self.watchdog = Watchdog(self.connection.identity.name)
         self.should_send = asyncio.Event()
-        self.departure = Departure.BROKEN
+        self.departure: Departure | None = None
         self.report: Report | None = None
         self.is_active = True
         # What this connection has carried.
@@ -55,6 +55,13 @@ class _Session:
     def abort(self, departure: Departure = Departure.BROKEN) -> None:
         self.departure = departure
         self.transport.abort()
+
+    def classify_departure(self) -> Departure:
+        if self.departure is not None:
+            return self.departure
+        # A site also abandons a handshake, without a close frame, when another node answers first.
+        is_killed = self.transport.has_received_eof and self.report is not None
+        return Departure.CLOSED if is_killed else Departure.BROKEN
 
 
 class SessionHub:
@@ -72,8 +79,9 @@ class SessionHub:
     async def handle_session(self, request: web.Request) -> web.StreamResponse:
         await self.confirm_readiness(request)
         index = self._admission.get_site_index(request)
+        # `autoclose` would replace the site's close code with 1006 if the reply cannot be sent.
         websocket = web.WebSocketResponse(
-            max_msg_size=MAX_SITE_MESSAGE_BYTES, compress=False, timeout=0.1
+            max_msg_size=MAX_SITE_MESSAGE_BYTES, compress=False, timeout=0.1, autoclose=False
         )
         await websocket.prepare(request)
         if (previous := self._sessions.get(index)) is not None:
@@ -86,8 +94,9 @@ class SessionHub:
                 session.watchdog.reset()
                 session.connection.quota.consume_token()
                 self._receive_message(session, decode(frame.data, SiteMessage))
-            if frame.type is WSMsgType.CLOSE and frame.data == WSCloseCode.GOING_AWAY:
-                session.departure = Departure.STOPPED
+            if frame.type is WSMsgType.CLOSE:
+                has_stopped = frame.data == WSCloseCode.GOING_AWAY
+                session.departure = Departure.STOPPED if has_stopped else Departure.BROKEN
         except SecaggError as error:
             logger.warning("closing session of %s: %s", session.connection.identity.name, error)
             session.departure = Departure.STOPPED
@@ -96,13 +105,9 @@ class SessionHub:
             )
         finally:
             sender.cancel()
-            if websocket.close_code == WSCloseCode.GOING_AWAY:
-                session.departure = Departure.STOPPED
-            elif session.transport.has_received_eof and websocket.close_code != WSCloseCode.OK:
-                session.departure = Departure.CLOSED
             if self._sessions.get(index) is session:
                 del self._sessions[index]
-                self._follower.send_event(SiteEvent(index, departure=session.departure))
+                self._follower.send_event(SiteEvent(index, departure=session.classify_departure()))
         return websocket
 
     def _receive_message(self, session: _Session, message: SiteMessage) -> None:

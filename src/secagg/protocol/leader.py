@@ -71,6 +71,7 @@ class Leader:
     def _start_phase(self, now: float) -> None:
         run = self.view.run
         self.presence.attempt_opened_at = run.attempt.opened_at if run else None
+        self.presence.is_collecting_keys = run is not None and run.run.phase is Phase.KEYS
         self.collection = PhaseCollection(run, self.presence, now) if run else None
         self.should_flush = self._is_unmasking = self._was_short_at_deadline = False
         self._tried_reveal_count = self._answer_count = 0

@@ -33,6 +33,8 @@ _GRACE_BY_DEPARTURE = {
 # is limited to this fraction of the attempt's age, so that killed sites do not dominate the round.
 _CLOSED_GRACE_FRACTION = 0.25
 _MIN_CLOSED_GRACE_SECONDS = 0.4
+_RESTART_SECONDS = 3.0
+"""The minimum instead while keys are collected, because a restarted site can still take part."""
 _FAILOVER_SILENCES = 1.6
 """From a node's last sign of life until even its idle sites have answered through another node."""
 
@@ -42,6 +44,7 @@ class Presence:
         self.silence_seconds = silence_seconds
         self.last_arrival_at = now
         self.attempt_opened_at: float | None = None
+        self.is_collecting_keys = False
         self._links_by_site: dict[int, set[str]] = {}
         self._sites_by_link: dict[str, set[int]] = {}
         self._reports: dict[int, Report] = {}
@@ -85,7 +88,8 @@ class Presence:
         if departure is not Departure.CLOSED or self.attempt_opened_at is None:
             return seconds
         age_seconds = now - self.attempt_opened_at
-        return min(seconds, max(_CLOSED_GRACE_FRACTION * age_seconds, _MIN_CLOSED_GRACE_SECONDS))
+        min_seconds = _RESTART_SECONDS if self.is_collecting_keys else _MIN_CLOSED_GRACE_SECONDS
+        return min(seconds, max(_CLOSED_GRACE_FRACTION * age_seconds, min_seconds))
 
     def disconnect_link(self, link: str, now: float) -> None:
         for index in list(self._sites_by_link.get(link, ())):

@@ -1,0 +1,80 @@
+"""How a worker classifies the end of a control connection, which decides the leader's wait."""
+
+import asyncio
+import socket
+from types import SimpleNamespace
+
+import pytest
+from aiohttp import web
+
+from secagg.coordinator.admission import Admission
+from secagg.coordinator.http import HANDLER_OPTIONS
+from secagg.coordinator.sessions import SessionHub
+from secagg.identity.tls import create_client_context
+from secagg.protocol.messages import Report
+from secagg.protocol.presence import Departure
+from secagg.protocol.wire import encode
+from tests.support.federations import create_small_federation
+from tests.support.tls_servers import serve_tls
+
+UPGRADE_REQUEST = (
+    b"GET /v1/session HTTP/1.1\r\nHost: node\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
+    b"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
+)
+
+
+def create_frame(opcode, payload):
+    return bytes([0x80 | opcode, 0x80 | len(payload), 0, 0, 0, 0]) + payload
+
+
+def create_close_frame(code):
+    return create_frame(0x8, code.to_bytes(2))
+
+
+REPORT_FRAME = create_frame(0x2, encode(Report()))
+
+
+def open_session(directory, port):
+    connection = create_client_context(directory).wrap_socket(
+        socket.create_connection(("127.0.0.1", port)), server_hostname="127.0.0.1"
+    )
+    connection.sendall(UPGRADE_REQUEST)
+    assert connection.recv(4096).startswith(b"HTTP/1.1 101")
+    return connection
+
+
+async def get_departure(federation, data):
+    """The node reads `data` and the FIN together, as it does after a pause."""
+    departure = asyncio.get_running_loop().create_future()
+    follower = SimpleNamespace(
+        is_ready=True,
+        view=None,
+        send_event=lambda event, **_: event.departure and departure.set_result(event.departure),
+    )
+    admission = Admission(follower)
+    admission.get_site_index = lambda request: 0
+    application = web.Application()
+    application.router.add_get("/v1/session", SessionHub(follower, admission).handle_session)
+    runner = web.AppRunner(application, handler_cancellation=True, **HANDLER_OPTIONS)
+    await runner.setup()
+    node, site = federation.node_directories[0], federation.get_site_directory("site-1")
+    async with serve_tls(node, lambda: admission.create_protocol(runner.server)) as port:
+        with await asyncio.to_thread(open_session, site, port) as connection:
+            connection.sendall(data)
+        return await departure
+
+
+@pytest.mark.parametrize(
+    ("data", "expected"),
+    [
+        (REPORT_FRAME + create_close_frame(1000), Departure.BROKEN),
+        (REPORT_FRAME + create_close_frame(1001), Departure.STOPPED),
+        (REPORT_FRAME, Departure.CLOSED),
+        (b"", Departure.BROKEN),
+    ],
+    ids=["moved", "stopped", "killed", "abandoned_handshake"],
+)
+def test_departure(tmp_path, data, expected):
+    federation = create_small_federation(tmp_path / "federation")
+
+    assert asyncio.run(get_departure(federation, data)) is expected
