@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -18,7 +18,7 @@ from secagg.protocol.wire import BlobRef
 from secagg.simulation import history as events
 from secagg.simulation.history import Event, History
 from secagg.simulation.local_cluster import LocalCluster
-from secagg.simulation.resource_usage import list_group_members
+from secagg.simulation.resource_usage import is_group_stopped, list_group_members
 from secagg.simulation.runner import run_simulation
 from secagg.simulation.scenario import parse_scenario
 from secagg.storage.blobs import BlobStore
@@ -93,11 +93,51 @@ class ClusterControl:
 
     @contextlib.contextmanager
     def record_fault(self, *names: str) -> Iterator[None]:
-        """Tell the history checker when the replicas were faulty."""
+        """Tell the history checker that the replicas are faulty for the whole block.
+
+        A publication inside a block that names a majority is a violation. If one can be in
+        progress, enter after the fault has taken effect and leave before it is undone.
+        """
         index = next(self._fault_indexes)
         self.history.append_event(events.FaultInjected(index, names, 0.0))
         yield
         self.history.append_event(events.FaultEnded(index))
+
+    @contextlib.asynccontextmanager
+    async def disable_replicas(self, actions: Mapping[str, str]) -> AsyncIterator[None]:
+        """Apply "pause", "partition" or "kill" to each replica in turn, and undo them on exit.
+
+        Each replica has its own record, so the history lacks a majority from the fault that
+        removes it to the first step of the recovery that can restore it.
+        """
+        cluster = self.cluster
+        records = {name: contextlib.ExitStack() for name in actions}
+        for name, action in actions.items():
+            if action == "partition":
+                await asyncio.to_thread(cluster.partition_nodes, name)
+            else:
+                await asyncio.to_thread(self._suspend_replica, name)
+            records[name].enter_context(self.record_fault(name))
+            if action == "kill":
+                await asyncio.to_thread(cluster.kill_nodes, name)
+        yield
+        for action, restore in (
+            ("partition", cluster.heal_nodes),
+            ("pause", cluster.resume_nodes),
+            ("kill", cluster.start_nodes),
+        ):
+            names = [name for name in actions if actions[name] == action]
+            for name in names:
+                records[name].close()
+            await asyncio.to_thread(restore, *names)
+
+    def _suspend_replica(self, name: str) -> None:
+        """The threads of a process run on until the one that received SIGSTOP is scheduled."""
+        self.cluster.pause_nodes(name)
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while not is_group_stopped(self.cluster.get_process_id(name)):
+            self._require_time_left(deadline, f"the processes of {name} to stop")
+            time.sleep(0.001)
 
     def record_blobs(self, name: str) -> None:
         """Call before a disk is lost, so that its copies count for the open attempt."""

@@ -83,8 +83,7 @@ class Soak:
             names = self._select_targets(action, control.names, status.leader)
             print(f"{time.strftime('%X')} version {status.head_version}: {action} {names}")
             self.fault_counts[action] += 1
-            with control.record_fault(*names):
-                await self._inject_fault(control, action, names)
+            await self._inject_fault(control, action, names)
         await self._wait_for_pruning(control)
 
     def _select_targets(self, action: str, names: list[str], leader: str) -> list[str]:
@@ -96,31 +95,24 @@ class Soak:
         return [leader if is_leader else self._generator.choice(candidates)]
 
     async def _inject_fault(self, control: ClusterControl, action: str, names: list[str]) -> None:
-        cluster, generator, name = control.cluster, self._generator, names[0]
+        generator, name = self._generator, names[0]
         seconds = generator.uniform(0, MAX_FAULT_SECONDS)
         if action in ("kill_process", "stop_process"):
-            for process in control.list_processes(name, generator.choice(PROCESS_ROLES))[:1]:
-                process.send_signal(signal.SIGKILL if action == "kill_process" else signal.SIGSTOP)
-            await asyncio.sleep(MAX_FAULT_SECONDS)
+            signal_number = signal.SIGKILL if action == "kill_process" else signal.SIGSTOP
+            with control.record_fault(name):
+                for process in control.list_processes(name, generator.choice(PROCESS_ROLES))[:1]:
+                    process.send_signal(signal_number)
+                await asyncio.sleep(MAX_FAULT_SECONDS)
             return
-        for target in names:
-            choices = (*REVERSIBLE_ACTIONS, *["kill"] * (target != control.names[0]))
-            target_action = generator.choice(choices) if action == "outage" else action
-            methods = {"pause": cluster.pause_nodes, "partition": cluster.partition_nodes}
-            await asyncio.to_thread(methods.get(target_action, cluster.kill_nodes), target)
-        if action in ("wipe", "rollback"):
-            control.record_blobs(name)
-            await asyncio.to_thread(cluster.snapshot_node, name, "new")
-            if action == "wipe":
-                await asyncio.to_thread(cluster.wipe_node, name)
-            else:
-                await asyncio.to_thread(cluster.roll_back_node, name, "old")
-            await asyncio.to_thread(cluster.delete_snapshot, name, "old")
-            snapshot_directory = cluster.federation_directory / "snapshots" / name
-            (snapshot_directory / "new").rename(snapshot_directory / "old")
-        await asyncio.sleep(seconds)
-        for restore in (cluster.heal_nodes, cluster.resume_nodes, cluster.start_nodes):
-            await asyncio.to_thread(restore, *names)
+        actions = {name: action if action in REVERSIBLE_ACTIONS else "kill"}
+        if action == "outage":
+            for target in names:
+                choices = (*REVERSIBLE_ACTIONS, *["kill"] * (target != control.names[0]))
+                actions[target] = generator.choice(choices)
+        async with control.disable_replicas(actions):
+            if action in ("wipe", "rollback"):
+                await _damage_disk(control, action, name)
+            await asyncio.sleep(seconds)
 
     async def _wait_for_pruning(self, control: ClusterControl) -> None:
         """In the end a replica holds the versions and the roster, and no other blob or upload."""
@@ -156,6 +148,20 @@ class Soak:
             if (growth := medians[-1] - medians[min(1, len(medians) - 1)]) > max_growth:
                 leaks.append(f"{key} grew by {growth:.1f}, expected at most {max_growth}")
         return leaks
+
+
+async def _damage_disk(control: ClusterControl, action: str, name: str) -> None:
+    """The lost content becomes the snapshot that the replica's next rollback restores."""
+    cluster = control.cluster
+    control.record_blobs(name)
+    await asyncio.to_thread(cluster.snapshot_node, name, "new")
+    if action == "wipe":
+        await asyncio.to_thread(cluster.wipe_node, name)
+    else:
+        await asyncio.to_thread(cluster.roll_back_node, name, "old")
+    await asyncio.to_thread(cluster.delete_snapshot, name, "old")
+    snapshot_directory = cluster.federation_directory / "snapshots" / name
+    (snapshot_directory / "new").rename(snapshot_directory / "old")
 
 
 def _list_files(directory: Path) -> list[Path]:
