@@ -10,7 +10,7 @@ from fractions import Fraction
 import ml_dtypes
 import numpy as np
 
-from secagg.protocol.decoding import DecodedVersion, decode_calibration, decode_version
+from secagg.protocol.decoding import DecodedVersion, decode_calibration
 from secagg.protocol.delta import apply_delta
 from secagg.protocol.descriptor import RunKind
 from secagg.protocol.encoding import Encoding, UploadFormat
@@ -22,6 +22,7 @@ from secagg.protocol.summation import PartialSum
 from secagg.protocol.wire import encode
 from secagg.site.training import TrainedUpdate, TrainResult
 from tests.protocol.membership_fixtures import create_model, get_membership
+from tests.support.decoding import decode_version
 
 
 def read_upload(upload, offset=0):

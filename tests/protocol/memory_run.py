@@ -3,7 +3,7 @@
 import numpy as np
 
 from secagg.protocol import transitions
-from secagg.protocol.decoding import DecodedVersion, decode_calibration, decode_version
+from secagg.protocol.decoding import DecodedVersion, decode_calibration
 from secagg.protocol.encoding import Encoding
 from secagg.protocol.kernel import add_masks
 from secagg.protocol.keys import join_seeds
@@ -38,6 +38,7 @@ from secagg.protocol.wire import (
 )
 from secagg.site.training import TrainedUpdate, TrainResult
 from tests.protocol.aggregation import read_upload
+from tests.support.decoding import decode_version
 
 
 def create_result(site_index, version, base_values):

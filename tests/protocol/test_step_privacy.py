@@ -3,13 +3,13 @@
 import numpy as np
 import pytest
 
-from secagg.protocol.decoding import decode_version
 from secagg.protocol.encoding import Encoding, UploadFormat
 from secagg.protocol.kernel import CHECKSUM_PRIME, compute_checksum
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.wire import encode
 from secagg.site.training import TrainResult
 from tests.protocol.aggregation import Aggregation
+from tests.support.decoding import decode_version
 
 
 def unmask_with_step(updates, step, survivors=None):

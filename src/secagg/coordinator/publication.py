@@ -1,25 +1,26 @@
 """From a frozen survivor set to the proposal that ends the run. Revealed secrets stay in memory."""
 
 import asyncio
-import functools
 import itertools
 import logging
 import time
 from collections.abc import Callable
 
 from secagg.concurrency import retry_until_available
+from secagg.coordinator.blob_stream import BlobStream
 from secagg.coordinator.fault_gate import pass_gate
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.unmasking import derive_pairwise_masks, remove_masks
 from secagg.errors import SecaggError
 from secagg.protocol import transitions
 from secagg.protocol.decoding import (
-    DecodedVersion,
+    DecodedBlock,
     DecodingFailure,
+    VersionDecoder,
     decode_calibration,
-    decode_version,
+    plan_decoding,
 )
-from secagg.protocol.keys import join_seeds
+from secagg.protocol.keys import MaskSeeds, join_seeds
 from secagg.protocol.leader import Leader, UnmaskJob
 from secagg.protocol.manifest import Statement
 from secagg.protocol.precision import Scales
@@ -27,7 +28,7 @@ from secagg.protocol.recovery import derive_self_mask_removal, list_dropped_site
 from secagg.protocol.summation import PartialSum
 from secagg.protocol.transitions import Proposal
 from secagg.protocol.view import RunView
-from secagg.protocol.wire import BlobRef, BytesLike, create_blob_ref, list_positions
+from secagg.protocol.wire import BlobRef, create_blob_ref, list_positions
 
 logger = logging.getLogger(__name__)
 
@@ -42,6 +43,12 @@ def _verify_base_model(run: RunView, blob: BlobRef) -> None:
     """
     if create_blob_ref(blob.attempt, run.base_model.data) != blob:
         raise SecaggError(f"blob {blob.digest.hex()} of the base model became corrupt")
+
+
+def _create_abort(run: RunView, failure: DecodingFailure) -> Outcome:
+    return lambda leader, now: transitions.abort_attempt(
+        leader.view.state, run, failure.reason, failure.message, now, scales=failure.scales
+    )
 
 
 class Publication:
@@ -97,79 +104,110 @@ class Publication:
             return lambda leader, now: leader.request_more_reveals()
 
         await self._enter_step(run, "unmask")
-        total, trailer = await self._remove_masks(run, secrets)
+        total, trailer, seeds = await self._start_unmasking(run, secrets)
         await self._enter_step(run, "decode")
         survivor_positions = list_positions(run.committed)
-        result: Scales | DecodedVersion | DecodingFailure
+        plan: Scales | VersionDecoder | DecodingFailure
         if run.upload_format.is_calibration or job.view.state.scales is None:
-            result = decode_calibration(run.upload_format, trailer, len(survivor_positions))
+            plan = decode_calibration(run.upload_format, trailer, len(survivor_positions))
         else:
-            result = await asyncio.to_thread(
-                decode_version,
+            plan = await asyncio.to_thread(
+                plan_decoding,
                 run.upload_format,
-                total.words,
                 trailer,
                 run.base_model,
                 largest_values=job.largest_values,
                 previous_scales=job.view.state.scales,
                 survivor_positions=survivor_positions,
                 has_slow_downloads=job.has_slow_downloads,
-                map_blocks=self._services.compute_pool.map,
             )
-        if isinstance(result, Scales):
-            return lambda leader, now: transitions.start_main_run(
-                leader.view.state, run, result, now
-            )
-        if isinstance(result, DecodingFailure):
-            return lambda leader, now: transitions.abort_attempt(
-                leader.view.state, run, result.reason, result.message, now, scales=result.scales
-            )
-        return await self._store_version(run, job.view.state.head_manifest.model, result)
+        if isinstance(plan, Scales):
+            return lambda leader, now: transitions.start_main_run(leader.view.state, run, plan, now)
+        if isinstance(plan, DecodingFailure):
+            return _create_abort(run, plan)
+        return await self._build_version(job, plan, total, seeds)
 
-    async def _remove_masks(
+    async def _start_unmasking(
         self, run: RunView, secrets: dict[int, bytes]
-    ) -> tuple[PartialSum, int]:
+    ) -> tuple[PartialSum, int, MaskSeeds]:
+        """Return the sum, its unmasked trailer, and the seeds still to apply to its vector."""
+        services, digest = self._services, run.run.digest
         dropped_sites = list_dropped_sites(run.context, run.committed, secrets, run.key_table)
+        self_masks = derive_self_mask_removal(digest, run.committed, secrets)
+
+        async def derive_seeds() -> tuple[MaskSeeds, int]:
+            pairwise_masks = await derive_pairwise_masks(services, digest, dropped_sites)
+            seeds = join_seeds((self_masks, pairwise_masks))
+            apply_masks = run.upload_format.trailer.apply_masks
+            return pairwise_masks, await asyncio.to_thread(apply_masks, 0, seeds)
+
         async with asyncio.TaskGroup() as group:
-            deriving = group.create_task(
-                derive_pairwise_masks(self._services, run.run.digest, dropped_sites)
-            )
-            self_masks = derive_self_mask_removal(run.run.digest, run.committed, secrets)
+            deriving = group.create_task(derive_seeds())
             total = await self._gathering
-            await remove_masks(self._services, total.words, self_masks)
-        seeds = join_seeds((self_masks, deriving.result()))
-        trailer, _ = await asyncio.gather(
-            asyncio.to_thread(run.upload_format.trailer.apply_masks, total.trailer, seeds),
-            remove_masks(self._services, total.words, deriving.result()),
-        )
-        return total, trailer
+            # A second pass over the vector pays only if the cores would otherwise be idle.
+            if has_first_pass := len(dropped_sites) > 0 and not deriving.done():
+                await remove_masks(services, total.words, self_masks)
+        pairwise_masks, trailer_mask = deriving.result()
+        seeds = pairwise_masks if has_first_pass else join_seeds((self_masks, pairwise_masks))
+        return total, total.trailer + trailer_mask, seeds
 
-    async def _store_version(self, run: RunView, base: BlobRef, version: DecodedVersion) -> Outcome:
-        async def store_blob(data: BytesLike) -> BlobRef:
-            blob = await asyncio.to_thread(create_blob_ref, run.attempt.number, data)
-            store = self._services.blobs.store_on_majority
-            await retry_until_available(functools.partial(store, blob, data, copy_to_all=True), 0.1)
-            return blob
-
-        await self._enter_step(run, "replicate")
-        model, delta, evidence, _ = await asyncio.gather(
-            store_blob(version.model.data),
-            store_blob(version.delta),
-            store_blob(transitions.encode_evidence(run)),
-            asyncio.to_thread(_verify_base_model, run, base),
+    async def _build_version(
+        self, job: UnmaskJob, decoder: VersionDecoder, total: PartialSum, seeds: MaskSeeds
+    ) -> Outcome:
+        """Unmask, decode, hash and replicate as one pipeline of blocks."""
+        run, replicator = job.run, self._services.blobs
+        loop, attempt = asyncio.get_running_loop(), run.attempt.number
+        model, delta = (
+            BlobStream(attempt, header) for header in (decoder.model_header, decoder.delta_header)
         )
-        await self._enter_step(run, "commit")
-        times = list(self._started_at_by_step.items())
-        durations = [
-            f"{step} {end - start:.3f}" for (step, start), (_, end) in itertools.pairwise(times)
+        blocks: list[DecodedBlock] = []
+        early_blocks: dict[int, DecodedBlock] = {}
+
+        def append_block(block_index: int, block: DecodedBlock) -> None:
+            early_blocks[block_index] = block
+            while (next_block := early_blocks.pop(len(blocks), None)) is not None:
+                blocks.append(next_block)
+                model.append_chunk(next_block.model_bytes)
+                delta.append_chunk(next_block.delta_bytes)
+
+        def decode_block(block_index: int) -> None:
+            block = decoder.decode_block(total.words, block_index)
+            loop.call_soon_threadsafe(append_block, block_index, block)
+
+        evidence = BlobStream(attempt, transitions.encode_evidence(run))
+        evidence.mark_complete()
+        copies = [
+            asyncio.create_task(replicator.store_stream_on_majority(stream))
+            for stream in (model, delta, evidence)
         ]
-        logger.info("attempt %d: seconds by step: %s", run.attempt.number, ", ".join(durations))
+        try:
+            await remove_masks(self._services, total.words, seeds, decode_block)
+            version = decoder.verify_blocks(blocks)
+            if isinstance(version, DecodingFailure):
+                return _create_abort(run, version)
+            await self._enter_step(run, "replicate")
+            model.mark_complete()
+            delta.mark_complete()
+            await asyncio.to_thread(_verify_base_model, run, job.view.state.head_manifest.model)
+            model_blob, delta_blob, evidence_blob = await asyncio.gather(*copies)
+        finally:
+            for task in copies:
+                task.cancel()
+        await self._enter_step(run, "commit")
+        self._log_step_durations(attempt)
         return lambda leader, now: transitions.publish_version(
             leader.view.state,
             run,
-            (model, delta, evidence),
+            (model_blob, delta_blob, evidence_blob),
             error_bound=version.error_bound,
             metrics=version.metrics,
             scales=version.scales,
             now=now,
         )
+
+    def _log_step_durations(self, attempt: int) -> None:
+        times = list(self._started_at_by_step.items())
+        durations = [
+            f"{step} {end - start:.3f}" for (step, start), (_, end) in itertools.pairwise(times)
+        ]
+        logger.info("attempt %d: seconds by step: %s", attempt, ", ".join(durations))

@@ -2,19 +2,23 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
-from collections.abc import Coroutine, Iterator
+from collections.abc import AsyncIterator, Coroutine, Iterator, Sequence
 from typing import Any
 
 import aiohttp
 
+from secagg.concurrency import retry_until_available, run_in_thread_to_completion
 from secagg.configuration import NodeAddress
+from secagg.coordinator.blob_stream import BlobStream
 from secagg.coordinator.peers import Peers
 from secagg.errors import ProtocolError, SecaggError, UnavailableError
 from secagg.protocol.state import ClusterState
 from secagg.protocol.view import StateView, list_required_blobs
 from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, decode, encode
 from secagg.storage.blobs import BlobStore
+from secagg.transport.client import Body
 
 logger = logging.getLogger(__name__)
 
@@ -22,6 +26,8 @@ _HEDGE_SECONDS = 0.5
 _HEDGE_BYTES_PER_SECOND = 100e6
 _STALL_SECONDS = 30.0
 _MAX_PARALLEL_BYTES = 2**20
+_WRITE_BATCH_BYTES = 2 * 2**20
+_TRANSFER_ERRORS = (SecaggError, OSError, aiohttp.ClientError)
 
 
 def get_blob_path(attempt: int, digest: bytes) -> str:
@@ -110,16 +116,31 @@ class BlobReplicator:
             get_blob_path(blob.attempt, blob.digest),
             timeout_seconds=_STALL_SECONDS,
         ) as response:
-            await self.receive(blob, response.content)
+            await self.receive(blob.attempt, blob.digest, response.content)
 
-    async def receive(self, blob: BlobRef, stream: aiohttp.StreamReader) -> None:
+    async def receive(
+        self, attempt: int, expected_digest: bytes | None, stream: aiohttp.StreamReader
+    ) -> BlobRef:
         """Return only after the blob is durable on the local disk."""
-        with self.local.create_writer(blob) as writer:
-            async with asyncio.timeout(_STALL_SECONDS) as timeout:
-                async for chunk in stream.iter_any():
-                    writer.write(chunk)
-                    timeout.reschedule(asyncio.get_running_loop().time() + _STALL_SECONDS)
-            await asyncio.to_thread(writer.commit)
+        return await self._write_batches(attempt, expected_digest, _iterate_batches(stream))
+
+    async def _write_batches(
+        self,
+        attempt: int,
+        expected_digest: bytes | None,
+        batches: AsyncIterator[Sequence[BytesLike]],
+    ) -> BlobRef:
+        """A thread hashes and writes each batch while the next one arrives."""
+        with self.local.create_writer(attempt, expected_digest) as writer:
+            batch = await anext(batches, None)
+            while batch is not None:
+                write = functools.partial(writer.write_chunks, batch)
+                writing = asyncio.create_task(run_in_thread_to_completion(write))
+                try:
+                    batch = await anext(batches, None)
+                finally:
+                    await writing
+            return await run_in_thread_to_completion(writer.commit)
 
     async def store_on_majority(self, blob: BlobRef, data: BytesLike, *, copy_to_all: bool) -> None:
         """Return once a majority of replicas has fsynced `data`.
@@ -130,16 +151,72 @@ class BlobReplicator:
         copies = (self._store(replica, blob, data) for replica in replicas)
         await self._run_hedged(blob, copies, len(replicas) // 2 + 1, run_all=copy_to_all)
 
+    async def store_stream_on_majority(self, stream: BlobStream) -> BlobRef:
+        """Like `store_on_majority` with `copy_to_all`, but the copies start with the first chunk.
+
+        A replica counts only if the digest that it computed is that of the complete `stream`.
+        """
+        replicas = self._peers.list_replicas()
+        majority_size = len(replicas) // 2 + 1
+        early_copies = {
+            replica.name: asyncio.create_task(self._store_stream(replica, stream, None))
+            for replica in replicas[:majority_size]
+        }
+        for task in early_copies.values():
+            task.add_done_callback(_consume_exception)
+
+        async def complete_copy(replica: NodeAddress) -> None:
+            with contextlib.suppress(*_TRANSFER_ERRORS):
+                if replica.name in early_copies and await early_copies.pop(replica.name) == blob:
+                    return
+            await self._store_stream(replica, stream, blob)
+
+        try:
+            blob = await stream.compute_blob_ref()
+            await retry_until_available(
+                lambda: self._run_hedged(
+                    blob, map(complete_copy, replicas), majority_size, run_all=True
+                ),
+                0.1,
+            )
+        finally:
+            for task in early_copies.values():
+                task.cancel()
+        return blob
+
+    async def _store_stream(
+        self, replica: NodeAddress, stream: BlobStream, blob: BlobRef | None
+    ) -> BlobRef:
+        """`blob` is None while the digest of `stream` is unknown."""
+        if replica.name == self._peers.config.name:
+            digest = blob.digest if blob else None
+            return await self._write_batches(stream.attempt, digest, stream.iterate_batches())
+        if blob is not None:
+            await self._send_blob(replica, blob, stream.iterate_chunks())
+            return blob
+        body = await self._peers.client.request(
+            self._peers.get_worker_endpoint(replica),
+            "POST",
+            f"/v1/blobs/{stream.attempt}",
+            body=stream.iterate_chunks(),
+            timeout_seconds=_STALL_SECONDS,
+        )
+        return decode(body, BlobRef)
+
     async def _store(self, replica: NodeAddress, blob: BlobRef, data: BytesLike) -> None:
         if replica.name == self._peers.config.name:
             await asyncio.to_thread(self.local.write_known_blob, blob, data)
-            return
+        else:
+            await self._send_blob(replica, blob, data)
+
+    async def _send_blob(self, replica: NodeAddress, blob: BlobRef, body: Body) -> None:
         async with asyncio.timeout(_STALL_SECONDS + blob.size / 1e6):
             await self._peers.client.request(
                 self._peers.get_worker_endpoint(replica),
                 "PUT",
                 get_blob_path(blob.attempt, blob.digest),
-                body=data,
+                headers={"Content-Length": str(blob.size)},
+                body=body,
                 timeout_seconds=_STALL_SECONDS,
             )
 
@@ -183,7 +260,7 @@ class BlobReplicator:
                     try:
                         task.result()
                         required_count -= 1
-                    except (SecaggError, OSError, aiohttp.ClientError) as error:
+                    except _TRANSFER_ERRORS as error:
                         errors.append(str(error) or type(error).__name__)
             while run_all and start_next():
                 pass
@@ -194,6 +271,16 @@ class BlobReplicator:
                     task.add_done_callback(self._background_tasks.discard)
                 else:
                     task.cancel()
+
+
+async def _iterate_batches(stream: aiohttp.StreamReader) -> AsyncIterator[list[BytesLike]]:
+    """Join the chunks, because the writing thread waits for the GIL twice for each."""
+    while not stream.at_eof():
+        batch = bytearray()
+        while len(batch) < _WRITE_BATCH_BYTES and not stream.at_eof():
+            async with asyncio.timeout(_STALL_SECONDS):
+                batch += await stream.readany()
+        yield [batch]
 
 
 def _consume_exception(task: asyncio.Task[Any]) -> None:

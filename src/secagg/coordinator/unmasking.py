@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 import itertools
 import threading
-from collections.abc import Sequence
+from collections import Counter, deque
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from aiohttp import web
@@ -15,14 +16,18 @@ from secagg.coordinator.http import create_response, read_body, send_bytes
 from secagg.coordinator.node import get_core_count
 from secagg.coordinator.services import NodeServices
 from secagg.errors import SecaggError
+from secagg.protocol.delta import BLOCK_VALUES
 from secagg.protocol.kernel import add_masks
 from secagg.protocol.keys import MaskSeeds, join_seeds
 from secagg.protocol.model import split_range
 from secagg.protocol.recovery import DroppedSite, derive_pairwise_mask_removal
 from secagg.protocol.wire import Document, decode, encode
 
-_PIECE_WORDS = 2**15
-_PIECES_PER_REQUEST = 16
+_MIN_PIECE_WORDS = 2**13
+"""One tile of the kernel."""
+_MAX_PIECE_MASK_BYTES = 2**28
+"""About 20 ms of one thread: the most by which the threads' finishing times should differ."""
+_WORDS_PER_REQUEST = 2**19
 _REQUESTS_PER_NODE = 2
 _MIN_DISTRIBUTED_MASK_BYTES = 8 * 2**30
 _EXCHANGES_PER_REQUEST = 400
@@ -45,6 +50,14 @@ class _SeedRequest(Document, frozen=True):
         return join_seeds(derive_pairwise_mask_removal(self.run, site) for site in self.sites)
 
 
+def _select_piece_words(seeds: MaskSeeds) -> int:
+    """Return a divisor of `BLOCK_VALUES`. Each piece costs one wait for the GIL."""
+    word_count = BLOCK_VALUES
+    while word_count > _MIN_PIECE_WORDS and 4 * word_count * seeds.count > _MAX_PIECE_MASK_BYTES:
+        word_count //= 2
+    return word_count
+
+
 def list_unmasking_routes(services: NodeServices) -> list[web.RouteDef]:
     async def send_masks(request: web.Request) -> web.StreamResponse:
         job = decode(await read_body(request, _MAX_REQUEST_BYTES), _MaskRequest)
@@ -54,8 +67,8 @@ def list_unmasking_routes(services: NodeServices) -> list[web.RouteDef]:
             start, stop = piece
             add_masks(words[start:stop], job.start + start, job.seeds.added, job.seeds.subtracted)
 
-        pieces = services.compute_pool.map(expand_piece, split_range(len(words), _PIECE_WORDS))
-        await asyncio.to_thread(list, pieces)
+        pieces = split_range(len(words), min(_select_piece_words(job.seeds), 2**15))
+        await asyncio.to_thread(list, services.compute_pool.map(expand_piece, pieces))
         return await send_bytes(request, words.view(np.uint8).data)
 
     async def send_seeds(request: web.Request) -> web.Response:
@@ -90,59 +103,96 @@ async def derive_pairwise_masks(
     return join_seeds(await asyncio.gather(*map(derive_batch, itertools.cycle(nodes), jobs)))
 
 
-class _PieceQueue:
-    """Local threads work from the front and peers from the back; the first result counts.
+class PieceQueue:
+    """Local threads and peers claim pieces in ascending order, so that blocks finish in order.
 
-    The local threads never wait for a peer: they also compute what a peer has not delivered.
+    The local threads never wait for a peer: at the end they compute what a peer has not delivered.
+    Only they write to `words`, and they apply each piece once.
     """
 
-    def __init__(self, words: NDArray[np.uint32], seeds: MaskSeeds) -> None:
-        self._words, self._seeds = words, seeds
-        self._pieces = split_range(len(words), _PIECE_WORDS)
-        self._front, self._back = 0, len(self._pieces)
-        self._is_taken = [False] * len(self._pieces)
+    def __init__(
+        self, words: NDArray[np.uint32], seeds: MaskSeeds, on_block: Callable[[int], None]
+    ) -> None:
+        self._words, self._seeds, self._on_block = words, seeds, on_block
+        self._piece_words = _select_piece_words(seeds)
+        self.pieces = split_range(len(words), self._piece_words)
+        self._unclaimed = deque(range(len(self.pieces)))
+        self._delegated: set[int] = set()
+        self._delivered: deque[tuple[int, NDArray[np.uint32]]] = deque()
+        self._missing_counts = Counter(start // BLOCK_VALUES for start, _ in self.pieces)
         self._lock = threading.Lock()
 
-    def _take_piece(self, index: int) -> bool:
+    def _take_piece(self) -> tuple[int, NDArray[np.uint32] | None] | None:
         with self._lock:
-            was_taken, self._is_taken[index] = self._is_taken[index], True
-        return not was_taken
+            if self._delivered:
+                return self._delivered.popleft()
+            if self._unclaimed:
+                return self._unclaimed.popleft(), None
+            if self._delegated:
+                self._delegated.remove(index := max(self._delegated))
+                return index, None
+            return None
 
     def process_locally(self) -> None:
-        while True:
-            with self._lock:
-                index, self._front = self._front, self._front + 1
-            if index >= len(self._pieces):
-                return
-            if self._take_piece(index):
-                start, stop = self._pieces[index]
+        while (piece := self._take_piece()) is not None:
+            index, masks = piece
+            start, stop = self.pieces[index]
+            if masks is None:
                 add_masks(self._words[start:stop], start, self._seeds.added, self._seeds.subtracted)
+            else:
+                self._words[start:stop] += masks
+            block_index = start // BLOCK_VALUES
+            with self._lock:
+                self._missing_counts[block_index] -= 1
+                is_block_complete = self._missing_counts[block_index] == 0
+            if is_block_complete:
+                self._on_block(block_index)
+
+    def delegate_range(self) -> tuple[int, int] | None:
+        """Return the next range of words for a peer, or None if too little is left."""
+        piece_count = _WORDS_PER_REQUEST // self._piece_words
+        with self._lock:
+            if len(self._unclaimed) <= piece_count:
+                return None
+            indexes = [self._unclaimed.popleft() for _ in range(piece_count)]
+            self._delegated.update(indexes)
+        return self.pieces[indexes[0]][0], self.pieces[indexes[-1]][1]
+
+    def deliver_masks(self, start: int, masks: NDArray[np.uint32]) -> None:
+        """`masks` is the sum of all masks over a delegated range that begins at `start`."""
+        with self._lock:
+            for offset, stop in split_range(len(masks), self._piece_words):
+                if (index := (start + offset) // self._piece_words) in self._delegated:
+                    self._delegated.remove(index)
+                    self._delivered.append((index, masks[offset:stop]))
 
     def stop(self) -> None:
         with self._lock:
-            self._front = len(self._pieces)
+            self._unclaimed.clear()
+            self._delegated.clear()
+            self._delivered.clear()
 
-    async def process_remotely(self, services: NodeServices, node: NodeAddress) -> None:
+
+async def remove_masks(
+    services: NodeServices,
+    words: NDArray[np.uint32],
+    seeds: MaskSeeds,
+    on_block: Callable[[int], None] = lambda block_index: None,
+) -> None:
+    """`on_block` runs in a pool thread, as soon as one block of `BLOCK_VALUES` is unmasked."""
+    queue, loop = PieceQueue(words, seeds, on_block), asyncio.get_running_loop()
+
+    async def process_remotely(node: NodeAddress) -> None:
         with contextlib.suppress(SecaggError):
-            while self._back - _PIECES_PER_REQUEST > self._front:
-                self._back -= _PIECES_PER_REQUEST
-                indexes = range(self._back, self._back + _PIECES_PER_REQUEST)
-                job = _MaskRequest(
-                    self._seeds, self._pieces[indexes[0]][0], self._pieces[indexes[-1]][1]
-                )
+            while (word_range := queue.delegate_range()) is not None:
                 body = await services.peers.client.request(
-                    services.peers.get_worker_endpoint(node), "POST", "/v1/masks", body=encode(job)
+                    services.peers.get_worker_endpoint(node),
+                    "POST",
+                    "/v1/masks",
+                    body=encode(_MaskRequest(seeds, *word_range)),
                 )
-                masks = np.frombuffer(body, dtype=np.uint32)
-                for index in filter(self._take_piece, indexes):
-                    start, stop = self._pieces[index]
-                    self._words[start:stop] += masks[start - job.start : stop - job.start]
+                queue.deliver_masks(word_range[0], np.frombuffer(body, dtype=np.uint32))
 
-
-async def remove_masks(services: NodeServices, words: NDArray[np.uint32], seeds: MaskSeeds) -> None:
-    if seeds.count == 0 or len(words) == 0:
-        return
-    queue, loop = _PieceQueue(words, seeds), asyncio.get_running_loop()
     # Nodes on this machine have no cores to add.
     nodes = [
         node
@@ -150,16 +200,12 @@ async def remove_masks(services: NodeServices, words: NDArray[np.uint32], seeds:
         if node.host != services.config.address.host
         and seeds.count * words.nbytes >= _MIN_DISTRIBUTED_MASK_BYTES
     ]
-    tasks = [
-        asyncio.create_task(queue.process_remotely(services, node))
-        for node in nodes * _REQUESTS_PER_NODE
-    ]
-    thread_count = min(get_core_count(), 1 + len(words) // _PIECE_WORDS)
+    tasks = [asyncio.create_task(process_remotely(node)) for node in nodes * _REQUESTS_PER_NODE]
     try:
         await asyncio.gather(
             *(
                 loop.run_in_executor(services.compute_pool, queue.process_locally)
-                for _ in range(thread_count)
+                for _ in range(min(get_core_count(), len(queue.pieces)))
             )
         )
     finally:

@@ -40,8 +40,12 @@ def _list_blob_routes(blobs: BlobReplicator) -> list[web.RouteDef]:
         blob = BlobRef(attempt, digest, get_content_length(request, 2**62))
         # Holding the lock keeps the other processes from fetching what is already arriving.
         async with blobs.local.lock_blob(blob):
-            await blobs.receive(blob, request.content)
+            await blobs.receive(attempt, digest, request.content)
         return web.Response()
+
+    async def receive_stream(request: web.Request) -> web.Response:
+        attempt = parse_integer(request, "attempt")
+        return create_response(await blobs.receive(attempt, None, request.content))
 
     async def send_batch(request: web.Request) -> web.Response:
         batch = decode(await read_body(request, 2**20), list[BlobRef])
@@ -51,6 +55,7 @@ def _list_blob_routes(blobs: BlobReplicator) -> list[web.RouteDef]:
     return [
         web.get(path, send_blob),
         web.put(path, receive_blob),
+        web.post("/v1/blobs/{attempt}", receive_stream),
         web.post("/v1/blobs", send_batch),
     ]
 

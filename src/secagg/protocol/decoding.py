@@ -1,18 +1,19 @@
 """From the unmasked sum to the next version, or to the reason why there is none."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from secagg.protocol.delta import BLOCK_VALUES, Delta, apply_block, compress_block
+from secagg.protocol.delta import BLOCK_VALUES, apply_block, encode_block, encode_delta_header
 from secagg.protocol.encoding import UploadFormat
 from secagg.protocol.kernel import CHECKSUM_PRIME, compute_checksum
 from secagg.protocol.model import Model, split_range
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.precision import (
+    Rounding,
     Scales,
     derive_calibrated_scales,
     derive_scales,
@@ -20,8 +21,7 @@ from secagg.protocol.precision import (
     get_worst_noise,
     plan_rounding,
 )
-from secagg.protocol.summation import BlockMapper
-from secagg.protocol.wire import encode
+from secagg.protocol.trailer import Totals
 
 _MAX_SUMMED_STEPS = 2.0**40
 """Beyond this, float64 no longer resolves single steps of the values that cancel in the sum."""
@@ -29,11 +29,16 @@ _MAX_SUMMED_STEPS = 2.0**40
 
 @dataclass(frozen=True)
 class DecodedVersion:
-    model: Model
-    delta: bytes
     error_bound: float
     metrics: dict[str, float]
     scales: Scales
+
+
+@dataclass(frozen=True, repr=False)
+class DecodedBlock:
+    checksum: int
+    model_bytes: memoryview
+    delta_bytes: bytes
 
 
 @dataclass(frozen=True)
@@ -58,9 +63,8 @@ def decode_calibration(
     return derive_calibrated_scales(totals, survivor_count) if totals else _CHECKSUM_FAILURE
 
 
-def decode_version(
+def plan_decoding(
     upload_format: UploadFormat,
-    words: NDArray[np.uint32],
     trailer: int,
     base: Model,
     *,
@@ -68,78 +72,112 @@ def decode_version(
     previous_scales: Scales,
     survivor_positions: Sequence[int],
     has_slow_downloads: bool,
-    map_blocks: BlockMapper = map,
-) -> DecodedVersion | DecodingFailure:
-    encoding = upload_format.encoding
+) -> "VersionDecoder | DecodingFailure":
+    """This needs only the unmasked trailer, so decoding can overlap the vector's unmasking."""
     totals = upload_format.trailer.decode_totals(upload_format.trailer.to_bytes(trailer))
     if totals is None:
         return _CHECKSUM_FAILURE
-    sample_count = float(totals.sample_count)
-
-    def fail_for_scale(direction: str, names: Sequence[str]) -> DecodingFailure:
-        return DecodingFailure(
-            AbortReason.UPDATE_SCALE_CHANGED,
-            f"updates of tensors {list(names[:5])} are too {direction} for the steps of this "
-            "attempt; no action is needed, the retry uses the measured size",
-            derive_scales(totals, len(survivor_positions), is_published=False),
-        )
-
-    def list_tensors_above(limit: float) -> list[str]:
-        tensors = zip(base.tensors, totals.magnitudes, encoding.steps, strict=True)
-        return [
-            tensor.name
-            for tensor, magnitude, step in tensors
-            if magnitude / step * sample_count >= limit
-        ]
-
-    if names := list_tensors_above(_MAX_SUMMED_STEPS):
-        return fail_for_scale("large", names)
+    if names := _list_tensors_above(base, upload_format, totals, _MAX_SUMMED_STEPS):
+        return _create_scale_failure("large", names, totals, len(survivor_positions))
     rounding = plan_rounding(
         base.tensors,
         largest_values,
-        encoding,
+        upload_format.encoding,
         totals,
         previous_scales,
         survivor_positions=survivor_positions,
         has_slow_downloads=has_slow_downloads,
     )
     if rounding.coarse_tensor_names:
-        return fail_for_scale("small", rounding.coarse_tensor_names)
-    result = base.allocate_successor()
-    dropped_bits = [encoding.dropped_bits[position] for position in survivor_positions]
-    bias = get_narrowing_bias(dropped_bits)
+        return _create_scale_failure(
+            "small", rounding.coarse_tensor_names, totals, len(survivor_positions)
+        )
+    return VersionDecoder(upload_format, base, totals, rounding, survivor_positions)
 
-    def decode_block(block: tuple[int, int]) -> tuple[int, tuple[bytes, ...]]:
-        start, stop = block
+
+class VersionDecoder:
+    """The model and the delta are each their header, followed by the bytes of every block.
+
+    Blocks are independent, so threads may decode them in any order. Their bytes must not be
+    published unless `verify_blocks` returns a version.
+    """
+
+    def __init__(
+        self,
+        upload_format: UploadFormat,
+        base: Model,
+        totals: Totals,
+        rounding: Rounding,
+        survivor_positions: Sequence[int],
+    ) -> None:
+        self._format, self._base = upload_format, base
+        self._totals, self._rounding = totals, rounding
+        dropped_bits = upload_format.encoding.dropped_bits
+        self._dropped_bits = [dropped_bits[position] for position in survivor_positions]
+        self._bias = get_narrowing_bias(self._dropped_bits)
+        self._result = base.allocate_successor()
+        self.blocks = split_range(base.parameter_count, BLOCK_VALUES)
+        self.model_header = self._result.data[: base.header_bytes]
+        self.delta_header = encode_delta_header(rounding.delta_steps, len(self.blocks))
+
+    def decode_block(self, words: NDArray[np.uint32], block_index: int) -> DecodedBlock:
+        """`words` is the whole vector. Only the range of this block must be unmasked."""
+        base, encoding, delta_steps = self._base, self._format.encoding, self._rounding.delta_steps
+        sample_count = float(self._totals.sample_count)
+        start, stop = self.blocks[block_index]
         integers = _extend_sign(words[start:stop], encoding.modulus_bits)
-        checksum = compute_checksum(integers, start, upload_format.checksum_seed)
+        checksum = compute_checksum(integers, start, self._format.checksum_seed)
         for segment in base.iterate_segments(start, stop):
             index, offset = segment.tensor_index, segment.vector_offset - start
             part = integers[offset : offset + segment.stop - segment.start]
-            if rounding.delta_steps[index] == 0:
+            if delta_steps[index] == 0:
                 part[:] = 0
             elif base.tensors[index].is_integer:
                 base_values = base.get_values(index)[segment.start : segment.stop]
-                means = (part - bias) * encoding.steps[index] / sample_count
+                means = (part - self._bias) * encoding.steps[index] / sample_count
                 part[:] = _round_integer_means(means, base_values)
             else:
-                values = part - bias
-                values *= encoding.steps[index] / rounding.delta_steps[index] / sample_count
+                values = part - self._bias
+                values *= encoding.steps[index] / delta_steps[index] / sample_count
                 np.copyto(part, np.rint(values, out=values), casting="unsafe")
-        apply_block(base, result, rounding.delta_steps, start, integers)
-        return checksum, compress_block(integers)
+        apply_block(base, self._result, delta_steps, start, integers)
+        return DecodedBlock(checksum, self._result.get_bytes(start, stop), encode_block(integers))
 
-    blocks = list(map_blocks(decode_block, split_range(len(words), BLOCK_VALUES)))
-    if sum(checksum for checksum, _ in blocks) % CHECKSUM_PRIME != totals.vector_checksum:
-        noise = get_worst_noise(dropped_bits)
-        names = list_tensors_above(2.0 ** (encoding.modulus_bits - 1) - noise)
-        return fail_for_scale("large", names) if names else _CHECKSUM_FAILURE
-    return DecodedVersion(
-        model=result,
-        delta=encode(Delta(rounding.delta_steps, tuple(frames for _, frames in blocks))),
-        error_bound=rounding.error_bound,
-        metrics=totals.metrics,
-        scales=derive_scales(totals, len(survivor_positions), is_published=True),
+    def verify_blocks(self, blocks: Iterable[DecodedBlock]) -> DecodedVersion | DecodingFailure:
+        totals, survivor_count = self._totals, len(self._dropped_bits)
+        if sum(block.checksum for block in blocks) % CHECKSUM_PRIME != totals.vector_checksum:
+            modulus_bits = self._format.encoding.modulus_bits
+            limit = 2.0 ** (modulus_bits - 1) - get_worst_noise(self._dropped_bits)
+            if names := _list_tensors_above(self._base, self._format, totals, limit):
+                return _create_scale_failure("large", names, totals, survivor_count)
+            return _CHECKSUM_FAILURE
+        return DecodedVersion(
+            error_bound=self._rounding.error_bound,
+            metrics=totals.metrics,
+            scales=derive_scales(totals, survivor_count, is_published=True),
+        )
+
+
+def _list_tensors_above(
+    base: Model, upload_format: UploadFormat, totals: Totals, limit: float
+) -> list[str]:
+    """Return the names of the tensors whose sum may reach `limit` steps."""
+    tensors = zip(base.tensors, totals.magnitudes, upload_format.encoding.steps, strict=True)
+    return [
+        tensor.name
+        for tensor, magnitude, step in tensors
+        if magnitude / step * float(totals.sample_count) >= limit
+    ]
+
+
+def _create_scale_failure(
+    direction: str, names: Sequence[str], totals: Totals, survivor_count: int
+) -> DecodingFailure:
+    return DecodingFailure(
+        AbortReason.UPDATE_SCALE_CHANGED,
+        f"updates of tensors {list(names[:5])} are too {direction} for the steps of this "
+        "attempt; no action is needed, the retry uses the measured size",
+        derive_scales(totals, survivor_count, is_published=False),
     )
 
 

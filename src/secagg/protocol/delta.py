@@ -7,13 +7,14 @@ the one addition and the casts are correctly rounded on every IEEE 754 processor
 
 import math
 
+import msgspec
 import numpy as np
 import zstandard
 from numpy.typing import NDArray
 
 from secagg.errors import ProtocolError
 from secagg.protocol.model import Model, split_range
-from secagg.protocol.wire import BytesLike, Document, decode
+from secagg.protocol.wire import BytesLike, Document, decode, encode
 
 BLOCK_VALUES = 2**18
 # The planes have no repeats to find, so only zstd's Huffman stage is needed.
@@ -25,6 +26,18 @@ class Delta(Document, frozen=True):
     """One for each tensor; 0 copies the base."""
     blocks: tuple[tuple[bytes, ...], ...]
     """For each block of the flat vector, one zstd frame for each byte plane, lowest first."""
+
+
+def encode_delta_header(steps: tuple[float, ...], block_count: int) -> bytes:
+    """Return the bytes of an encoded `Delta` that precede its first block."""
+    # `blocks` is the last field, and MessagePack encodes an empty array in one byte.
+    encoded = encode(Delta(steps, ((),) * block_count))
+    return encoded[: len(encoded) - block_count]
+
+
+def encode_block(integers: NDArray[np.int64]) -> bytes:
+    """Return one element of `Delta.blocks`, as it appears in the encoded document."""
+    return msgspec.msgpack.encode(compress_block(integers))
 
 
 def compress_block(integers: NDArray[np.int64]) -> tuple[bytes, ...]:

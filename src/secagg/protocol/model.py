@@ -96,6 +96,13 @@ class Model:
         tensor = self.tensors[tensor_index]
         return np.frombuffer(self.data, tensor.dtype, tensor.size, tensor.byte_offset)
 
+    def get_bytes(self, start: int, stop: int) -> memoryview:
+        """Return the part of the file that holds the non-empty range of the flat vector."""
+        segments = list(self.iterate_segments(start, stop))
+        first, last = (self.tensors[segments[index].tensor_index] for index in (0, -1))
+        start_byte = first.byte_offset + segments[0].start * first.dtype.itemsize
+        return self.data[start_byte : last.byte_offset + segments[-1].stop * last.dtype.itemsize]
+
     def copy_arrays(self) -> dict[str, NDArray[Any]]:
         return {
             tensor.name: self.get_values(index).reshape(tensor.shape).copy()

@@ -13,7 +13,7 @@ import os
 import shutil
 import tempfile
 import time
-from collections.abc import AsyncIterator, Collection, Mapping
+from collections.abc import AsyncIterator, Collection, Iterable, Mapping
 from pathlib import Path
 from types import TracebackType
 from typing import Self
@@ -23,12 +23,13 @@ from blake3 import blake3
 
 from secagg.errors import ProtocolError
 from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, create_blob_ref
-from secagg.storage.files import TEMPORARY_SUFFIX, sync_directory, write_durably
+from secagg.storage.files import TEMPORARY_SUFFIX, start_writeback, sync_directory, write_durably
 
 logger = logging.getLogger(__name__)
 
 VERIFICATION_VALID_SECONDS = 60.0
 MAX_VERIFICATION_COUNT = 1024
+_HASH_WINDOW_BYTES = 16 * 2**20
 _FileKey = tuple[bytes, int, int, int]
 
 
@@ -40,13 +41,28 @@ def map_file(path: Path) -> memoryview:
         return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
 
 
-class BlobWriter:
-    """Writes one blob in pieces. Leaving the context without `commit` discards it."""
+def _compute_mapped_digest(data: memoryview) -> bytes:
+    """Hash a result of `map_file` without leaving its pages in this process's resident set."""
+    if len(data) <= _HASH_WINDOW_BYTES or not isinstance(data.obj, mmap.mmap):
+        return compute_digest(data)
+    hasher = blake3(max_threads=4)
+    for start in range(0, len(data), _HASH_WINDOW_BYTES):
+        hasher.update(data[start : start + _HASH_WINDOW_BYTES])
+        data.obj.madvise(mmap.MADV_DONTNEED, start, _HASH_WINDOW_BYTES)
+    return hasher.digest()
 
-    def __init__(self, path: Path, blob: BlobRef) -> None:
-        self._path, self._blob = path, blob
-        path.parent.mkdir(parents=True, exist_ok=True)
-        descriptor, name = tempfile.mkstemp(TEMPORARY_SUFFIX, ".", path.parent)
+
+class BlobWriter:
+    """Writes one blob in pieces. Leaving the context without `commit` discards it.
+
+    Bytes that do not match `expected_digest` are refused. Without one, any bytes are stored.
+    """
+
+    def __init__(self, directory: Path, attempt: int, expected_digest: bytes | None) -> None:
+        self._directory, self._attempt = directory / str(attempt), attempt
+        self._expected_digest = expected_digest
+        self._directory.mkdir(parents=True, exist_ok=True)
+        descriptor, name = tempfile.mkstemp(TEMPORARY_SUFFIX, ".", self._directory)
         self._temporary_path = Path(name)
         self._file = open(descriptor, "wb")  # noqa: SIM115 - closed by __exit__
         self._hasher = blake3()
@@ -58,25 +74,28 @@ class BlobWriter:
         self._temporary_path.unlink(missing_ok=True)
         self._file.close()
 
-    def write(self, data: BytesLike) -> None:
-        self._hasher.update(data)
-        self._file.write(data)
-
-    def flush(self) -> None:
+    def write_chunks(self, chunks: Iterable[BytesLike]) -> None:
+        """Write-back starts at once, so that the fsync waits only for the last chunks."""
+        for chunk in chunks:
+            self._hasher.update(chunk)
+            self._file.write(chunk)
         self._file.flush()
+        start_writeback(self._file.fileno())
 
-    def commit(self) -> None:
-        self.commit_content()
-        sync_directory(self._path.parent)
-        sync_directory(self._path.parent.parent)
+    def commit(self) -> BlobRef:
+        blob = self.commit_content()
+        sync_directory(self._directory)
+        sync_directory(self._directory.parent)
+        return blob
 
-    def commit_content(self) -> None:
+    def commit_content(self) -> BlobRef:
         """The file's name is durable only after its two parent directories are fsynced."""
-        if self._hasher.digest() != self._blob.digest:
-            raise ProtocolError(f"received bytes do not match blob {self._blob.digest.hex()}")
-        self._file.flush()
+        blob = BlobRef(self._attempt, self._hasher.digest(), self._file.tell())
+        if self._expected_digest is not None and self._expected_digest != blob.digest:
+            raise ProtocolError(f"received bytes do not match blob {self._expected_digest.hex()}")
         os.fsync(self._file.fileno())
-        os.replace(self._temporary_path, self._path)
+        os.replace(self._temporary_path, self._directory / blob.digest.hex())
+        return blob
 
 
 class BlobStore:
@@ -96,8 +115,8 @@ class BlobStore:
         except FileNotFoundError:
             return False
 
-    def create_writer(self, blob: BlobRef) -> BlobWriter:
-        return BlobWriter(self.get_path(blob.attempt, blob.digest), blob)
+    def create_writer(self, attempt: int, expected_digest: bytes | None) -> BlobWriter:
+        return BlobWriter(self.directory, attempt, expected_digest)
 
     def write_blob(self, attempt: int, data: BytesLike) -> BlobRef:
         blob = create_blob_ref(attempt, data)
@@ -126,10 +145,12 @@ class BlobStore:
         """
         valid = {blob for blob, data in contents.items() if compute_digest(data) == blob.digest}
         with contextlib.ExitStack() as stack:
-            writers = {blob: stack.enter_context(self.create_writer(blob)) for blob in valid}
+            writers = {
+                blob: stack.enter_context(self.create_writer(blob.attempt, blob.digest))
+                for blob in valid
+            }
             for blob, writer in writers.items():
-                writer.write(contents[blob])
-                writer.flush()
+                writer.write_chunks([contents[blob]])
             for writer in writers.values():
                 writer.commit_content()
         for attempt in {blob.attempt for blob in valid}:
@@ -168,7 +189,7 @@ class BlobStore:
             self._mappings[key] = data.obj
         now = time.monotonic()
         if now - self._verified_at.get(key, float("-inf")) > VERIFICATION_VALID_SECONDS:
-            if compute_digest(data) != digest:
+            if _compute_mapped_digest(data) != digest:
                 logger.error("blob %s is corrupt; it will be fetched from a peer", path)
                 # The damaged copy may be the last one, so it is kept for manual recovery.
                 # Another process may have renamed it and stored a correct copy meanwhile.

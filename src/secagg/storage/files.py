@@ -1,5 +1,6 @@
 """Durable file replacement and exclusive file locks."""
 
+import ctypes
 import fcntl
 import os
 import tempfile
@@ -9,6 +10,13 @@ from secagg.errors import ConfigurationError
 from secagg.protocol.wire import BytesLike
 
 TEMPORARY_SUFFIX = ".tmp"
+_SYNC_FILE_RANGE_WRITE = 2
+_libc = ctypes.CDLL(None)
+
+
+def start_writeback(descriptor: int) -> None:
+    """Start to write the file's dirty pages (Linux only). A later fsync reports any error."""
+    _libc.sync_file_range(descriptor, ctypes.c_int64(0), ctypes.c_int64(0), _SYNC_FILE_RANGE_WRITE)
 
 
 def sync_directory(path: Path) -> None:

@@ -1,0 +1,26 @@
+"""Decoding of a whole unmasked vector in one call."""
+
+from dataclasses import dataclass
+
+from secagg.protocol.decoding import DecodedVersion, DecodingFailure, plan_decoding
+from secagg.protocol.model import Model
+
+
+@dataclass(frozen=True)
+class AssembledVersion(DecodedVersion):
+    model: Model
+    delta: bytes
+
+
+def decode_version(upload_format, words, trailer, base, **options):
+    decoder = plan_decoding(upload_format, trailer, base, **options)
+    if isinstance(decoder, DecodingFailure):
+        return decoder
+    blocks = [decoder.decode_block(words, index) for index in range(len(decoder.blocks))]
+    if isinstance(version := decoder.verify_blocks(blocks), DecodingFailure):
+        return version
+    return AssembledVersion(
+        **vars(version),
+        model=Model(b"".join([decoder.model_header, *(block.model_bytes for block in blocks)])),
+        delta=b"".join([decoder.delta_header, *(block.delta_bytes for block in blocks)]),
+    )
