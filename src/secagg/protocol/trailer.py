@@ -13,7 +13,7 @@ from fractions import Fraction
 import numpy as np
 from blake3 import blake3
 
-from secagg.protocol.kernel import CHECKSUM_PRIME, SEED_BYTES, add_masks
+from secagg.protocol.kernel import CHECKSUM_PRIME, sum_wide_masks
 from secagg.protocol.keys import MaskSeeds
 from secagg.protocol.model import Tensor
 from secagg.protocol.update import Update
@@ -87,12 +87,11 @@ class TrailerFormat:
         return self._join_fields([*scaled, *(0, 0) * len(self._metric_names), 0])
 
     def apply_masks(self, trailer: int, seeds: MaskSeeds) -> int:
-        for sign, joined_seeds in ((1, seeds.added), (-1, seeds.subtracted)):
-            for start in range(0, len(joined_seeds), SEED_BYTES):
-                words = np.zeros(self.size // 4, dtype=np.uint32)
-                add_masks(words, MASK_WORD_OFFSET, joined_seeds[start : start + SEED_BYTES], b"")
-                trailer += sign * int.from_bytes(words.tobytes(), "little")
-        return trailer
+        added, subtracted = (
+            sum_wide_masks(self.size // 4, MASK_WORD_OFFSET, joined_seeds)
+            for joined_seeds in (seeds.added, seeds.subtracted)
+        )
+        return trailer + added - subtracted
 
     def to_bytes(self, trailer: int) -> bytes:
         """Reduce modulo 2^(8 * size)."""

@@ -28,9 +28,11 @@ __all__ = [
     "get_backend_name",
     "get_packed_size",
     "pack_words",
+    "sum_wide_masks",
 ]
 
 _MAX_OFFSET = 2**63 - 1
+_WIDE_BATCH_SEED_COUNT = 64
 _backend = select_backend(os.environ.get("SECAGG_KERNEL"))
 
 
@@ -53,12 +55,28 @@ def add_masks(
     """
     _validate_accumulator(words)
     word_offset = _validate_integer("word_offset", word_offset, 0, _MAX_OFFSET)
-    for name, seeds in (("added_seeds", added_seeds), ("subtracted_seeds", subtracted_seeds)):
-        if len(seeds) % SEED_BYTES:
-            raise KernelArgumentError(
-                f"{name} has {len(seeds)} bytes, expected a multiple of {SEED_BYTES}"
-            )
+    _validate_seeds("added_seeds", added_seeds)
+    _validate_seeds("subtracted_seeds", subtracted_seeds)
     _backend.add_masks(words, word_offset, added_seeds, subtracted_seeds)
+
+
+def sum_wide_masks(word_count: int, word_offset: int, seeds: bytes) -> int:
+    """Return the sum of the seeds' masks, each read as one little-endian integer."""
+    word_offset = _validate_integer("word_offset", word_offset, 0, _MAX_OFFSET)
+    _validate_seeds("seeds", seeds)
+    column_sums = np.zeros(word_count, dtype=np.uint64)
+    batch_bytes = _WIDE_BATCH_SEED_COUNT * SEED_BYTES
+    for batch_start in range(0, len(seeds), batch_bytes):
+        starts = range(batch_start, min(batch_start + batch_bytes, len(seeds)), SEED_BYTES)
+        masks = np.zeros((len(starts), word_count), dtype=np.uint32)
+        for mask, start in zip(masks, starts, strict=True):
+            _backend.add_masks(mask, word_offset, seeds[start : start + SEED_BYTES], b"")
+        column_sums += masks.sum(axis=0, dtype=np.uint64)
+    low, high = (
+        int.from_bytes(half.astype("<u4").tobytes(), "little")
+        for half in (column_sums, column_sums >> 32)
+    )
+    return low + (high << 32)
 
 
 def compute_checksum(values: NDArray[np.int64], index_offset: int, seed: bytes) -> int:
@@ -114,6 +132,13 @@ def add_packed(
         if expected_size:
             with view.cast("B") as byte_view:
                 _backend.add_packed(words, byte_view, width, shift, subtract)
+
+
+def _validate_seeds(name: str, seeds: bytes) -> None:
+    if len(seeds) % SEED_BYTES:
+        raise KernelArgumentError(
+            f"{name} has {len(seeds)} bytes, expected a multiple of {SEED_BYTES}"
+        )
 
 
 def _validate_array(name: str, array: object, dtype: type[np.integer[Any]]) -> None:
