@@ -10,7 +10,7 @@ from secagg.concurrency import retry_until_available
 from secagg.coordinator.blob_stream import BlobStream
 from secagg.coordinator.fault_gate import pass_gate
 from secagg.coordinator.services import NodeServices
-from secagg.coordinator.unmasking import derive_pairwise_masks, remove_masks
+from secagg.coordinator.unmasking import derive_pairwise_masks, has_many_exchanges, remove_masks
 from secagg.errors import SecaggError
 from secagg.protocol import transitions
 from secagg.protocol.decoding import (
@@ -131,25 +131,24 @@ class Publication:
         self, run: RunView, secrets: dict[int, bytes]
     ) -> tuple[PartialSum, int, MaskSeeds]:
         """Return the sum, its unmasked trailer, and the seeds still to apply to its vector."""
-        services, digest = self._services, run.run.digest
+        services, digest, trailer_format = self._services, run.run.digest, run.upload_format.trailer
         dropped_sites = list_dropped_sites(run.context, run.committed, secrets, run.key_table)
-        self_masks = derive_self_mask_removal(digest, run.committed, secrets)
-
-        async def derive_seeds() -> tuple[MaskSeeds, int]:
-            pairwise_masks = await derive_pairwise_masks(services, digest, dropped_sites)
-            seeds = join_seeds((self_masks, pairwise_masks))
-            apply_masks = run.upload_format.trailer.apply_masks
-            return pairwise_masks, await asyncio.to_thread(apply_masks, 0, seeds)
-
         async with asyncio.TaskGroup() as group:
-            deriving = group.create_task(derive_seeds())
+            deriving = group.create_task(
+                derive_pairwise_masks(services, digest, trailer_format.size, dropped_sites)
+            )
+            self_masks = await asyncio.to_thread(
+                derive_self_mask_removal, digest, run.committed, secrets
+            )
             total = await self._gathering
-            # A second pass over the vector pays only if the cores would otherwise be idle.
-            if has_first_pass := len(dropped_sites) > 0 and not deriving.done():
+            trailer = await asyncio.to_thread(trailer_format.apply_masks, total.trailer, self_masks)
+            if has_many_exchanges(dropped_sites):
+                # The cores would be idle until the pairwise seeds arrive.
                 await remove_masks(services, total.words, self_masks)
-        pairwise_masks, trailer_mask = deriving.result()
-        seeds = pairwise_masks if has_first_pass else join_seeds((self_masks, pairwise_masks))
-        return total, total.trailer + trailer_mask, seeds
+                self_masks = MaskSeeds()
+        batches = deriving.result()
+        trailer += sum(int.from_bytes(batch.trailer_mask, "little") for batch in batches)
+        return total, trailer, join_seeds([self_masks, *(batch.seeds for batch in batches)])
 
     async def _build_version(
         self, job: UnmaskJob, decoder: VersionDecoder, total: PartialSum, seeds: MaskSeeds

@@ -21,6 +21,7 @@ from secagg.protocol.kernel import add_masks
 from secagg.protocol.keys import MaskSeeds, join_seeds
 from secagg.protocol.model import split_range
 from secagg.protocol.recovery import DroppedSite, derive_pairwise_mask_removal
+from secagg.protocol.trailer import sum_trailer_masks
 from secagg.protocol.wire import Document, decode, encode
 
 _MIN_PIECE_WORDS = 2**13
@@ -42,12 +43,24 @@ class _MaskRequest(Document, frozen=True):
     stop: int
 
 
+class PairwiseMasks(Document, frozen=True):
+    seeds: MaskSeeds
+    trailer_mask: bytes
+    """The sum of the seeds' trailer masks, little-endian."""
+
+    def __repr__(self) -> str:
+        return f"PairwiseMasks(seed_count={self.seeds.count})"
+
+
 class _SeedRequest(Document, frozen=True):
     run: bytes
+    trailer_size: int
     sites: Sequence[DroppedSite]
 
-    def derive_seeds(self) -> MaskSeeds:
-        return join_seeds(derive_pairwise_mask_removal(self.run, site) for site in self.sites)
+    def derive_masks(self) -> PairwiseMasks:
+        seeds = join_seeds(derive_pairwise_mask_removal(self.run, site) for site in self.sites)
+        trailer_mask = sum_trailer_masks(self.trailer_size, seeds)
+        return PairwiseMasks(seeds, trailer_mask.to_bytes(self.trailer_size, "little"))
 
 
 def _select_piece_words(seeds: MaskSeeds) -> int:
@@ -73,22 +86,26 @@ def list_unmasking_routes(services: NodeServices) -> list[web.RouteDef]:
 
     async def send_seeds(request: web.Request) -> web.Response:
         job = decode(await read_body(request, _MAX_REQUEST_BYTES), _SeedRequest)
-        return create_response(await asyncio.to_thread(job.derive_seeds))
+        return create_response(await asyncio.to_thread(job.derive_masks))
 
     return [web.post("/v1/masks", send_masks), web.post("/v1/seeds", send_seeds)]
 
 
+def has_many_exchanges(sites: Sequence[DroppedSite]) -> bool:
+    return sum(len(site.neighbor_keys) for site in sites) >= 2 * _EXCHANGES_PER_REQUEST
+
+
 async def derive_pairwise_masks(
-    services: NodeServices, run: bytes, sites: Sequence[DroppedSite]
-) -> MaskSeeds:
+    services: NodeServices, run: bytes, trailer_size: int, sites: Sequence[DroppedSite]
+) -> list[PairwiseMasks]:
     """Key exchanges hold the GIL, so large batches go to worker processes."""
+    nodes = services.peers.connected_nodes
+    if not (nodes and has_many_exchanges(sites)):
+        return [await asyncio.to_thread(_SeedRequest(run, trailer_size, sites).derive_masks)]
     exchange_count = sum(len(site.neighbor_keys) for site in sites)
     request_count = min(exchange_count // _EXCHANGES_PER_REQUEST, _MAX_SEED_REQUEST_COUNT)
-    nodes = services.peers.connected_nodes
-    if request_count < 2 or not nodes:
-        return await asyncio.to_thread(_SeedRequest(run, sites).derive_seeds)
 
-    async def derive_batch(node: NodeAddress, job: _SeedRequest) -> MaskSeeds:
+    async def derive_batch(node: NodeAddress, job: _SeedRequest) -> PairwiseMasks:
         with contextlib.suppress(SecaggError, TimeoutError):
             # Even if one worker got a third of the batches, it would finish within this time.
             async with asyncio.timeout(0.3 + exchange_count * _SECONDS_PER_EXCHANGE / 3):
@@ -96,11 +113,14 @@ async def derive_pairwise_masks(
                 body = await services.peers.client.request(
                     endpoint, "POST", "/v1/seeds", body=encode(job)
                 )
-                return decode(body, MaskSeeds)
-        return await asyncio.to_thread(job.derive_seeds)
+                return decode(body, PairwiseMasks)
+        return await asyncio.to_thread(job.derive_masks)
 
-    jobs = [_SeedRequest(run, sites[index::request_count]) for index in range(request_count)]
-    return join_seeds(await asyncio.gather(*map(derive_batch, itertools.cycle(nodes), jobs)))
+    jobs = [
+        _SeedRequest(run, trailer_size, sites[index::request_count])
+        for index in range(request_count)
+    ]
+    return await asyncio.gather(*map(derive_batch, itertools.cycle(nodes), jobs))
 
 
 class PieceQueue:

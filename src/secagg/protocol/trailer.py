@@ -49,6 +49,15 @@ def _get_magnitude_format(tensor: Tensor) -> tuple[int, int]:
     return fraction_bits, math.ceil((fraction_bits + integer_bits) / 8) + _COUNT_BYTES
 
 
+def sum_trailer_masks(trailer_size: int, seeds: MaskSeeds) -> int:
+    """Return the signed sum of the masks of a trailer of `trailer_size` bytes, modulo its range."""
+    added, subtracted = (
+        sum_wide_masks(trailer_size // 4, MASK_WORD_OFFSET, joined_seeds)
+        for joined_seeds in (seeds.added, seeds.subtracted)
+    )
+    return (added - subtracted) % (1 << 8 * trailer_size)
+
+
 class TrailerFormat:
     """Fields: sample count, magnitudes, (weight, sum) of each metric, vector and own checksum."""
 
@@ -87,11 +96,7 @@ class TrailerFormat:
         return self._join_fields([*scaled, *(0, 0) * len(self._metric_names), 0])
 
     def apply_masks(self, trailer: int, seeds: MaskSeeds) -> int:
-        added, subtracted = (
-            sum_wide_masks(self.size // 4, MASK_WORD_OFFSET, joined_seeds)
-            for joined_seeds in (seeds.added, seeds.subtracted)
-        )
-        return trailer + added - subtracted
+        return trailer + sum_trailer_masks(self.size, seeds)
 
     def to_bytes(self, trailer: int) -> bytes:
         """Reduce modulo 2^(8 * size)."""
