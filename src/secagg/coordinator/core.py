@@ -9,7 +9,7 @@ from secagg.coordinator.http import serve_forever
 from secagg.coordinator.leadership import Leadership
 from secagg.coordinator.metrics import CoreMetrics
 from secagg.coordinator.pruning import BlobPruner
-from secagg.coordinator.repair import BlobRepairer
+from secagg.coordinator.repair import BlobRepairer, prefetch_share_tables
 from secagg.coordinator.services import NodeServices
 
 
@@ -33,6 +33,6 @@ async def run_core(services: NodeServices) -> None:
         accumulator.run(),
         metrics.run(),
         BlobPruner(services).run(),
-        *([BlobRepairer(services).run()] if config.is_replica else []),
+        BlobRepairer(services).run() if config.is_replica else prefetch_share_tables(services),
         *([leadership.run()] if leadership else []),
     )

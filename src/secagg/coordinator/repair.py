@@ -1,4 +1,4 @@
-"""A replica fetches the blobs that it lacks, and replaces its corrupt copies."""
+"""A node fetches the blobs that it lacks, and a replica replaces its corrupt copies."""
 
 import asyncio
 import logging
@@ -9,15 +9,36 @@ from secagg.coordinator.catalog import MAX_PAGE_SIZE
 from secagg.coordinator.services import NodeServices
 from secagg.errors import UnavailableError
 from secagg.protocol.state import get_roster_key
+from secagg.protocol.view import list_share_tables
 from secagg.protocol.wire import BlobRef, decode
 
 logger = logging.getLogger(__name__)
 
 _SCRUB_BYTES_PER_SECOND = 4e6
 _MIN_SCRUB_INTERVAL_SECONDS = 1.0
+_PREFETCH_INTERVAL_SECONDS = 0.2
 _REPAIR_CONCURRENCY = 8
 _BATCH_SIZE = 100
 _MAX_BATCHED_BLOB_BYTES = 128 * 1024
+
+
+async def prefetch_share_tables(services: NodeServices) -> NoReturn:
+    """Copy each table to this aggregator once it is committed. Replicas get theirs pushed.
+
+    Otherwise all aggregators fetch all tables when the reveal phase starts, which delays it.
+    """
+
+    def list_missing_tables() -> list[BlobRef]:
+        attempt = state.attempt if (state := services.follower.state) else None
+        tables = list_share_tables(attempt.run) if attempt else []
+        return [blob for blob in tables if not services.blobs.local.has_blob(blob)]
+
+    async def fetch_missing_tables() -> None:
+        await services.follower.changed.wait_until(list_missing_tables)
+        for blob in list_missing_tables():
+            await services.blobs.load(blob)
+
+    await repeat_forever(fetch_missing_tables, _PREFETCH_INTERVAL_SECONDS)
 
 
 class BlobRepairer:
@@ -35,12 +56,8 @@ class BlobRepairer:
     async def _repair_forever(self) -> NoReturn:
         # This disk may have lost copies that the open attempt counts on.
         if (attempt := self._follower.get_loaded_state().attempt) is not None:
-            run = attempt.run
-            tables = [table for item in run.checkpoints for table in item.self_mask_shares]
-            tables += [run.mask_key_shares] if run.mask_key_shares else []
-            await self._repair(
-                [table.blob for table in tables] + [item.partial_sum for item in run.checkpoints]
-            )
+            sums = [item.partial_sum for item in attempt.run.checkpoints]
+            await self._repair(list_share_tables(attempt.run) + sums)
         await repeat_forever(self._repair_new_versions, 0.5)
 
     async def _repair_new_versions(self) -> None:

@@ -10,13 +10,19 @@ from secagg.protocol.encoding import UploadFormat
 from secagg.protocol.membership import Roster, verify_policy, verify_roster
 from secagg.protocol.model import Model
 from secagg.protocol.shares import RevealTables, ShareTable
-from secagg.protocol.state import Attempt, ClusterState, Phase, ShareTableRef
+from secagg.protocol.state import Attempt, ClusterState, Phase, Run, ShareTableRef
 from secagg.protocol.wire import BlobRef, BytesLike, Flags, unpack_indexes
 
 Blobs = Mapping[bytes, BytesLike]
 """Verified blob contents by digest."""
 
 _verify_policy = lru_cache(maxsize=4)(verify_policy)
+
+
+def list_share_tables(run: Run) -> list[BlobRef]:
+    tables = [run.mask_key_shares] if run.mask_key_shares else []
+    tables += (table for item in run.checkpoints for table in item.self_mask_shares)
+    return [table.blob for table in tables]
 
 
 def list_required_blobs(state: ClusterState) -> list[BlobRef]:
@@ -26,9 +32,8 @@ def list_required_blobs(state: ClusterState) -> list[BlobRef]:
         blobs.append(state.attempt.roster)
         if run.key_table is not None:
             blobs.append(run.key_table)
-        if run.phase is Phase.REVEAL and run.mask_key_shares is not None:
-            blobs.append(run.mask_key_shares.blob)
-            blobs += (table.blob for item in run.checkpoints for table in item.self_mask_shares)
+        if run.phase is Phase.REVEAL:
+            blobs += list_share_tables(run)
     return blobs
 
 
