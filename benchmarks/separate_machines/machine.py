@@ -73,7 +73,14 @@ class Machine:
             busy_seconds = times.user + times.system + times.irq + times.softirq
             used_bytes = shutil.disk_usage(self.directory).used
             self.samples.append(
-                (time.time(), usage.cpu_seconds, usage.rss_bytes, busy_seconds, used_bytes)
+                (
+                    time.time(),
+                    usage.cpu_seconds,
+                    usage.rss_bytes,
+                    busy_seconds,
+                    used_bytes,
+                    usage.anonymous_bytes,
+                )
             )
             await asyncio.sleep(SAMPLE_SECONDS)
 

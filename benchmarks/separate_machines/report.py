@@ -19,7 +19,7 @@ from secagg.simulation.checker import Limits, check_history
 from secagg.simulation.report import build_report
 from secagg.simulation.scenario import read_scenario
 
-TIME, CPU_SECONDS, RSS_BYTES, BUSY_SECONDS, DISK_BYTES = range(5)
+TIME, CPU_SECONDS, RSS_BYTES, BUSY_SECONDS, DISK_BYTES, ANONYMOUS_BYTES = range(6)
 
 
 def interpolate_column(machine, column, times):
@@ -43,7 +43,12 @@ def merge_histories(directories, machines):
     sites = [machine for machine in machines if not machine["nodes"]]
     columns = [
         sum(interpolate_column(machine, column, times) for machine in group)
-        for group, column in ((nodes, CPU_SECONDS), (nodes, RSS_BYTES), (sites, CPU_SECONDS))
+        for group, column in (
+            (nodes, CPU_SECONDS),
+            (nodes, RSS_BYTES),
+            (sites, CPU_SECONDS),
+            (nodes, ANONYMOUS_BYTES),
+        )
     ]
     for moment, *values in zip(times, *columns, strict=True):
         history.append_event(events.UsageSampled(*values, time=moment))

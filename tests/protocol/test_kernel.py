@@ -260,3 +260,11 @@ def test_library_backend_is_selected_without_extension(monkeypatch):
 def test_unknown_backend_name_is_rejected():
     with pytest.raises(ConfigurationError, match="SECAGG_KERNEL='fast' is not available"):
         backends.select_backend("fast")
+
+
+@pytest.mark.parametrize("seed_count", [0, 1, 64, 150])
+def test_wide_mask_sum_carries_between_words(seed_count):
+    seeds = [np.random.default_rng(index).bytes(16) for index in range(seed_count)]
+    expected = sum(int.from_bytes(encrypt_counters(seed, 4 * 1001, 36), "little") for seed in seeds)
+
+    assert kernel.sum_wide_masks(9, 1001, b"".join(seeds)) == expected

@@ -27,7 +27,7 @@ from secagg.protocol.wire import BlobRef, decode
 from secagg.transport.errors import ErrorCode, RequestError
 
 
-def _list_blob_routes(blobs: BlobReplicator) -> list[web.RouteDef]:
+def list_blob_routes(blobs: BlobReplicator) -> list[web.RouteDef]:
     async def send_blob(request: web.Request) -> web.StreamResponse:
         attempt, digest = parse_integer(request, "attempt"), parse_digest(request, "digest")
         data = await asyncio.to_thread(blobs.local.read_blob, attempt, digest)
@@ -67,7 +67,7 @@ async def run_worker(services: NodeServices) -> None:
     peer_server = serve_forever(
         [
             web.get("/v1/ready", hub.confirm_readiness),
-            *_list_blob_routes(services.blobs),
+            *list_blob_routes(services.blobs),
             *mirroring.list_routes(),
             *list_unmasking_routes(services),
         ],

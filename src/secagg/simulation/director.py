@@ -228,7 +228,9 @@ class Director:
         hosts = await asyncio.to_thread(measure_groups, set(self._fleet.host_process_ids))
         site_cpu_seconds = sum(host.cpu_seconds for host in hosts.values())
         self._record_event(
-            events.UsageSampled(usage.cpu_seconds, usage.rss_bytes, site_cpu_seconds)
+            events.UsageSampled(
+                usage.cpu_seconds, usage.rss_bytes, site_cpu_seconds, usage.anonymous_bytes
+            )
         )
 
     def _record_event(self, event: events.Event) -> None:

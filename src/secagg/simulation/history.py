@@ -164,6 +164,7 @@ class UsageSampled(Event, frozen=True):
     coordinator_cpu_seconds: float
     coordinator_rss_bytes: int
     site_cpu_seconds: float
+    coordinator_anonymous_bytes: int
 
 
 EventT = TypeVar("EventT", bound=Event)

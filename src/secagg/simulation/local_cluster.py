@@ -247,7 +247,9 @@ class LocalCluster:
                     self._cpu_seconds.get(process, 0.0), usages[process.pid].cpu_seconds
                 )
             return ResourceUsage(
-                sum(self._cpu_seconds.values()), sum(usage.rss_bytes for usage in usages.values())
+                sum(self._cpu_seconds.values()),
+                sum(usage.rss_bytes for usage in usages.values()),
+                sum(usage.anonymous_bytes for usage in usages.values()),
             )
 
     def _signal_nodes(self, names: tuple[str, ...], signal_number: int) -> list[str]:

@@ -82,6 +82,7 @@ class _AttemptReporter:
                     item.coordinator_cpu_seconds,
                     item.site_cpu_seconds,
                     item.coordinator_rss_bytes,
+                    item.coordinator_anonymous_bytes,
                 )
                 for item in list_events(events.UsageSampled)
             )
@@ -160,16 +161,18 @@ class _AttemptReporter:
         return {"opening": end_time - record.opened_at, **dict(reversed(seconds.items()))}
 
     def _describe_usage(self, record: AttemptRecord, end_time: float) -> dict[str, Any]:
-        times, coordinator_cpu, site_cpu, rss = self._usage.T
+        times, coordinator_cpu, site_cpu, rss, anonymous = self._usage.T
         interval = (record.opened_at, end_time)
         start, stop = np.searchsorted(times, interval)
+        samples = slice(max(start - 1, 0), stop + 1)
         coordinator_seconds, site_seconds = (
             float(np.ptp(np.interp(interval, times, column)))
             for column in (coordinator_cpu, site_cpu)
         )
         return {
             "coordinator_cpu_seconds": coordinator_seconds,
-            "coordinator_peak_rss_bytes": int(rss[max(start - 1, 0) : stop + 1].max()),
+            "coordinator_peak_rss_bytes": int(rss[samples].max()),
+            "coordinator_peak_anonymous_bytes": int(anonymous[samples].max()),
             "site_cpu_seconds": site_seconds / max(record.sampled_count, 1),
         }
 

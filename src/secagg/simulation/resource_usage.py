@@ -13,6 +13,8 @@ class ResourceUsage:
     cpu_seconds: float = 0.0
     rss_bytes: int = 0
     """Pages that several processes map are counted once for each process."""
+    anonymous_bytes: int = 0
+    """The part of `rss_bytes` that no file backs, so that the kernel cannot reclaim it."""
 
 
 def list_group_members(group_ids: Collection[int]) -> list[tuple[int, psutil.Process]]:
@@ -48,5 +50,7 @@ def measure_groups(group_ids: Collection[int]) -> dict[int, ResourceUsage]:
             usages[group_id].cpu_seconds += (
                 times.user + times.system + times.children_user + times.children_system
             )
-            usages[group_id].rss_bytes += process.memory_info().rss
+            memory = process.memory_info()
+            usages[group_id].rss_bytes += memory.rss
+            usages[group_id].anonymous_bytes += memory.rss - memory.shared
     return usages

@@ -1,0 +1,164 @@
+"""Replication of a blob whose digest is known only at its end, over real TLS connections."""
+
+import asyncio
+import contextlib
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from aiohttp import web
+
+from secagg.coordinator.blob_stream import BlobStream
+from secagg.coordinator.http import HANDLER_OPTIONS
+from secagg.coordinator.replication import BlobReplicator
+from secagg.coordinator.worker import list_blob_routes
+from secagg.identity.tls import create_client_context
+from secagg.protocol.messages import Endpoint
+from secagg.protocol.wire import create_blob_ref
+from secagg.storage.blobs import BlobStore
+from secagg.transport.client import HttpClient
+from tests.support.federations import create_small_federation
+from tests.support.tls_servers import serve_tls
+
+ATTEMPT = 7
+HEADER, BODY = (np.random.default_rng(seed).bytes(3 * 2**20) for seed in range(2))
+EXPECTED_BLOB = create_blob_ref(ATTEMPT, HEADER + BODY)
+
+
+async def wait_until(condition):
+    async with asyncio.timeout(120):
+        while not condition():
+            await asyncio.sleep(0.01)
+
+
+def list_files(store):
+    return list(store.directory.glob("*/*"))
+
+
+def is_stored(store):
+    return store.read_blob(ATTEMPT, EXPECTED_BLOB.digest) is not None
+
+
+@web.middleware
+async def refuse_requests(request, handler):
+    return web.Response(status=503)
+
+
+@web.middleware
+async def refuse_streams(request, handler):
+    return web.Response(status=503) if request.method == "POST" else await handler(request)
+
+
+@web.middleware
+async def lose_first_byte(request, handler):
+    await request.content.readexactly(1)
+    return await handler(request)
+
+
+@web.middleware
+async def stall_requests(request, handler):
+    await asyncio.Future()
+
+
+@contextlib.asynccontextmanager
+async def start_replicas(path, middlewares_by_index=None):
+    """Yield the first replica's replicator, and the stores of all three."""
+    federation = create_small_federation(path / "federation")
+    stores = [BlobStore(path / str(index)) for index in range(3)]
+    async with contextlib.AsyncExitStack() as stack:
+        endpoints = []
+        for index, store in enumerate(stores):
+            application = web.Application(middlewares=(middlewares_by_index or {}).get(index, ()))
+            application.add_routes(list_blob_routes(BlobReplicator(store, None)))
+            runner = web.AppRunner(application, handler_cancellation=True, **HANDLER_OPTIONS)
+            await runner.setup()
+            server = serve_tls(federation.node_directories[0], runner.server)
+            endpoints.append(
+                Endpoint(str(index), "127.0.0.1", await stack.enter_async_context(server))
+            )
+        client = HttpClient(create_client_context(federation.get_site_directory("site-1")))
+        peers = SimpleNamespace(
+            config=endpoints[0],
+            client=await stack.enter_async_context(client),
+            list_replicas=lambda: endpoints,
+            get_worker_endpoint=lambda endpoint: endpoint,
+        )
+        yield BlobReplicator(stores[0], peers), stores
+
+
+def create_complete_stream():
+    stream = BlobStream(ATTEMPT, HEADER)
+    stream.append_chunk(BODY)
+    stream.mark_complete()
+    return stream
+
+
+@pytest.mark.parametrize("is_completed", [True, False], ids=["completed", "cancelled"])
+def test_follower_writes_early_but_names_only_a_complete_stream(tmp_path, is_completed):
+    async def check():
+        async with start_replicas(tmp_path) as (replicator, stores):
+            stream = BlobStream(ATTEMPT, HEADER)
+            task = asyncio.create_task(replicator.store_stream_on_majority(stream))
+            await wait_until(lambda: any(path.stat().st_size for path in list_files(stores[1])))
+            assert {path.suffix for store in stores for path in list_files(store)} == {".tmp"}
+            if not is_completed:
+                task.cancel()
+                await wait_until(lambda: not any(map(list_files, stores)))
+                return
+            stream.append_chunk(BODY)
+            stream.mark_complete()
+            assert await task == EXPECTED_BLOB
+            assert sum(map(is_stored, stores)) >= 2
+            await wait_until(lambda: all(map(is_stored, stores)))
+
+    asyncio.run(check())
+
+
+@pytest.mark.parametrize(
+    ("middlewares_by_index", "expected_index"),
+    [
+        pytest.param({1: [refuse_requests]}, 2, id="follower_refuses"),
+        pytest.param({1: [stall_requests]}, 2, id="follower_stalls"),
+        pytest.param({1: [lose_first_byte]}, 2, id="follower_stores_other_bytes"),
+        pytest.param({1: [refuse_streams], 2: [refuse_requests]}, 1, id="second_copy_succeeds"),
+    ],
+)
+def test_only_a_copy_with_the_right_digest_counts(tmp_path, middlewares_by_index, expected_index):
+    async def check():
+        async with start_replicas(tmp_path, middlewares_by_index) as (replicator, stores):
+            blob = await replicator.store_stream_on_majority(create_complete_stream())
+            assert blob == EXPECTED_BLOB
+            assert list(map(is_stored, stores)) == [True, expected_index == 1, expected_index == 2]
+
+    asyncio.run(check())
+
+
+def test_followers_form_the_majority_if_the_local_disk_fails(tmp_path):
+    async def check():
+        async with start_replicas(tmp_path) as (replicator, stores):
+            stores[0].directory.touch()
+            await replicator.store_stream_on_majority(create_complete_stream())
+            assert all(map(is_stored, stores[1:]))
+
+    asyncio.run(check())
+
+
+def test_one_copy_is_not_a_majority(tmp_path):
+    async def check():
+        requests = []
+
+        @web.middleware
+        async def count_requests(request, handler):
+            requests.append(request.method)
+            return await handler(request)
+
+        middlewares = {1: [refuse_requests], 2: [count_requests, refuse_requests]}
+        async with start_replicas(tmp_path, middlewares) as (replicator, _):
+            task = asyncio.create_task(
+                replicator.store_stream_on_majority(create_complete_stream())
+            )
+            await wait_until(lambda: len(requests) >= 3 or task.done())
+            assert not task.done()
+            task.cancel()
+
+    asyncio.run(check())

@@ -1,0 +1,62 @@
+"""Each piece is unmasked exactly once, whatever the peers deliver."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from secagg.coordinator import unmasking
+from secagg.coordinator.unmasking import PieceQueue
+from secagg.protocol.delta import BLOCK_VALUES
+from secagg.protocol.kernel import add_masks
+from secagg.protocol.keys import MaskSeeds
+
+WORD_COUNT = 6 * BLOCK_VALUES + 12_345
+SEEDS = MaskSeeds(bytes(range(32)), bytes(range(32, 48)))
+
+
+def expand_masks(start, stop):
+    masks = np.zeros(stop - start, np.uint32)
+    add_masks(masks, start, SEEDS.added, SEEDS.subtracted)
+    return masks
+
+
+@pytest.mark.parametrize("piece_mask_bytes", [1, 2**40], ids=["small_pieces", "whole_blocks"])
+@pytest.mark.parametrize("delivery", ["early", "late", "never"])
+def test_blocks_are_reported_once_and_only_when_unmasked(monkeypatch, piece_mask_bytes, delivery):
+    monkeypatch.setattr(unmasking, "_MAX_PIECE_MASK_BYTES", piece_mask_bytes)
+    words, expected = np.zeros(WORD_COUNT, np.uint32), expand_masks(0, WORD_COUNT)
+    reported_blocks = []
+
+    def record_block(index):
+        block = slice(index * BLOCK_VALUES, (index + 1) * BLOCK_VALUES)
+        reported_blocks.append((index, np.array_equal(words[block], expected[block])))
+
+    def deliver_ranges():
+        for start, stop in ranges:
+            queue.deliver_masks(start, expand_masks(start, stop))
+
+    queue = PieceQueue(words, SEEDS, record_block)
+    ranges = [queue.delegate_range(), queue.delegate_range()]
+    if delivery == "early":
+        deliver_ranges()
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda _: queue.process_locally(), range(4)))
+    if delivery == "late":
+        deliver_ranges()
+        queue.process_locally()
+
+    assert sorted(reported_blocks) == [(index, True) for index in range(7)]
+    assert np.array_equal(words, expected)
+
+
+def test_delivered_masks_are_used_instead_of_local_expansion():
+    words = np.zeros(WORD_COUNT, np.uint32)
+    queue = PieceQueue(words, SEEDS, lambda index: None)
+    start, stop = queue.delegate_range()
+
+    queue.deliver_masks(start, np.ones(stop - start, np.uint32))
+    queue.process_locally()
+
+    assert (words[start:stop] == 1).all()
+    assert np.array_equal(words[stop:], expand_masks(stop, WORD_COUNT))
