@@ -100,12 +100,23 @@ def test_upload_outlasts_its_deadline_for_a_failover_or_to_avert_an_abort(
     assert round_.find_closing_time() == expected_time
 
 
-@pytest.mark.parametrize(("age_seconds", "grace_seconds"), [(0.1, 0.4), (8, 2), (500, 15)])
-def test_grace_of_a_closed_connection_follows_the_attempts_age(age_seconds, grace_seconds):
+@pytest.mark.parametrize(
+    ("departure", "age_seconds", "grace_seconds"),
+    [
+        (Departure.CLOSED, 0.1, 0.4),
+        (Departure.CLOSED, 8, 2),
+        (Departure.CLOSED, 500, 15),
+        (Departure.BROKEN, 8, 6),
+        (Departure.BROKEN, 500, 15),
+    ],
+)
+def test_grace_of_an_ended_connection_follows_the_attempts_age(
+    departure, age_seconds, grace_seconds
+):
     presence = Presence(15.0, 0.0, is_takeover=False)
     presence.attempt_opened_at = 0.0
     presence.connect_site("link", 7, 0.0)
-    presence.disconnect_site("link", 7, Departure.CLOSED, age_seconds)
+    presence.disconnect_site("link", 7, departure, age_seconds)
 
     assert presence.list_available_sites(age_seconds + grace_seconds - 0.01) == {7}
     assert presence.list_available_sites(age_seconds + grace_seconds + 0.01) == set()

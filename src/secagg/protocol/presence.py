@@ -29,12 +29,13 @@ _GRACE_BY_DEPARTURE = {
     Departure.BROKEN: 1.0,
     Departure.LINK_LOST: 2.0,
 }
-# A live site whose connection a middlebox closed returns within a few round trips. The wait for it
-# is limited to this fraction of the attempt's age, so that killed sites do not dominate the round.
-_CLOSED_GRACE_FRACTION = 0.25
-_MIN_CLOSED_GRACE_SECONDS = 0.4
+# A live site whose connection ended returns within a few round trips. The wait for it is limited
+# to this fraction of the attempt's age, so that killed sites do not dominate the round. A killed
+# site with unread data sends a reset, as a faulty link does, and that link may also lose packets.
+_GRACE_AGE_FRACTION = 0.25
+_MIN_GRACE_SECONDS_BY_DEPARTURE = {Departure.CLOSED: 0.4, Departure.BROKEN: 6.0}
 _RESTART_SECONDS = 3.0
-"""The minimum instead while keys are collected, because a restarted site can still take part."""
+"""The minimum while keys are collected, because a restarted site can still take part."""
 _FAILOVER_SILENCES = 1.6
 """From a node's last sign of life until even its idle sites have answered through another node."""
 
@@ -85,11 +86,14 @@ class Presence:
 
     def _get_grace_seconds(self, departure: Departure, now: float) -> float:
         seconds = _GRACE_BY_DEPARTURE[departure] * self.silence_seconds
-        if departure is not Departure.CLOSED or self.attempt_opened_at is None:
+        if departure not in _MIN_GRACE_SECONDS_BY_DEPARTURE or self.attempt_opened_at is None:
             return seconds
-        age_seconds = now - self.attempt_opened_at
-        min_seconds = _RESTART_SECONDS if self.is_collecting_keys else _MIN_CLOSED_GRACE_SECONDS
-        return min(seconds, max(_CLOSED_GRACE_FRACTION * age_seconds, min_seconds))
+        limit_seconds = max(
+            _GRACE_AGE_FRACTION * (now - self.attempt_opened_at),
+            _MIN_GRACE_SECONDS_BY_DEPARTURE[departure],
+            _RESTART_SECONDS if self.is_collecting_keys else 0.0,
+        )
+        return min(seconds, limit_seconds)
 
     def disconnect_link(self, link: str, now: float) -> None:
         for index in list(self._sites_by_link.get(link, ())):
