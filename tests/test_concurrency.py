@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import gc
 import threading
+import weakref
 
 import pytest
 
@@ -59,3 +61,21 @@ def test_thread_completes_despite_repeated_cancellation():
             await task
 
     asyncio.run(run_test())
+
+
+def test_result_is_freed_without_a_garbage_collection():
+    class Result:
+        pass
+
+    async def create_result():
+        return Result()
+
+    async def run_test():
+        coroutines = (create_result(), concurrency.wait_until_cancelled())
+        return weakref.ref(await concurrency.run_until_first_returns(*coroutines))
+
+    gc.disable()
+    try:
+        assert asyncio.run(run_test())() is None
+    finally:
+        gc.enable()

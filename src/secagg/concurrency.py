@@ -80,20 +80,22 @@ async def wait_until_cancelled() -> NoReturn:
 
 async def _cancel_tasks(tasks: list[asyncio.Task[ResultT]]) -> None:
     """`gather` and `wait_for` drop a cancellation that coincides with a result, so it repeats."""
-    timer: asyncio.TimerHandle | None = None
-
-    def cancel_all() -> None:
-        nonlocal timer
-        for task in tasks:
-            task.cancel()
-        timer = asyncio.get_running_loop().call_later(RECANCEL_SECONDS, cancel_all)
-
-    cancel_all()
+    timers: list[asyncio.TimerHandle] = []
+    _cancel_repeatedly(tasks, timers)
     try:
         await asyncio.gather(*tasks, return_exceptions=True)
     finally:
-        if timer is not None:
-            timer.cancel()
+        timers.pop().cancel()
+
+
+def _cancel_repeatedly(
+    tasks: list[asyncio.Task[ResultT]], timers: list[asyncio.TimerHandle]
+) -> None:
+    """A closure that schedules itself would be a reference cycle, and keep the tasks' frames."""
+    for task in tasks:
+        task.cancel()
+    loop = asyncio.get_running_loop()
+    timers[:] = [loop.call_later(RECANCEL_SECONDS, _cancel_repeatedly, tasks, timers)]
 
 
 def _raise_if_cancelling() -> None:
