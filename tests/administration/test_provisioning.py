@@ -151,13 +151,37 @@ def test_non_empty_directory_is_refused_and_unchanged(tmp_path):
 def test_concurrent_allocations_are_disjoint():
     with ThreadPoolExecutor(8) as pool:
         ports = [port for group in pool.map(allocate_ports, [6] * 16) for port in group]
-    assert len(set(ports)) == 96 and max(ports) < 32768
+    assert len(set(ports)) == 96
+
+
+@pytest.mark.parametrize(
+    ("ephemeral_range", "expected_ports"),
+    [
+        ("32768\t60999\n", {*range(10_000, 32_768), *range(61_000, 65_536)}),
+        ("16384\t65535\n", set(range(10_000, 16_384))),
+        ("1024\t60999\n", set(range(61_000, 65_536))),
+        ("1024\t65535\n", set(range(10_000, 65_536))),
+        (None, set(range(10_000, 49_152))),
+    ],
+    ids=["default", "low_start", "only_above", "no_safe_port", "no_proc_file"],
+)
+def test_allocation_avoids_the_ephemeral_range(
+    monkeypatch, tmp_path, ephemeral_range, expected_ports
+):
+    range_path = tmp_path / "ip_local_port_range"
+    if ephemeral_range:
+        range_path.write_text(ephemeral_range)
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
+    monkeypatch.setattr("secagg.administration.ports._EPHEMERAL_RANGE_PATH", range_path)
+    monkeypatch.setattr("secagg.administration.ports._is_port_free", lambda port: True)
+
+    assert set(allocate_ports(len(expected_ports))) == expected_ports
 
 
 def test_allocation_skips_bound_port(monkeypatch, tmp_path):
     [port] = allocate_ports(1)
     monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
-    monkeypatch.setattr("secagg.administration.ports.LOOPBACK_PORTS", range(port, port + 1))
+    monkeypatch.setattr("secagg.administration.ports._LOOPBACK_PORTS", range(port, port + 1))
     assert allocate_ports(1) == [port]
     with (
         socket.create_server(("127.0.0.1", port)),
