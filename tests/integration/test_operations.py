@@ -169,6 +169,8 @@ def test_backup_and_restore(create_deployment, tmp_path, replica_count):
     train_until(deployment, 3, deployment.site_ids)
     report = read_json_output("backup", deployment.path, backup_path)
     assert report["downloaded_blob_count"] == 3 * (3 - first_report["head_version"])
+    assert report["has_current_settings"] is True
+    assert Backup(backup_path).read_index().settings.max_versions == 3
     expected_versions = deployment.list_versions()
     # The backup lacks this roster, so `authority sync` must install it again.
     deployment.stop_sites("site-5")
