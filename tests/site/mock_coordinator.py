@@ -9,6 +9,7 @@ import json
 
 import numpy as np
 from aiohttp import WSMsgType, web
+from msgspec.structs import replace
 
 from secagg.administration.authority import Authority
 from secagg.configuration import Genesis
@@ -62,11 +63,14 @@ class MockCoordinator:
         self.rounds = MemoryCoordinator(self.membership)
         self.heartbeat_seconds = 3.0
         self.transform_blob = lambda part, data: data
+        self.status_changes = {}
+        """Fields that replace those of each status. With None, no status is sent."""
+        self.data_directory = self._directory.data_directory
         self.uploads, self.trained_models = [], []
         self._websocket, self._requests, self._answers = None, [], []
 
     def list_audit_events(self):
-        path = self._directory.data_directory / "audit.jsonl"
+        path = self.data_directory / "audit.jsonl"
         lines = path.read_text().splitlines() if path.exists() else []
         return [json.loads(line)["event"] for line in lines]
 
@@ -119,6 +123,9 @@ class MockCoordinator:
         await wait_until(find_answer)
         return find_answer()
 
+    async def send_status(self):
+        await self._send_messages(())
+
     async def _send_messages(self, requests):
         state = self.rounds.state
         status = messages.Status(
@@ -128,9 +135,10 @@ class MockCoordinator:
             heartbeat_seconds=self.heartbeat_seconds,
             run=self.rounds.run.run.digest,
         )
+        statuses = [] if self.status_changes is None else [replace(status, **self.status_changes)]
         if (websocket := self._websocket) is not None:
             with contextlib.suppress(ConnectionError):
-                for message in (status, *requests):
+                for message in (*statuses, *requests):
                     await websocket.send_bytes(encode(message))
 
     async def _handle_session(self, request):
@@ -141,7 +149,7 @@ class MockCoordinator:
         while (frame := await websocket.receive()).type is WSMsgType.BINARY:
             message = decode(frame.data, messages.SiteMessage)
             if isinstance(message, messages.Report):
-                await self._send_messages(())
+                await self.send_status()
             else:
                 self._answers.append(message)
         return websocket
@@ -160,8 +168,11 @@ class MockCoordinator:
                 blob = getattr(decode(manifests[int(version)], Manifest), part)
                 data = self.transform_blob(part, blobs[blob.digest])[request.http_range]
                 return web.Response(body=data, status=206 if "Range" in request.headers else 200)
-            case ["uploads", _] if request.method == "POST":
-                return web.Response(body=encode(messages.UploadProgress(0, False)))
             case ["uploads", _]:
-                self.uploads.append(memoryview(await request.read()))
-                return web.Response()
+                return await self.handle_upload(request)
+
+    async def handle_upload(self, request):
+        if request.method == "POST":
+            return web.Response(body=encode(messages.UploadProgress(0, False)))
+        self.uploads.append(memoryview(await request.read()))
+        return web.Response()

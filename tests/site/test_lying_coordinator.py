@@ -3,15 +3,13 @@
 tests/protocol/test_participant.py covers the deviations that need several cooperating sites.
 """
 
-import asyncio
+import os
 
 import pytest
 from msgspec.structs import replace
 
-from secagg.protocol import transitions
 from secagg.protocol.delta import Delta
 from secagg.protocol.manifest import Evidence
-from secagg.protocol.membership import sign_document
 from secagg.protocol.messages import (
     ConfirmRequest,
     KeysAnswer,
@@ -19,92 +17,15 @@ from secagg.protocol.messages import (
     RevealRequest,
     SharesRequest,
     UploadRequest,
-    Withdrawal,
     WithdrawalReason,
 )
 from secagg.protocol.requests import build_requests
 from secagg.protocol.shamir import SHARE_BYTES
 from secagg.protocol.shares import CIPHERTEXT_BYTES, ShareTable
-from secagg.protocol.wire import compute_digest, decode, encode, pack_indexes, pack_positions
+from secagg.protocol.wire import decode, encode, pack_indexes, pack_positions
 from tests.protocol.membership_fixtures import derive_signing_key
 from tests.protocol.memory_run import MemoryCoordinator, compute_mean, store_blob
-from tests.site.mock_coordinator import OTHER_SITES, MockCoordinator, wait_until
-
-
-class Scenario(MockCoordinator):
-    """Honest steps with the real site, and assertions on its refusals."""
-
-    def __init__(self, path, caplog):
-        super().__init__(path)
-        self._caplog = caplog
-
-    def run_script(self, script):
-        async def serve_script():
-            async with self.serve():
-                await script()
-
-        asyncio.run(serve_script())
-
-    def get_request(self, request_type):
-        return self.rounds.get_request(0, request_type)
-
-    async def exchange_phase(self):
-        answer = await self.exchange(*build_requests(self.rounds.run, 0, 0.0))
-        assert not isinstance(answer, Withdrawal), self._caplog.text
-        return answer
-
-    async def close_keys(self):
-        self.rounds.close_keys(OTHER_SITES, extra_answers={0: await self.exchange_phase()})
-
-    async def close_shares(self):
-        await self.close_keys()
-        self.rounds.close_shares(OTHER_SITES, extra_answers={0: await self.exchange_phase()})
-
-    async def close_upload(self):
-        await self.close_shares()
-        await self.send_requests(*build_requests(self.rounds.run, 0, 0.0))
-        await wait_until(lambda: self.uploads)
-        self.rounds.close_upload(OTHER_SITES, extra_uploads={0: self.uploads[0]})
-
-    def create_keys_request(self, *, policy=None, roster=None, key=None, **changes):
-        membership = self.membership
-        signed_policy, signed_roster = membership.signed_policy, membership.signed_roster
-        key = key or membership.signing_key
-        if policy:
-            signed_policy = sign_document(key, replace(membership.policy, **policy))
-        if roster:
-            signed_roster = sign_document(key, replace(membership.roster, **roster))
-        changes.setdefault("policy_digest", compute_digest(signed_policy))
-        roster_digest = store_blob(self.rounds.blobs, 0, signed_roster).digest
-        descriptor = membership.encode_descriptor(roster_digest=roster_digest, **changes)
-        return KeysRequest(descriptor, signed_policy, 60.0)
-
-    def change_head(self, **changes):
-        """Replace the newest manifest, and open an attempt on it."""
-        rounds = self.rounds
-        rounds.manifests[-1] = head = encode(replace(rounds.state.head_manifest, **changes))
-        rounds.commit(transitions.Proposal(replace(rounds.state, head=head, attempt=None)))
-        rounds.open_attempt()
-
-    async def restart_site(self):
-        await self.stop_site()
-        await self.start_site()
-
-    async def wait_for_log(self, text):
-        await wait_until(lambda: text in self._caplog.text)
-
-    async def assert_refused(self, request, expected_log):
-        events = self.list_audit_events()
-        answer = await self.exchange(request)
-        assert isinstance(answer, Withdrawal) and answer.reason is WithdrawalReason.REFUSED_REQUEST
-        refusal = f"refuses {type(request).__name__}"
-        assert any(refusal in line and expected_log in line for line in self._caplog.messages)
-        assert self.list_audit_events() == events
-
-
-@pytest.fixture
-def scenario(tmp_path, caplog):
-    return Scenario(tmp_path / "federation", caplog)
+from tests.site.mock_coordinator import OTHER_SITES, wait_until
 
 
 def test_honest_round_counts_the_site(scenario):
@@ -381,18 +302,30 @@ def test_delta_that_rebuilds_another_model_is_refused(scenario):
     assert len(scenario.trained_models) == 1
 
 
-def test_upload_waits_for_a_durable_audit_record(scenario, monkeypatch):
-    async def fail_sync(_):
-        raise OSError("fsync failed")
+@pytest.mark.parametrize("event", ["keys", "upload", "confirm", "reveal"])
+def test_release_waits_for_a_durable_audit_record(scenario, monkeypatch, event):
+    def fail_audit_fsync(descriptor):
+        if os.path.samestat(os.fstat(descriptor), audit_path.stat()):
+            raise OSError("fsync failed")
 
     async def script():
-        await scenario.close_shares()
-        monkeypatch.setattr("secagg.site.audit.AuditLog.sync_records", fail_sync)
-        answer = await scenario.exchange(scenario.get_request(UploadRequest))
+        if event == "upload":
+            await scenario.close_shares()
+        elif event != "keys":
+            await scenario.close_upload()
+        if event == "reveal":
+            await scenario.exchange_phase()
+            scenario.rounds.close_confirm(OTHER_SITES)
+        audit_path.parent.mkdir(exist_ok=True)
+        audit_path.touch()
+        monkeypatch.setattr("os.fsync", fail_audit_fsync)
+        answer = await scenario.exchange(*build_requests(scenario.rounds.run, 0, 0.0))
         assert answer.reason is WithdrawalReason.REFUSED_REQUEST
 
+    audit_path = scenario.data_directory / "audit.jsonl"
     scenario.run_script(script)
-    assert scenario.uploads == []
+    assert scenario.list_audit_events()[-1] == event
+    assert bool(scenario.uploads) == (event in ("confirm", "reveal"))
 
 
 def test_repeated_confirmation_is_recorded_after_a_failed_audit_write(scenario, monkeypatch):

@@ -55,7 +55,7 @@ class SiteAgent:
                     self._runs.run(),
                     reload_certificates_forever(self._directory, [client.ssl_context]),
                     self._uplink.probe_when_sampled(),
-                    self._follow_head(until_version),
+                    self._follow_head(guard, until_version),
                 )
 
     def _assemble(self, client: NodeClient, guard: Guard) -> None:
@@ -95,7 +95,7 @@ class SiteAgent:
             upload_rate=self._uplink.meter.rate,
         )
 
-    async def _follow_head(self, until_version: int | None) -> None:
+    async def _follow_head(self, guard: Guard, until_version: int | None) -> None:
         """Return once `until_version` is verified. An idle site fetches nothing."""
         connection = self._connection
 
@@ -115,6 +115,9 @@ class SiteAgent:
                     await self._downloader.fetch_version(manifests)
                     await wait_until_cancelled()
                 except (ProtocolError, RequestError, OSError) as error:
+                    if version < guard.state.version:
+                        # A run verified a newer version meanwhile; the next status names it.
+                        await wait_until_cancelled()
                     logger.error("cannot accept version %d: %s", version, error)
                     if not isinstance(error, OSError):
                         connection.move_to_next_node()

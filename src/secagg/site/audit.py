@@ -1,11 +1,13 @@
-"""A site's record of what it released: one JSON object a line, written before the release.
+"""A site's record of what it released: one JSON object a line, durable before the release.
 
 It holds only public values. Sets are bitmaps over `sample`, in base64.
 """
 
+import asyncio
 import os
 import time
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 
@@ -14,12 +16,18 @@ from secagg.protocol.descriptor import RunContext
 from secagg.protocol.wire import FORMAT_VERSION
 from secagg.storage.files import sync_directory
 
+_TAIL_BYTES = 2**20
+"""Above the size of any line."""
+
 
 class AuditLog:
     def __init__(self, path: Path) -> None:
-        self._path = path
+        self._path, self._lock = path, asyncio.Lock()
+        self._durable_end: tuple[int, int] | None = None
+        """The file's inode and size after the last successful record of this process."""
 
-    def record(self, event: str, context: RunContext, **details: object) -> None:
+    async def record(self, event: str, context: RunContext, **details: object) -> None:
+        """Return once the line is durable, which usually takes one fsync."""
         descriptor = context.descriptor
         entry = {
             "format_version": FORMAT_VERSION,
@@ -31,18 +39,32 @@ class AuditLog:
             "run": context.digest.hex(),
             **details,
         }
+        line = msgspec.json.encode(entry) + b"\n"
+        async with self._lock:
+            await run_in_thread_to_completion(lambda: self._append_line(line))
+
+    def _append_line(self, line: bytes) -> None:
         with self._path.open("a+b") as file:
-            # A full disk or a power loss can leave half a line, which must not corrupt this one.
-            size = file.tell()
-            is_truncated = size > 0 and os.pread(file.fileno(), 1, size - 1) != b"\n"
-            file.write(b"\n" * is_truncated + msgspec.json.encode(entry) + b"\n")
+            status = os.fstat(file.fileno())
+            # The first record of a process, or the first after a rotation or a failure.
+            if (status.st_ino, status.st_size) != self._durable_end:
+                _truncate_torn_lines(file)
+                sync_directory(self._path.parent)
+            file.write(line)
+            file.flush()
+            os.fsync(file.fileno())
+            self._durable_end = (status.st_ino, file.tell())
 
-    async def sync_records(self) -> None:
-        """Return once every earlier record is durable."""
 
-        def sync_file() -> None:
-            with self._path.open("ab") as file:
-                os.fsync(file.fileno())
-            sync_directory(self._path.parent)
+def _truncate_torn_lines(file: BinaryIO) -> None:
+    """A full disk leaves a last line without its newline, and a power loss one with NUL bytes.
 
-        await run_in_thread_to_completion(sync_file)
+    Such a line was never durable, so the site did not send what it describes.
+    """
+    while size := file.seek(0, os.SEEK_END):
+        file.seek(max(0, size - _TAIL_BYTES))
+        tail = file.read()
+        last_line = tail[tail.rfind(b"\n", 0, -1) + 1 :]
+        if last_line.endswith(b"\n") and b"\0" not in last_line:
+            return
+        file.truncate(size - len(last_line))

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import logging
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
@@ -21,6 +22,8 @@ from secagg.site.model_cache import ModelCache
 from secagg.site.observer import SiteObserver
 from secagg.site.rates import RateMeter
 from secagg.transport.errors import ErrorCode, RequestError
+
+logger = logging.getLogger(__name__)
 
 _FIRST_PREFETCH_FRACTION = 1 / 128
 _BUSY_RETRY_SECONDS = 0.05
@@ -50,6 +53,8 @@ class Downloader:
         self._connection, self._models, self._observer = connection, models, observer
         self._is_model_needed = is_model_needed
         self._failed_blob: BlobRef | None = None
+        self._started_blobs: set[BlobRef] = set()
+        """The unfinished downloads whose first byte this process wrote."""
 
     async def fetch_version(self, manifests: Sequence[Manifest]) -> None:
         """Hold the last of `manifests`, which are consecutive and verified."""
@@ -82,9 +87,14 @@ class Downloader:
             self.held_digest = None
             try:
                 await run_in_thread_to_completion(functools.partial(install, step.manifest))
-            except ProtocolError:
+            except ProtocolError as error:
+                if step.blob not in self._started_blobs:
+                    # A power loss damages partial files, so neither node nor delta is suspect.
+                    logger.info("repeating a download that began before a restart: %s", error)
+                    return await self.fetch_version(manifests)
                 self._failed_blob = step.blob  # If it is a delta, the retry takes a whole model.
                 raise
+            self._started_blobs.clear()
             self.held_digest = step.manifest.model.digest
         self._connection.changed.notify()
 
@@ -115,6 +125,8 @@ class Downloader:
         offset = self._models.get_downloaded_size(step.blob)
         if offset >= stop:
             return
+        if offset == 0:
+            self._started_blobs.add(step.blob)
         may_wait = stop - offset >= MIN_QUEUED_BYTES
         self.meter.start_transfer()
         async with self._connection.client.open_response(

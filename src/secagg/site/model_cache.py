@@ -95,8 +95,10 @@ class DiskModelCache:
             self._held = None
             self._delete_files(kept_path=None)
             raise
-        path.write_bytes(model.data)
-        self._hold_file(manifest, path)
+        # A crash then leaves a prefix of the model, from which a download can continue.
+        model_path = self._get_download_path(manifest.model)
+        model_path.write_bytes(model.data)
+        self._hold_file(manifest, model_path)
 
     def _get_download_path(self, blob: BlobRef) -> Path:
         return self._directory / f"{blob.digest.hex()}.part"

@@ -160,7 +160,7 @@ class RunHandler:
                 reveal = await asyncio.to_thread(participant.answer_reveal, request)
                 await self._store_statement(run, request)
                 if not run.has_revealed:
-                    self._audit_log.record(
+                    await self._audit_log.record(
                         "reveal", participant.context, survivors=request.statement.survivors
                     )
                     run.has_revealed = True
@@ -169,7 +169,7 @@ class RunHandler:
     async def _store_statement(self, run: _Run, request: ConfirmRequest | RevealRequest) -> None:
         if self._guard.state.statement != request.statement:
             # If the guard came first, a repeated request would skip a record that failed.
-            self._audit_log.record(
+            await self._audit_log.record(
                 "confirm",
                 run.participant.context,
                 participants=request.statement.participants,
@@ -197,7 +197,7 @@ class RunHandler:
         )
         await self._guard.join_run(context)
         self._leave_run()
-        self._audit_log.record(
+        await self._audit_log.record(
             "keys", context, sample=descriptor.sample, base_digest=descriptor.base_digest.hex()
         )
         upload_seconds = get_transfer_seconds(manifests[-1].model.size, self._uplink.meter.rate)
@@ -232,13 +232,12 @@ class RunHandler:
                 return WithdrawalReason.TRAINING_FAILED
             try:
                 upload = run.participant.create_upload(*result)
-                self._audit_log.record(
+                await self._audit_log.record(
                     "upload",
                     run.participant.context,
                     participants=request.participants,
                     encoding_digest=compute_digest(request.encoding).hex(),
                 )
-                await self._audit_log.sync_records()
                 run.transfer = UploadTransfer(
                     connection, self._observer, self._uplink.meter, run.digest, upload
                 )

@@ -1,0 +1,160 @@
+"""Downloads and uploads of the production site after a crash, a power loss or a change of node."""
+
+import logging
+from pathlib import Path
+
+import pytest
+from aiohttp import web
+
+from secagg.protocol import messages
+from secagg.protocol.requests import build_requests
+from secagg.protocol.wire import encode
+from secagg.site.model_cache import DiskModelCache
+from secagg.site.versions import VersionTracker
+from secagg.transport.errors import HTTP_STATUS_BY_CODE, ErrorCode
+from tests.site.mock_coordinator import wait_until
+from tests.site.scenario import Scenario
+
+
+def list_errors(caplog):
+    return [record.message for record in caplog.records if record.levelno >= logging.ERROR]
+
+
+def install_version_0(scenario):
+    """Return the site's cache, after the coordinator has published version 1."""
+    cache, manifest = DiskModelCache(scenario.data_directory / "model"), scenario.head_manifest
+    cache.append_download(manifest.model, scenario.rounds.blobs[manifest.model.digest])
+    cache.install_model(manifest)
+    scenario.rounds.complete_round()
+    return cache
+
+
+def train_on_head(scenario):
+    """Return the kinds of blob that the site downloaded."""
+    parts = []
+
+    def record_part(part, data):
+        parts.append(part)
+        return data
+
+    async def script():
+        await scenario.exchange_phase()
+        await wait_until(lambda: scenario.trained_models)
+
+    scenario.transform_blob = record_part
+    scenario.run_script(script)
+    assert scenario.trained_models == [bytes(scenario.rounds.view.head_model.data)]
+    return {part for part in parts if part != "evidence"}
+
+
+def test_crash_while_a_delta_is_installed_leaves_a_prefix_of_the_model(scenario, monkeypatch):
+    cache, write_bytes = install_version_0(scenario), Path.write_bytes
+    manifest, blobs = scenario.head_manifest, scenario.rounds.blobs
+
+    def write_half_and_crash(path, data):
+        write_bytes(path, data[: len(data) // 2])
+        raise SystemExit
+
+    cache.append_download(manifest.delta, blobs[manifest.delta.digest])
+    with monkeypatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr(Path, "write_bytes", write_half_and_crash)
+        cache.install_delta(manifest)
+
+    assert cache.get_downloaded_size(manifest.delta) == 0
+    assert cache.get_downloaded_size(manifest.model) == manifest.model.size // 2
+    train_on_head(scenario)
+
+
+@pytest.mark.parametrize("part", ["model", "delta"])
+def test_download_damaged_by_a_power_loss_is_repeated_without_an_error(scenario, caplog, part):
+    cache = DiskModelCache(scenario.data_directory / "model")
+    if part == "delta":
+        cache = install_version_0(scenario)
+    blob = getattr(scenario.head_manifest, part)
+    cache.append_download(blob, bytes(blob.size - 1))
+
+    assert train_on_head(scenario) == {part}
+    assert list_errors(caplog) == []
+
+
+def test_prefetch_overtaken_by_a_newer_version_is_no_error(scenario, caplog, monkeypatch):
+    """A lagging node names version 0 while the site verifies version 1 for a run."""
+    old_digest, verify_certificate = (
+        scenario.rounds.state.head_digest,
+        VersionTracker._verify_certificate,
+    )
+    verify_version, started_versions, ended_versions = VersionTracker.verify_version, [], []
+    scenario.rounds.complete_round()
+
+    async def record_verification(tracker, version, digest):
+        started_versions.append(version)
+        try:
+            return await verify_version(tracker, version, digest)
+        finally:
+            ended_versions.append(version)
+
+    async def verify_after_old_status(tracker, manifest):
+        scenario.status_changes = {**old_status, "is_in_next_sample": True}
+        await scenario.send_status()
+        await wait_until(lambda: 0 in started_versions)
+        scenario.status_changes = None
+        await verify_certificate(tracker, manifest)
+
+    async def script():
+        await scenario.exchange_phase()
+        await wait_until(lambda: 0 in ended_versions)
+        scenario.status_changes = {}
+        await scenario.send_status()
+        await wait_until(lambda: scenario.trained_models)
+
+    scenario.status_changes = old_status = {
+        "head_version": 0,
+        "head_digest": old_digest,
+        "run": None,
+    }
+    monkeypatch.setattr(VersionTracker, "verify_version", record_verification)
+    monkeypatch.setattr(VersionTracker, "_verify_certificate", verify_after_old_status)
+    scenario.run_script(script)
+
+    assert list_errors(caplog) == []
+
+
+def create_refusal(code):
+    return web.json_response({"code": code, "message": code}, status=HTTP_STATUS_BY_CODE[code])
+
+
+class DamagedMirrorScenario(Scenario):
+    """The node loses the first upload. Whenever the site claims `sent` bytes, the node recovers
+    half of them from a mirror that a power loss has damaged.
+    """
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.offsets = []
+
+    async def handle_upload(self, request):
+        if request.method == "POST":
+            offset = int(request.query["sent"]) // 2
+            return web.Response(body=encode(messages.UploadProgress(offset, False)))
+        body = await request.read()
+        self.offsets.append(offset := int(request.query["offset"]))
+        if len(self.offsets) == 1:
+            return create_refusal(ErrorCode.WRONG_OFFSET)
+        if offset:
+            return create_refusal(ErrorCode.BAD_REQUEST)
+        self.uploads.append(body)
+        return web.Response()
+
+
+def test_resumed_upload_that_fails_its_digest_restarts_at_offset_0(tmp_path, caplog):
+    scenario = DamagedMirrorScenario(tmp_path / "federation", caplog)
+
+    async def script():
+        await scenario.close_shares()
+        await scenario.send_requests(*build_requests(scenario.rounds.run, 0, 0.0))
+        await wait_until(lambda: scenario.uploads or list_errors(caplog))
+
+    scenario.run_script(script)
+
+    assert list_errors(caplog) == []
+    assert scenario.offsets[:3] == [0, len(scenario.uploads[0]) // 2, 0]
