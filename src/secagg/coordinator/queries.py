@@ -20,7 +20,7 @@ from secagg.errors import UnavailableError
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.operations import AttemptRecord
 from secagg.protocol.state import get_attempt_key
-from secagg.protocol.wire import BlobRef, decode
+from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, decode
 from secagg.transport.errors import ErrorCode, RequestError
 
 MAX_COMMAND_BYTES = 32 * 2**20
@@ -101,7 +101,13 @@ class QueryHandlers:
     async def send_evidence_page(self, request: web.Request) -> web.Response:
         manifests = await self._list_manifests(request, MAX_EVIDENCE_PAGE_SIZE)
         blobs = [_get_part(decode(manifest, Manifest), "evidence") for manifest in manifests]
-        return create_response(await asyncio.gather(*map(self._services.blobs.load, blobs)))
+        # A thread switch and a mapping for each small blob would cost more than the reads.
+        contents = await asyncio.to_thread(self._services.blobs.local.read_unverified_blobs, blobs)
+        by_blob: dict[BlobRef, BytesLike] = dict(zip(blobs, contents, strict=True))
+        damaged = [blob for blob, data in by_blob.items() if compute_digest(data) != blob.digest]
+        repaired = await asyncio.gather(*map(self._services.blobs.load, damaged))
+        by_blob.update(zip(damaged, repaired, strict=True))
+        return create_response([by_blob[blob] for blob in blobs])
 
     async def send_roster(self, request: web.Request) -> web.StreamResponse:
         blob = await self._catalog.get_roster_blob(parse_digest(request, "digest"))
