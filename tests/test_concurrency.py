@@ -63,19 +63,25 @@ def test_thread_completes_despite_repeated_cancellation():
     asyncio.run(run_test())
 
 
-def test_result_is_freed_without_a_garbage_collection():
-    class Result:
-        pass
+@pytest.mark.parametrize("should_raise", [False, True])
+def test_objects_of_a_finished_task_are_freed_without_a_garbage_collection(should_raise):
+    references = []
 
-    async def create_result():
-        return Result()
+    async def create_object():
+        references.append(weakref.ref(event := asyncio.Event()))
+        if should_raise:
+            raise UnavailableError("the peer failed")
+        return event
 
     async def run_test():
-        coroutines = (create_result(), concurrency.wait_until_cancelled())
-        return weakref.ref(await concurrency.run_until_first_returns(*coroutines))
+        with contextlib.suppress(UnavailableError):
+            await concurrency.run_until_first_returns(
+                create_object(), concurrency.wait_until_cancelled()
+            )
 
     gc.disable()
     try:
-        assert asyncio.run(run_test())() is None
+        asyncio.run(run_test())
+        assert references[0]() is None
     finally:
         gc.enable()

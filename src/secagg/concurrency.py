@@ -62,10 +62,11 @@ async def run_until_first_returns(*coroutines: Coroutine[Any, Any, ResultT]) -> 
     """Return the first result or raise the first exception, after the others have unwound."""
     tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
     try:
-        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        return next(task for task in tasks if task in done).result()
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return next(task for task in tasks if task.done()).result()
     finally:
         await _cancel_tasks(tasks)
+        tasks.clear()  # A task's exception refers to this frame, which would close a cycle.
 
 
 async def run_until_first_raises(*coroutines: Coroutine[Any, Any, NoReturn]) -> NoReturn:
