@@ -7,7 +7,7 @@ import pytest
 from secagg.administration.directories import FederationDirectory
 from secagg.cluster.status import SupervisorState, read_supervisor_status
 from secagg.errors import UnavailableError
-from secagg.protocol.wire import compute_digest
+from secagg.protocol.wire import compute_digest, decode
 from secagg.storage.blobs import BlobStore
 from secagg.transport.client import NodeClient
 from tests.support.fault_scripts import check_script, wait_for_upload_phase
@@ -40,10 +40,14 @@ async def wait_for_intact_copies(control, name):
 
 
 async def read_model(control, name, version):
+    return await read_path(control, name, f"/v1/versions/{version}/model")
+
+
+async def read_path(control, name, path, **params):
     directory = FederationDirectory(control.cluster.federation_directory).operator_directory
     async with NodeClient(directory) as client:
         endpoint = control.cluster.nodes[name].config.address.endpoint
-        return await client.request(endpoint, "GET", f"/v1/versions/{version}/model")
+        return await client.request(endpoint, "GET", path, params=params)
 
 
 @pytest.mark.parametrize("action", ["wipe", "rollback"])
@@ -114,6 +118,12 @@ def test_damaged_blobs_are_repaired_and_never_served(tmp_path):
             model = await read_model(control, name, manifest.version)
             assert compute_digest(model) == manifest.model.digest
         await wait_for_intact_copies(control, name)  # Nobody reads the deltas or the evidence.
+
+        evidence = [manifest.evidence for manifest in manifests[1:]]
+        for blob, damage in zip(evidence, damages, strict=True):
+            damage(get_blob_path(control, name, blob))
+        page = decode(await read_path(control, name, "/v1/evidence", start=1), list[bytes])
+        assert list(map(compute_digest, page)) == [blob.digest for blob in evidence]
 
         model = manifests[1].model
         intact_bytes = get_blob_path(control, name, model).read_bytes()

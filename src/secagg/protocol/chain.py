@@ -12,7 +12,7 @@ from secagg.protocol.wire import (
     decode,
     list_positions,
     unpack_flags,
-    unpack_indexes,
+    unpack_index_array,
 )
 
 SignatureVerifier = Callable[..., None]
@@ -96,6 +96,7 @@ def verify_evidence(
 
 def list_survivor_ids(evidence: Evidence, roster: Roster) -> list[str]:
     """`roster` may be any roster at least as recent as the evidence, as indexes never change."""
-    sample = unpack_indexes(decode(evidence.descriptor, Descriptor).sample)
-    positions = list_positions(unpack_flags(evidence.statement.survivors, len(sample)))
-    return [roster.sites[sample[position]].site_id for position in positions]
+    sample = unpack_index_array(decode(evidence.descriptor, Descriptor).sample)
+    survivors = sample[unpack_flags(evidence.statement.survivors, len(sample))]
+    site_ids: list[str] = roster.site_id_array[survivors].tolist()
+    return site_ids

@@ -3,7 +3,9 @@
 from functools import cached_property
 from typing import Literal
 
+import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from numpy.typing import NDArray
 
 from secagg.protocol.parameters import Parameters, ThreatModel, compute_parameters
 from secagg.protocol.signatures import sign_payload, verify_signature
@@ -27,6 +29,10 @@ class Roster(Document, frozen=True):
     @cached_property
     def index_by_site_id(self) -> dict[str, int]:
         return {entry.site_id: index for index, entry in enumerate(self.sites)}
+
+    @cached_property
+    def site_id_array(self) -> NDArray[np.object_]:
+        return np.array([entry.site_id for entry in self.sites], dtype=np.object_)
 
 
 class Policy(Document, frozen=True):

@@ -100,8 +100,12 @@ def pack_indexes(indexes: Iterable[int]) -> bytes:
     return np.fromiter(indexes, dtype="<u4").tobytes()
 
 
-def unpack_indexes(data: bytes) -> list[int]:
+def unpack_index_array(data: bytes) -> NDArray[np.uint32]:
     if len(data) % 4:
         raise ProtocolError(f"index array has {len(data)} bytes, expected a multiple of 4")
-    indexes: list[int] = np.frombuffer(data, dtype="<u4").tolist()
+    return np.frombuffer(data, dtype="<u4")
+
+
+def unpack_indexes(data: bytes) -> list[int]:
+    indexes: list[int] = unpack_index_array(data).tolist()
     return indexes
