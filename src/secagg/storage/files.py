@@ -10,6 +10,7 @@ from secagg.errors import ConfigurationError
 from secagg.protocol.wire import BytesLike
 
 TEMPORARY_SUFFIX = ".tmp"
+_WRITEBACK_BYTES = 8 * 2**20
 _SYNC_FILE_RANGE_WRITE = 2
 _libc = ctypes.CDLL(None)
 
@@ -33,7 +34,11 @@ def write_durably(path: Path, data: BytesLike, mode: int = 0o600) -> None:
     try:
         with open(descriptor, "wb") as file:
             os.fchmod(descriptor, mode)
-            file.write(data)
+            view = memoryview(data)
+            for start in range(0, len(view), _WRITEBACK_BYTES):
+                if start > 0:
+                    start_writeback(descriptor)  # The disk works while the rest is copied.
+                file.write(view[start : start + _WRITEBACK_BYTES])
             file.flush()
             os.fsync(descriptor)
         os.replace(temporary_name, path)
