@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from secagg.protocol.view import RunView
+from secagg.transport.errors import ErrorCode, RequestError
 
 # Fractions of the usable disk. A slow or resumed upload cannot afford to wait, so it may use more.
 _DISK_FRACTION = 0.25
@@ -35,8 +36,12 @@ class StagedUpload:
         return None
 
     def open_partial(self) -> int:
-        self.partial_path.parent.mkdir(parents=True, exist_ok=True)
-        return os.open(self.partial_path, os.O_RDWR | os.O_CREAT, 0o600)
+        try:
+            self.partial_path.parent.mkdir(parents=True, exist_ok=True)
+            return os.open(self.partial_path, os.O_RDWR | os.O_CREAT, 0o600)
+        except (FileNotFoundError, FileExistsError):
+            # The core saw the phase end before this process, and is deleting the run's directory.
+            raise RequestError(ErrorCode.UPLOAD_CLOSED, "the upload phase has closed") from None
 
     def read_range(self, offset: int, size: int) -> bytes:
         for path in (self.partial_path, self.complete_path):
@@ -70,8 +75,7 @@ class Staging:
             names = sorted(os.listdir(self._get_run_directory(run)), reverse=True)
         except FileNotFoundError:
             return {}
-        upload_names = (name for name in names if name.endswith((".part", ".done")))
-        return {int(name[:-5]): name.endswith(".done") for name in upload_names}
+        return {int(name[:-5]): name.endswith(".done") for name in names}
 
     def has_free_space(self, run: RunView, upload_size: int, *, is_urgent: bool = False) -> bool:
         """Whether the live uploads and one more fit in their fraction of the usable space."""
@@ -81,14 +85,13 @@ class Staging:
             return True
         # The partial file of a vanished site will not grow, so it reserves nothing.
         abandoned_before = time.time() - 2 * run.attempt.settings.silence_seconds
-        live_count, sizes_by_inode = 0, {}
-        for path in self._get_run_directory(run).rglob("*"):
+        live_count, usable_size = 0, free_size
+        for path in self._get_run_directory(run).glob("*"):
             with contextlib.suppress(FileNotFoundError):
                 status = path.stat()
-                if path.suffix != ".part" or status.st_mtime >= abandoned_before:
-                    live_count += path.suffix in (".part", ".done")
-                    sizes_by_inode[status.st_ino] = status.st_size
-        usable_size = free_size + sum(sizes_by_inode.values())
+                if path.suffix == ".done" or status.st_mtime >= abandoned_before:
+                    live_count += 1
+                    usable_size += status.st_size
         return (live_count + 1) * upload_size <= (disk_fraction if live_count else 1) * usable_size
 
     def delete_runs_before(self, sequence_number: int) -> None:
