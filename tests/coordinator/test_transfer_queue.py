@@ -36,3 +36,19 @@ def request_turn(monkeypatch, rates):
 )
 def test_turn_depends_on_the_rates_of_running_transfers(monkeypatch, rates, expected_refusal):
     assert request_turn(monkeypatch, rates) == expected_refusal
+
+
+def test_end_of_a_transfer_grants_a_turn_without_a_poll(monkeypatch):
+    monkeypatch.setattr(transfer_queue, "time", type("Clock", (), {"monotonic": lambda: 0.0}))
+    monkeypatch.setattr(transfer_queue, "_POLL_SECONDS", 3600)
+
+    async def wait_behind_three_transfers():
+        queue = transfer_queue.TransferQueue()
+        with queue.track_transfer(), queue.track_transfer():
+            with queue.track_transfer():
+                turn = asyncio.create_task(queue.wait_for_turn())
+                await asyncio.sleep(0)
+                assert not turn.done()
+            await turn
+
+    asyncio.run(wait_behind_three_transfers())

@@ -11,6 +11,7 @@ import time
 from collections import deque
 from collections.abc import Iterator
 
+from secagg.concurrency import Notifier
 from secagg.protocol.settings import Settings
 from secagg.transport.errors import ErrorCode, RequestError
 
@@ -18,7 +19,8 @@ _FAST_BYTES_PER_SECOND = 14e6
 _MAX_FAST_TRANSFERS = 3
 _SAMPLE_SECONDS = 0.5
 """A transfer counts as fast until it has been measured for this long."""
-_POLL_SECONDS = 0.01
+_POLL_SECONDS = 0.1
+"""Notices transfers that slow down. One that ends wakes the queue at once."""
 _MAX_WAIT_SECONDS = 5.0
 _SLOW_FRACTION = 0.1
 """Of `round_seconds`. A site whose whole transfer takes longer cannot afford to wait."""
@@ -50,13 +52,14 @@ class TransferQueue:
         self._transfers: set[Transfer] = set()
         self._granted_at: deque[float] = deque()
         self._head_of_queue = asyncio.Lock()
+        self._transfer_ended = Notifier()
 
     async def wait_for_turn(self) -> None:
         """Refuse after a few seconds, so that the client's read timeout does not expire."""
         try:
             async with asyncio.timeout(_MAX_WAIT_SECONDS), self._head_of_queue:
                 while self._measure_load() >= _MAX_FAST_TRANSFERS:
-                    await asyncio.sleep(_POLL_SECONDS)
+                    await self._transfer_ended.wait(_POLL_SECONDS)
                 self._granted_at.append(time.monotonic())
         except TimeoutError:
             raise RequestError(ErrorCode.BUSY, "other transfers are ahead; try again") from None
@@ -76,3 +79,4 @@ class TransferQueue:
             yield transfer
         finally:
             self._transfers.remove(transfer)
+            self._transfer_ended.notify()
