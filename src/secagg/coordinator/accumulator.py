@@ -110,7 +110,7 @@ class Accumulator:
 class _RunningSum:
     def __init__(self, services: NodeServices, run: RunView) -> None:
         self.run, self._services, self._format = run, services, run.upload_format
-        self._sum = PartialSum(self._format, services.compute_pool.map)
+        self._sum = PartialSum(self._format)
         self._source = f"{services.config.name}/{secrets.token_hex(8)}"
         self._sequence_number = 0
         self._members: set[int] = set()
@@ -152,16 +152,13 @@ class _RunningSum:
         return len(positions) == _MAX_BATCH_COUNT
 
     def _add_uploads(self, positions: Iterable[int], *, subtract: bool = False) -> dict[int, bytes]:
-        """Return each upload's share bundle. The files are mapped only during this call."""
-        staging = self._services.staging
-        uploads = {
-            item: map_file(staging.get_upload(self.run, item).complete_path) for item in positions
-        }
-        self._sum.add_uploads(uploads, subtract=subtract)
-        return {
-            position: bytes(self._format.split_upload(position, upload)[2])
-            for position, upload in uploads.items()
-        }
+        """Return each upload's share bundle. Only one file is mapped at a time."""
+        bundles = {}
+        for position in positions:
+            upload = map_file(self._services.staging.get_upload(self.run, position).complete_path)
+            self._sum.add_uploads({position: upload}, subtract=subtract)
+            bundles[position] = bytes(self._format.split_upload(position, upload)[2])
+        return bundles
 
     def get_delay(self) -> float:
         """Return the seconds until the next checkpoint is due."""

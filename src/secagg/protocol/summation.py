@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from secagg.protocol.encoding import UploadFormat
-from secagg.protocol.kernel import add_packed, get_packed_size
+from secagg.protocol.kernel import add_packed
 from secagg.protocol.model import split_range
 
 BlockMapper = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
@@ -30,30 +30,29 @@ class PartialSum:
         return int.from_bytes(self.data[self._vector_size :], "little")
 
     def add_uploads(self, uploads: Mapping[int, memoryview], *, subtract: bool = False) -> None:
-        """Add or subtract complete uploads, given by position."""
-        vectors, trailers = [], []
+        """Add or subtract complete uploads, given by position.
+
+        One thread outruns any link, and takes a third of the CPU time that `map_blocks` would.
+        """
         for position, upload in uploads.items():
             vector, trailer, _ = self._format.split_upload(position, upload)
+            width = self._format.get_width(position)
             shift = self._format.encoding.dropped_bits[position]
-            vectors.append((vector, self._format.get_width(position), shift))
-            trailers.append(trailer)
-        self._add(vectors, trailers, subtract)
+            add_packed(self.words, vector, width, shift, subtract=subtract)
+            self._add_trailer(trailer, -1 if subtract else 1)
 
     def add_partial_sums(self, partial_sums: Iterable[memoryview]) -> None:
         parts = list(partial_sums)
-        vectors = [(data[: self._vector_size], 32, 0) for data in parts]
-        self._add(vectors, [data[self._vector_size :] for data in parts], False)
 
-    def _add(
-        self, vectors: list[tuple[memoryview, int, int]], trailers: list[memoryview], subtract: bool
-    ) -> None:
         def add_block(block: tuple[int, int]) -> None:
             start, stop = block
-            for vector, width, shift in vectors:
-                packed = vector[start * width // 8 : get_packed_size(stop, width)]
-                add_packed(self.words[start:stop], packed, width, shift, subtract=subtract)
+            for data in parts:
+                add_packed(self.words[start:stop], data[4 * start : 4 * stop], 32, 0)
 
         list(self._map_blocks(add_block, split_range(len(self.words), BLOCK_WORDS)))
-        total = sum(int.from_bytes(trailer, "little") for trailer in trailers)
-        trailer = self.trailer + (-total if subtract else total)
-        self.data[self._vector_size :] = self._format.trailer.to_bytes(trailer)
+        for data in parts:
+            self._add_trailer(data[self._vector_size :], 1)
+
+    def _add_trailer(self, trailer: memoryview, sign: int) -> None:
+        total = self.trailer + sign * int.from_bytes(trailer, "little")
+        self.data[self._vector_size :] = self._format.trailer.to_bytes(total)
