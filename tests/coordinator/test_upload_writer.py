@@ -7,15 +7,11 @@ from secagg.coordinator.upload_writer import UploadWriter
 from secagg.protocol.settings import Settings
 
 
-class Stream:
-    def __init__(self, *chunks):
-        self._chunks = chunks
-
-    async def iter_any(self):
-        for chunk in self._chunks:
-            if isinstance(chunk, Exception):
-                raise chunk
-            yield chunk
+async def iterate_chunks(chunks):
+    for chunk in chunks:
+        if isinstance(chunk, Exception):
+            raise chunk
+        yield chunk
 
 
 def create_upload(directory, position):
@@ -24,7 +20,7 @@ def create_upload(directory, position):
 
 def receive_upload(upload, *chunks, offset=0):
     with UploadWriter(upload, offset) as writer:
-        asyncio.run(writer.write_stream(Stream(*chunks), Settings(), lambda: True))
+        asyncio.run(writer.write_stream(iterate_chunks(chunks), Settings(), lambda: True))
         writer.mark_complete()
 
 

@@ -2,8 +2,11 @@
 
 import asyncio
 import contextlib
+import fcntl
 import socket
 import struct
+import termios
+import time
 
 from secagg.identity.server_tls import ServerCredentials
 from secagg.transport.tls_server import accept_forever, create_listener
@@ -28,3 +31,9 @@ async def serve_tls(node, create_protocol, port=0):
 def reset_socket(sock):
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     sock.close()
+
+
+def wait_until_acknowledged(sock):
+    """Blocks the event loop. A reset would discard the bytes that are still unsent."""
+    while any(fcntl.ioctl(sock, termios.TIOCOUTQ, bytes(4))):
+        time.sleep(0.001)

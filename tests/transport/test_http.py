@@ -3,24 +3,27 @@
 import asyncio
 import contextlib
 import random
+import socket
 
 import pytest
 import uvloop
 from aiohttp import web
 
 from secagg.concurrency import run_until_first_returns
-from secagg.coordinator.http import read_body, send_bytes, serve_forever
+from secagg.coordinator.http import iterate_body, read_body, send_bytes, serve_forever
 from secagg.errors import UnavailableError
 from secagg.identity.server_tls import ServerCredentials
 from secagg.identity.tls import create_client_context
 from secagg.transport.client import CHUNK_BYTES, HttpClient
 from secagg.transport.errors import ErrorCode, RequestError
 from tests.support.federations import create_small_federation
+from tests.support.tls_servers import reset_socket, wait_until_acknowledged
 
 TIMEOUT_SECONDS = 30
 DATA = random.Random(0).randbytes(3 * CHUNK_BYTES + 1)
 LARGE_BODY = bytes(64 * 2**20)
 """Exceeds the buffers of both ends."""
+BYPASSED_BODY = random.Random(1).randbytes(5 * 2**20 + 3)
 
 
 @pytest.fixture
@@ -175,3 +178,95 @@ def test_oversized_error_body_is_an_unavailable_error(run_scenario):
             await client.request(endpoint, "GET", "/")
 
     run_scenario(send_error_page, scenario)
+
+
+class BodyRecorder:
+    def __init__(self):
+        self.received, self.has_ended = bytearray(), asyncio.Event()
+
+    async def receive_body(self, request):
+        self.received.clear()
+        offset = int(request.query.get("offset", 0))
+        try:
+            async with contextlib.aclosing(iterate_body(request, offset)) as chunks:
+                async for chunk in chunks:
+                    self.received += chunk
+        finally:
+            self.has_ended.set()
+        return web.Response(body=b"received")
+
+    async def wait_for_size(self, size):
+        while len(self.received) < size:
+            await asyncio.sleep(0.005)
+
+
+def send_body_prefix(context, endpoint, size):
+    """Return a blocking TLS socket that has sent `size` bytes of `BYPASSED_BODY`."""
+    sock = socket.create_connection((endpoint.host, endpoint.port), TIMEOUT_SECONDS)
+    sock = context.wrap_socket(sock, server_hostname=endpoint.host)
+    headers = f"PUT / HTTP/1.1\r\nHost: node\r\nContent-Length: {len(BYPASSED_BODY)}\r\n\r\n"
+    sock.sendall(headers.encode() + BYPASSED_BODY[:size])
+    return sock
+
+
+@pytest.mark.parametrize("size", [0, 1, 2**20 - 1, 2**20, len(BYPASSED_BODY)])
+@pytest.mark.parametrize("offset", [0, 2**19 - 1])
+def test_iterated_body_is_exact_and_the_next_request_succeeds(run_scenario, size, offset):
+    recorder = BodyRecorder()
+
+    async def scenario(client, endpoint):
+        for body in (BYPASSED_BODY[:size], DATA):
+            # Unlike a PUT, a POST is not repeated after a connection error.
+            answer = await client.request(
+                endpoint, "POST", "/", params={"offset": offset}, body=body
+            )
+            assert answer == b"received"
+            assert recorder.received == body
+
+    run_scenario(recorder.receive_body, scenario)
+
+
+def test_bytes_of_a_stalled_body_are_yielded(run_scenario):
+    recorder, size = BodyRecorder(), 2**20 + 5
+
+    async def scenario(client, endpoint):
+        with await asyncio.to_thread(send_body_prefix, client.ssl_context, endpoint, size) as sock:
+            await recorder.wait_for_size(size)
+            await asyncio.to_thread(sock.sendall, BYPASSED_BODY[size:])
+            response = await asyncio.to_thread(sock.recv, 4096)
+        assert b"Connection: close" in response
+        assert recorder.received == BYPASSED_BODY
+
+    run_scenario(recorder.receive_body, scenario)
+
+
+@pytest.mark.parametrize("close_socket", [reset_socket, socket.socket.close], ids=["reset", "eof"])
+def test_bytes_before_a_broken_connection_are_yielded(run_scenario, close_socket):
+    recorder, size = BodyRecorder(), 2**20 + 5
+
+    async def scenario(client, endpoint):
+        sock = await asyncio.to_thread(send_body_prefix, client.ssl_context, endpoint, size)
+        await recorder.wait_for_size(size)
+        sock.sendall(BYPASSED_BODY[size : size + 1000])
+        wait_until_acknowledged(sock)
+        close_socket(sock)
+        await recorder.has_ended.wait()
+        assert recorder.received == BYPASSED_BODY[: size + 1000]
+
+    run_scenario(recorder.receive_body, scenario)
+
+
+def test_refusal_in_the_middle_of_an_iterated_body_reaches_the_client(run_scenario):
+    async def refuse_midway(request):
+        size = 0
+        async with contextlib.aclosing(iterate_body(request)) as chunks:
+            async for chunk in chunks:
+                if (size := size + len(chunk)) > 2**22:
+                    raise RequestError(ErrorCode.UPLOAD_CLOSED, "the upload phase has closed")
+
+    async def scenario(client, endpoint):
+        with pytest.raises(RequestError) as refusal:
+            await client.request(endpoint, "PUT", "/", body=LARGE_BODY)
+        assert refusal.value.code is ErrorCode.UPLOAD_CLOSED
+
+    run_scenario(refuse_midway, scenario)

@@ -2,15 +2,12 @@
 
 import asyncio
 import contextlib
-import fcntl
 import os
 import random
 import resource
 import select
 import socket
 import ssl
-import termios
-import time
 
 import pytest
 import uvloop
@@ -19,7 +16,7 @@ from secagg.identity.certificates import read_client_identity
 from secagg.identity.tls import create_client_context
 from secagg.transport import tls_server
 from tests.support.federations import create_small_federation
-from tests.support.tls_servers import reset_socket, serve_tls
+from tests.support.tls_servers import reset_socket, serve_tls, wait_until_acknowledged
 
 TIMEOUT_SECONDS = 30
 LARGE_PAYLOAD = random.Random(0).randbytes(12 * 2**20 + 1)
@@ -87,12 +84,6 @@ async def wait_until(condition):
 
 def read_until_closed(client):
     return b"".join(iter(lambda: client.recv(2**16), b""))
-
-
-def wait_until_acknowledged(sock):
-    """Blocks the event loop. A reset would discard the bytes that are still unsent."""
-    while any(fcntl.ioctl(sock, termios.TIOCOUTQ, bytes(4))):
-        time.sleep(0.001)
 
 
 def wait_for_socket_error(sock):
@@ -375,5 +366,21 @@ def test_reset_behind_the_last_handshake_message_ends_the_connection(run_scenari
 
         await wait_until(lambda: harness.protocols)
         await harness.protocols[0].lost
+
+    run_scenario(scenario)
+
+
+def test_reset_behind_a_full_read_ends_the_connection(run_scenario, monkeypatch):
+    monkeypatch.setattr(tls_server, "_READ_BYTES", 12)
+
+    async def scenario(harness):
+        client, protocol = await harness.connect()
+        for _ in range(10):
+            client.sendall(b"record")
+        wait_until_acknowledged(client)
+        reset_socket(client)
+        wait_for_socket_error(protocol.transport.get_extra_info("socket"))
+
+        assert isinstance(await protocol.lost, ConnectionResetError)
 
     run_scenario(scenario)

@@ -13,7 +13,13 @@ from aiohttp import web
 
 from secagg.concurrency import run_until_first_returns, wait_for_event
 from secagg.configuration import NodeAddress
-from secagg.coordinator.http import create_response, get_content_length, parse_digest, parse_integer
+from secagg.coordinator.http import (
+    create_response,
+    get_content_length,
+    iterate_body,
+    parse_digest,
+    parse_integer,
+)
 from secagg.coordinator.open_run import find_open_run, wait_for_open_run
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.staging import StagedUpload
@@ -59,7 +65,9 @@ class Mirroring:
         if is_needed and offset <= (upload.get_size() or 0):
             with UploadWriter(upload, offset) as writer:
                 is_open = functools.partial(find_open_run, self._follower, run.run.digest)
-                await writer.write_stream(request.content, run.attempt.settings, is_open)
+                await writer.write_stream(
+                    iterate_body(request, offset), run.attempt.settings, is_open
+                )
         return create_response(upload.get_size() or 0)
 
     async def send_piece(self, request: web.Request) -> web.Response:

@@ -3,13 +3,12 @@
 import asyncio
 import contextlib
 import os
-from collections.abc import Callable
+from collections.abc import AsyncGenerator, Callable
 from typing import Self
-
-import aiohttp
 
 from secagg.coordinator.staging import StagedUpload
 from secagg.protocol.settings import Settings
+from secagg.protocol.wire import BytesLike
 from secagg.transport.errors import ErrorCode, RequestError
 
 _CHECK_SECONDS = 0.25
@@ -28,17 +27,17 @@ class UploadWriter:
 
     async def write_stream(
         self,
-        stream: aiohttp.StreamReader,
+        chunks: AsyncGenerator[BytesLike, None],
         settings: Settings,
         is_open: Callable[[], object],
-        on_chunk: Callable[[bytes], None] = lambda chunk: None,
+        on_chunk: Callable[[BytesLike], None] = lambda chunk: None,
     ) -> None:
         if os.fstat(self._descriptor).st_size < self._offset:
             raise RequestError(ErrorCode.WRONG_OFFSET, "offset is beyond the staged bytes")
         loop, stall_seconds = asyncio.get_running_loop(), 2 * settings.silence_seconds
         checked_at = loop.time()
-        async with asyncio.timeout(stall_seconds) as timeout:
-            async for chunk in stream.iter_any():
+        async with asyncio.timeout(stall_seconds) as timeout, contextlib.aclosing(chunks):
+            async for chunk in chunks:
                 on_chunk(chunk)
                 remaining = memoryview(chunk)
                 while remaining:

@@ -12,6 +12,7 @@ from secagg.coordinator.admission import Admission
 from secagg.coordinator.http import (
     create_response,
     get_content_length,
+    iterate_body,
     parse_digest,
     parse_integer,
     read_body,
@@ -27,6 +28,7 @@ from secagg.protocol.encoding import UPLOAD_DIGEST_BYTES
 from secagg.protocol.messages import MAX_PROBE_BYTES, UploadProgress
 from secagg.protocol.pacing import MIN_QUEUED_BYTES
 from secagg.protocol.view import RunView
+from secagg.protocol.wire import BytesLike
 from secagg.storage.blobs import map_file
 from secagg.transport.errors import ErrorCode, RequestError
 
@@ -105,14 +107,14 @@ class UploadHandlers:
         digest = bytearray()
         hashed_size = 0
 
-        def hash_chunk(chunk: bytes | memoryview) -> None:
+        def hash_chunk(chunk: BytesLike) -> None:
             nonlocal hashed_size
             split = max(0, size - UPLOAD_DIGEST_BYTES - hashed_size)
             hasher.update(memoryview(chunk)[:split])
             digest.extend(chunk[split:])
             hashed_size += len(chunk)
 
-        def record_chunk(chunk: bytes) -> None:
+        def record_chunk(chunk: BytesLike) -> None:
             hash_chunk(chunk)
             transfer.add_bytes(len(chunk))
 
@@ -124,7 +126,8 @@ class UploadHandlers:
             self._mirroring.watch_upload(run, position),
             UploadWriter(upload, offset) as writer,
         ):
-            await writer.write_stream(request.content, run.attempt.settings, is_open, record_chunk)
+            chunks = iterate_body(request, offset)
+            await writer.write_stream(chunks, run.attempt.settings, is_open, record_chunk)
             if hasher.digest() != digest:
                 writer.discard()
                 raise RequestError(ErrorCode.BAD_REQUEST, "the upload does not match its digest")

@@ -15,19 +15,26 @@ import os
 import resource
 import socket
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, NoReturn
 
 from cryptography.hazmat.bindings.openssl.binding import Binding
 from OpenSSL import SSL, crypto
 
+from secagg.transport.tls_records import (
+    MAX_RECORD_WIRE_BYTES,
+    RECORD_BYTES,
+    allocate_buffer,
+    decrypt_records,
+)
+
 logger = logging.getLogger(__name__)
 
-_RECORD_BYTES = 2**14
-_RECORDS_PER_READ = 16
+_READ_BYTES = 15 * RECORD_BYTES
 _HIGH_WATER_BYTES = 2**16
 _HANDSHAKE_SECONDS = 30.0
 _CLOSE_SECONDS = 30.0
+_TIMER_RESOLUTION_SECONDS = 0.001
 _BACKLOG = 4096
 _MAX_HANDSHAKE_COUNT = 4096
 
@@ -60,6 +67,7 @@ class TlsTransport(asyncio.Transport):
         self._protocol: asyncio.Protocol | None = None
         self._unsent: deque[memoryview] = deque()
         self._unsent_size = 0
+        self._readable: asyncio.Future[None] | None = None
         self._is_reading = self._is_writing_paused = self._is_closing = self._is_closed = False
         self._tls = SSL.Connection(context, sock)
         self._tls.set_accept_state()
@@ -101,28 +109,74 @@ class TlsTransport(asyncio.Transport):
         self.abort()
 
     def _read_records(self) -> None:
-        """Each `recv` takes a whole record, so OpenSSL keeps nothing that epoll cannot see."""
-        records: list[bytes] = []
-        receive, failure = self._tls.recv, None
-        try:
-            for _ in range(_RECORDS_PER_READ):
-                records.append(receive(_RECORD_BYTES))
-            # `recv` reports a reset only after the last record, and this call may be the last.
-            if error_number := self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
-                raise SSL.SysCallError(error_number, os.strerror(error_number))
-        except (SSL.WantReadError, SSL.WantWriteError):
-            pass
-        except SSL.Error as error:
-            failure = error
-        if records and self._protocol is not None:
+        """The buffer has room for whole records, so OpenSSL keeps nothing that epoll cannot see."""
+        buffer = allocate_buffer(_READ_BYTES + RECORD_BYTES)
+        size, failure = decrypt_records(self._tls, buffer, _READ_BYTES)
+        # A read reports a reset only after the last record, and this call may be the last.
+        if size >= _READ_BYTES and (
+            error_number := self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+        ):
+            failure = SSL.SysCallError(error_number, os.strerror(error_number))
+        if size and self._protocol is not None:
             try:
-                self._protocol.data_received(b"".join(records))
+                self._protocol.data_received(bytes(buffer[:size]))
             except Exception:
                 self._abort_after_protocol_error()
         if failure is not None:
-            is_truncated = isinstance(failure, SSL.SysCallError) and failure.args[0] == -1
-            self.has_received_eof = is_truncated or isinstance(failure, SSL.ZeroReturnError)
-            self._finish(None if self.has_received_eof else ConnectionResetError(str(failure)))
+            self._finish_after_read(failure)
+
+    def _finish_after_read(self, failure: SSL.Error) -> None:
+        is_truncated = isinstance(failure, SSL.SysCallError) and failure.args[0] == -1
+        self.has_received_eof = is_truncated or isinstance(failure, SSL.ZeroReturnError)
+        self._finish(None if self.has_received_eof else ConnectionResetError(str(failure)))
+
+    @contextlib.contextmanager
+    def bypass_protocol(self) -> Iterator[None]:
+        """Bytes go to `receive_into` instead. The protocol must not resume reading meanwhile."""
+        self.pause_reading()
+        if not self._is_closing:
+            self._loop.add_reader(self._descriptor, self._wake_receiver)
+        try:
+            yield
+        finally:
+            if not self._is_closed:
+                self._loop.remove_reader(self._descriptor)
+                self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+                self.resume_reading()
+
+    async def receive_into(self, buffer: memoryview, timeout_seconds: float) -> int:
+        """Fill `buffer` and return the byte count, which is less after a timeout or a failure.
+
+        The bytes before a failure are returned before the protocol learns of it.
+        """
+        await asyncio.sleep(0)  # A fast sender never empties the socket; let other tasks run.
+        size, deadline = 0, self._loop.time() + timeout_seconds
+        while not self._is_closing:
+            byte_count, failure = decrypt_records(self._tls, buffer[size:], len(buffer) - size)
+            size += byte_count
+            if failure is not None:
+                self._finish_after_read(failure)
+            elif size == len(buffer) or self._loop.time() >= deadline:
+                return size
+            else:
+                # OpenSSL may already hold most of a record, which the kernel no longer counts.
+                await self._wait_for_bytes(len(buffer) - size - MAX_RECORD_WIRE_BYTES, deadline)
+        if not size:
+            raise ConnectionResetError("the connection closed before the last byte")
+        return size
+
+    async def _wait_for_bytes(self, byte_count: int, deadline: float) -> None:
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, max(1, byte_count))
+        self._readable = self._loop.create_future()
+        timer = self._loop.call_at(deadline + _TIMER_RESOLUTION_SECONDS, self._wake_receiver)
+        try:
+            await self._readable
+        finally:
+            timer.cancel()
+
+    def _wake_receiver(self) -> None:
+        if self._readable is not None and not self._readable.done():
+            self._readable.set_result(None)
 
     def is_reading(self) -> bool:
         return self._is_reading
@@ -152,7 +206,7 @@ class TlsTransport(asyncio.Transport):
     def _send_unsent(self) -> bool:
         """Return False if the socket is full."""
         # Uncorked, every 16 KiB record would be a segment of its own, and would wake the peer.
-        is_bulk = self._unsent_size > _RECORD_BYTES
+        is_bulk = self._unsent_size > RECORD_BYTES
         if is_bulk:
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)
         try:
@@ -223,6 +277,7 @@ class TlsTransport(asyncio.Transport):
         self._loop.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
         self._socket.close()
+        self._wake_receiver()
         protocol, self._protocol = self._protocol, None
         if protocol is not None:
             self._loop.call_soon(protocol.connection_lost, error)
