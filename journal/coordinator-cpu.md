@@ -27,7 +27,8 @@ as a transport under aiohttp. The guess from this table was a gain of a third. I
 was a tenth: 315 to 281 core-seconds (medians of three alternating runs).
 
 Not kept: memory buffers under pyOpenSSL (0.61 against 0.52 to receive), and calling `SSL_read`
-through private bindings (0.49 to 0.55, no clear gain in isolation). Frames of AES-GCM outside TLS
+through private bindings (0.49 to 0.55, no clear gain in that test; it was adopted later, together
+with one buffer for many records). Frames of AES-GCM outside TLS
 were not built, because every connection must be mutual TLS.
 
 ## Later changes
@@ -64,9 +65,61 @@ core-seconds.
 
 The price: sites near 100 Mbps get about 42 MB/s from a worker, even if the node's link has room.
 
+## The upload path
+
+The next profile showed that each uploaded record was copied three times between OpenSSL and the file:
+by pyOpenSSL's `recv`, by the join of its results and by aiohttp's parser. The
+changes below took the full round from 265 to 228 core-seconds. These are medians of three alternating
+runs on the quiet family 25 machine, under `perf`: 259, 265 and 273 against 202, 228 and 229. Publish
+time (2.4 to 2.6 s against 2.3 to 2.9 s) and memory (5.6 to 6.2 against 5.2 to 6.2 GiB) did not change.
+
+Figures for single changes are core-seconds for each GB on a shared family 26 machine, where
+differences below 25% are noise.
+
+| Change | Measured alone |
+| --- | --- |
+| `SSL_read` straight into one buffer, instead of `recv` and a join | 0.47 and 0.64 against 0.94 and 1.18 |
+| Large bodies bypass aiohttp's parser, and `SO_RCVLOWAT` wakes the worker once for each chunk | No clear gain with three senders on an overloaded machine: 1.21 to 1.33 against 1.16 to 1.51. It provides the aligned writes |
+| Staging writes aligned to their size, so that the page cache uses large folios | Write, add and unlink: 0.50 to 0.66 aligned against 0.87 (256 KiB writes); 1.13 with unaligned 64 KiB writes |
+| Those three, in a round of 120 sites | 51 and 48 against 62 to 67 core-seconds, in separate runs |
+| Adding an upload in one thread | 0.12 against 0.36 with the pool and 1 MiB blocks. In the full round the core's Python, futex calls and page faults fell by about 5 s |
+| The transfer queue wakes when a transfer ends, and polls 10 times less often | Not measured alone; the poll was 4% of the workers' Python samples |
+
+The bypass leaves aiohttp's parser in the middle of a body, so the connection closes after the response.
+That costs one handshake, and bodies below 1 MiB keep the old path. The record loop uses two private
+names of pyOpenSSL's `Connection`, because `recv_into` copies as much as `recv`.
+
+| Tried or considered | Result |
+| --- | --- |
+| One `recv` for each chunk, decrypted from a read-only memory BIO | System calls fell from 4.0 to 3.3 s for 6 GB, but the total stayed at 7.9 s: the extra copy and calls cost as much |
+| Sending through a memory BIO, 256 KiB for each `send` | 0.76 to 1.18 against 0.67 to 1.10 on the socket |
+| Request chunks of 1 or 2 MiB; response chunks of 4 MiB | Within the noise; 0.86 to 0.94 against 0.68 to 0.87 |
+| `pread` instead of `mmap` for the addition | 0.13 to 0.20 against 0.12 to 0.14 |
+| Adding 4 or 8 uploads in one pass over the sum | 0.12, the same as one at a time |
+| `fallocate` before staging | 0.23 against 0.28 to 0.33 to write. Not kept: a file's size is its resume offset, and Python has no `FALLOC_FL_KEEP_SIZE` |
+| Reused shared-memory slots instead of files | Not built. An upload must stay until its checkpoint commits, in case it has to be subtracted: 32 slots, or 2.5 GB, for each node. Staging now costs 15 to 18 s in all |
+| The record loop in C | Not built. It would save only the interpreter's part of 2.6 million calls, estimated at 5 s |
+
+A wrong lead: on the shared machine, staging writes were a quarter of the profile, nearly all in zeroing
+new pages. That did not appear on the quiet machine. The likely cause is a host that takes free pages
+back from its guest.
+
 ## What is left
 
-In a round of 300 sites after these changes, the sampled time was 23% the workers' socket calls, 20%
-their Python, 9% their copies, 8% staging writes, 8% AES-GCM, and 15% the core's kernel time for
-blobs. Python is mostly one call for each 16 KiB record. Reaching 150 core-seconds on the slower
-processor would need the record loop in native code, or kernel TLS; neither was tried.
+Core-seconds in one full round of 228, on family 25 with every core saturated by the simulated sites:
+
+| Work | Seconds |
+| --- | --- |
+| OpenSSL in the workers, of which AES-GCM is 31 | 42 |
+| Socket reads and writes | 39 |
+| Removing masks | 32 |
+| Python and the event loop in the workers, sessions included | 32 |
+| Staging and blob files: write and unlink | 19 |
+| The workers' libc, mostly OpenSSL's copy of each record | 14 |
+| Adding uploads | 7 |
+| Upload and blob digests | 4 |
+| The rest, with etcd and the supervisors | 39 |
+
+The target of 150 is missed. On this processor OpenSSL's AES-GCM uses AES-NI without VAES, and AES-GCM,
+sockets, masks, record copies and additions already take about 120 s. Kernel TLS would remove the copies
+and most Python calls, but this kernel lacks it.
