@@ -1,8 +1,6 @@
 """A process's links to the replicas, and its view of the newest committed state."""
 
 import asyncio
-import ctypes
-import gc
 import logging
 import time
 from collections.abc import Callable
@@ -19,6 +17,7 @@ from secagg.concurrency import (
 )
 from secagg.configuration import NodeAddress
 from secagg.coordinator.clock import ClusterClock
+from secagg.coordinator.garbage_collection import collect_garbage_forever
 from secagg.coordinator.link_messages import (
     LINK_PATH,
     MAX_LINK_MESSAGE_BYTES,
@@ -43,17 +42,6 @@ from secagg.transport.websocket import Watchdog
 logger = logging.getLogger(__name__)
 
 _RECONNECT_SECONDS = 0.1
-_GARBAGE_COLLECTION_SECONDS = 20.0
-
-
-async def _collect_garbage_forever() -> NoReturn:
-    """Python schedules collections by object count, so cycles would pin old views and blobs."""
-    trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", None)  # Only glibc has and needs it.
-    while True:
-        await asyncio.sleep(_GARBAGE_COLLECTION_SECONDS)
-        gc.collect()
-        if trim_heap is not None:
-            trim_heap(0)
 
 
 @dataclass(eq=False)
@@ -130,7 +118,7 @@ class Follower:
     async def run(self) -> NoReturn:
         await run_until_first_raises(
             repeat_forever(self._load_next_view, 0.0),
-            _collect_garbage_forever(),
+            collect_garbage_forever(),
             *(self._keep_link(replica) for replica in self._peers.config.replicas),
         )
 

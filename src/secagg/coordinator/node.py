@@ -4,6 +4,7 @@ The core sums uploads and, on a replica, stands for leader. Workers serve sites 
 """
 
 import asyncio
+import gc
 import math
 import os
 import sys
@@ -11,6 +12,7 @@ import sys
 from secagg.cluster.supervisor import run_supervisor
 from secagg.concurrency import run_until_first_returns
 from secagg.configuration import Genesis, NodeDirectory
+from secagg.coordinator.garbage_collection import collect_garbage_forever
 from secagg.coordinator.monitoring import serve_monitoring
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_policy
@@ -54,7 +56,8 @@ def run_node(directory: NodeDirectory) -> None:
     # Each pool thread would keep free memory in an arena of its own. The GIL already serializes
     # nearly all allocations.
     os.environ.setdefault("MALLOC_ARENA_MAX", "1")
-    loops = [run_supervisor(directory, child_commands)]
+    gc.freeze()  # A collection then skips the objects of the imported modules.
+    loops = [run_supervisor(directory, child_commands), collect_garbage_forever()]
     if address := directory.config.monitoring:
         loops.append(serve_monitoring(directory, address))
     asyncio.run(run_until_first_returns(*loops))

@@ -9,6 +9,7 @@ from yarl import URL
 
 from secagg.errors import ConfigurationError
 from secagg.protocol.messages import Endpoint
+from secagg.transport.pool import LifoConnector
 
 _LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 
@@ -38,7 +39,7 @@ def select_proxy(endpoint: Endpoint, proxy: str | None) -> URL | None:
     return parse_proxy_url(proxy) if proxy else None
 
 
-class ProxyConnector(aiohttp.TCPConnector):
+class ProxyConnector(LifoConnector):
     """Verifies an https:// proxy against the system's CAs, and shows it no client certificate.
 
     aiohttp uses the destination's TLS context for the proxy too, and has no option to change it.
