@@ -8,6 +8,7 @@ The first replica is paused and partitioned but never killed, so that its proces
 import argparse
 import asyncio
 import contextlib
+import math
 import random
 import signal
 import statistics
@@ -37,6 +38,8 @@ ACTIONS = (
 MAX_FAULT_SECONDS = 4.0
 MAX_GROWTH = {"python_rss_mib": 10.0, "etcd_rss_mib": 40.0, "open_files": 10, "store_disk_mib": 130}
 """From the second to the last quarter of the run. etcd allocates its log in files of 64 MB."""
+MIN_QUARTER_SAMPLE_COUNT = 10
+"""With fewer, one burst of pooled connections can move a median by more than `MAX_GROWTH`."""
 
 
 @dataclass(frozen=True)
@@ -49,6 +52,7 @@ class Soak:
     def __init__(self, version_count: int, seed: int) -> None:
         self._version_count, self._generator = version_count, random.Random(seed)
         self.samples: list[Sample] = []
+        self.idle_values: dict[str, float] = {}
         self.fault_counts: Counter[str] = Counter()
         self.version_bytes = 0
 
@@ -85,6 +89,8 @@ class Soak:
             self.fault_counts[action] += 1
             await self._inject_fault(control, action, names)
         await self._wait_for_pruning(control)
+        if len(self.samples) < 4 * MIN_QUARTER_SAMPLE_COUNT:
+            await self._wait_for_idle_connections_to_close(control)
 
     def _select_targets(self, action: str, names: list[str], leader: str) -> list[str]:
         if action == "outage":
@@ -135,6 +141,16 @@ class Soak:
         except AssertionError:
             raise AssertionError(f"files were never deleted: {list_extra_files()}") from None
 
+    async def _wait_for_idle_connections_to_close(self, control: ClusterControl) -> None:
+        """In a short run, growth is a leak only if the idle replica keeps it."""
+
+        def is_growth_released() -> bool:
+            self.idle_values = _measure_replica(control)
+            return not self.list_leaks()
+
+        with contextlib.suppress(AssertionError):  # `list_leaks` reports what remains.
+            await control.wait_until("idle connections to close", is_growth_released)
+
     def compute_quarter_medians(self, key: str) -> list[float]:
         quarters: list[list[float]] = [[], [], [], []]
         for sample in self.samples:
@@ -145,7 +161,8 @@ class Soak:
         leaks = []
         for key, max_growth in MAX_GROWTH.items():
             medians = self.compute_quarter_medians(key)
-            if (growth := medians[-1] - medians[min(1, len(medians) - 1)]) > max_growth:
+            final_value = min(medians[-1], self.idle_values.get(key, math.inf))
+            if (growth := final_value - medians[min(1, len(medians) - 1)]) > max_growth:
                 leaks.append(f"{key} grew by {growth:.1f}, expected at most {max_growth}")
         return leaks
 

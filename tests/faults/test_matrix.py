@@ -52,9 +52,18 @@ def test_aborts_cut_offs_and_tracebacks_are_failures(tmp_path):
     assert len(list_report_failures(report, tmp_path, exempt_attempt=1)) == 2
 
 
-def test_growth_of_open_files_is_a_leak():
+@pytest.mark.parametrize(
+    ("idle_values", "expected_leaks"),
+    [
+        ({}, ["open_files grew by 50.0, expected at most 10"]),
+        ({"open_files": 48}, ["open_files grew by 11.0, expected at most 10"]),
+        ({"open_files": 47}, []),
+    ],
+)
+def test_growth_of_open_files_is_a_leak_unless_it_is_released(idle_values, expected_leaks):
     soak = Soak(100, seed=1)
+    soak.idle_values = idle_values
     for version in range(100):
         soak.samples.append(Sample(version, dict.fromkeys(MAX_GROWTH, 0) | {"open_files": version}))
 
-    assert soak.list_leaks() == ["open_files grew by 50.0, expected at most 10"]
+    assert soak.list_leaks() == expected_leaks
