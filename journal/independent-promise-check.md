@@ -88,6 +88,14 @@ Finding 2 did not recur on the 200 Mbit/s links in 105 s of packet loss.
 | 7 | After a power loss of all nodes, a slow site's resumed upload failed its digest. The site stopped with 9 s left for a 5.5 s upload, and was listed as `training_failed`. The staged file had probably lost unsynced bytes. |
 | 8 | A killed and restarted site rejected one delta for its digest, with no node fault. It was counted in the next round. The cause is unknown. |
 
+Findings 6 to 8 were changed afterwards. Each has a test that fails without the change; none was repeated on separate machines.
+
+| | Cause | Change |
+| --- | --- | --- |
+| 6 | Only `upload` lines were fsynced, and a torn line stayed in the file | Each line costs one fsync, in a thread, before its release. A torn last line is removed |
+| 7 | After the rejection the site still claimed its sent bytes, so the node could recover a damaged mirror again | It claims none |
+| 8 | The model rebuilt from a delta was written to the delta's partial file before its rename. A kill in between left a "delta" that failed its digest. This explains the symptom; the site's files were not kept | It is written to the model's partial file. A download from before a restart that fails its digest is repeated without an error |
+
 A preceding run on four cores of one machine (a78cda2, 7 of 9 sites, `SIGKILL` of the aggregator, each replica and a
 majority) passed every check for 20 versions. Its reader fell behind, so the last comparisons were made after a restart.
 

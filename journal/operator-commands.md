@@ -32,15 +32,32 @@ machines, whose speed varied by up to a factor of 2 between runs.
 
 With 50,000 versions these take 99 s, 4.2 s and 61 s.
 
+## The second pass on `model list --json`
+
+It was 12 times its roofline, and the catch-up 5 times. 24,000 sites and 50,000 versions, with the three replicas and
+the command on three cores of a machine with a load average of 55 to 75. The runs alternated, and their outputs were identical.
+
+| Variant | Seconds | CPU seconds of the command | CPU seconds of the replicas |
+| --- | --- | --- | --- |
+| Before | 59.6, 70.2, 63.1 | 26 to 29 | 43 to 62 |
+| The worker reads a page of evidence in one thread, not 100 (one run) | 37.4 | 25 | Not measured |
+| The same, and survivor names come from one array lookup | 22.4, 25.5, 25.7 | 11 to 13 | 20 to 24 |
+
+The command and the replica still take turns. etcd and the core account for two thirds of the serving replica's CPU time, because each
+manifest is read twice: for the chain, and again to locate its evidence. A request by digest would avoid that, but would let a site name any blob.
+
+A profile of the catch-up shows its four writer threads in `fsync` for 45% of their time and in other file operations for most of the rest.
+One `syncfs` for each batch would replace 150 of these calls, but it also flushes every staged upload on that file system. It was not built.
+
 ## Not done
 
 - Concurrent evidence pages would spread `--json` over a replica's workers, but a site's queries are
   paced at 1 MiB/s, so several large pages at once could exceed the 5 s read timeout. `--start`
-  avoids the cost. Two thirds of the remaining time is spent waiting for the replica.
+  avoids the cost.
 - `init` runs once in a federation's life, so it has no process pool.
 
 ## A failure of the benchmark
 
 One run wiped a replica while another had never joined, which lost the quorum. That machine's
 ephemeral ports began at 16384, and an etcd port could not be bound. The benchmark now waits until
-every replica serves.
+every replica serves, and loopback ports avoid the range that the kernel reports.
