@@ -64,3 +64,23 @@ def test_publication_during_an_outage_is_a_violation(tmp_path, monkeypatch, targ
     report = run_script(format_scenario(3), script, tmp_path)
 
     assert "P4: version 2 was published without a majority of replicas" in report["violations"]
+
+
+def test_publication_before_a_further_fault_of_an_outage_is_a_violation(tmp_path, monkeypatch):
+    """Version 2 is published after the second ineffective partition, and read after the third."""
+
+    async def script(control):
+        loop = asyncio.get_running_loop()
+
+        def publish_before_last_partition(name):
+            if name == control.names[-1]:
+                asyncio.run_coroutine_threadsafe(control.publish_until(2), loop).result()
+
+        await control.publish_until(1)
+        monkeypatch.setattr(control.cluster, "partition_nodes", publish_before_last_partition)
+        async with control.disable_replicas(dict.fromkeys(control.names, "partition")):
+            await publish_and_read(control, 2)
+
+    report = run_script(format_scenario(3), script, tmp_path)
+
+    assert "P4: version 2 was published without a majority of replicas" in report["violations"]

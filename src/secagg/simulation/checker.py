@@ -200,19 +200,20 @@ def _check_fault_tolerance(history: History, limits: Limits) -> Iterator[str]:
 def _list_fault_intervals(
     history: History, min_replica_count: int, recovery_seconds: float
 ) -> list[Interval]:
-    """Return the intervals in which at least `min_replica_count` replicas were faulty."""
+    """Return the maximal intervals in which at least `min_replica_count` replicas were faulty."""
     end_times = {event.fault_index: event.time for event in history.list_events(events.FaultEnded)}
     faults = [
         (fault.time, end_times.get(fault.fault_index, math.inf) + recovery_seconds, fault.replicas)
         for fault in history.list_events(events.FaultInjected)
     ]
     times = sorted({moment for start, stop, _ in faults for moment in (start, stop)})
-    return [
-        (moment, next_moment)
-        for moment, next_moment in itertools.pairwise(times)
-        if len({name for start, stop, names in faults if start <= moment < stop for name in names})
-        >= min_replica_count
-    ]
+    intervals: list[Interval] = []
+    for moment, next_moment in itertools.pairwise(times):
+        faulty = {name for start, stop, names in faults if start <= moment < stop for name in names}
+        if len(faulty) >= min_replica_count:
+            is_continuation = bool(intervals) and intervals[-1][1] == moment
+            intervals.append((intervals.pop()[0] if is_continuation else moment, next_moment))
+    return intervals
 
 
 def _overlaps_any(interval: Interval, others: list[Interval]) -> bool:
