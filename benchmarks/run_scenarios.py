@@ -6,7 +6,6 @@ here. The exit code is 1 if any check failed. docs/performance.md lists the comm
 
 import argparse
 import json
-import math
 import os
 import re
 import shutil
@@ -121,7 +120,7 @@ def measure_simulation(
             {field: attempt[field] for field in ATTEMPT_FIELDS}
             | {"coordinator_rss_gib": attempt["coordinator_peak_rss_bytes"] / GIB}
             # Reports of older checkouts lack this field.
-            | {"anonymous_gib": attempt.get("coordinator_peak_anonymous_bytes", math.nan) / GIB}
+            | {"anonymous_gib": attempt.get("coordinator_peak_anonymous_bytes", 0) / GIB or None}
             for attempt in attempts
         ]
         problems = report["violations"] + [
