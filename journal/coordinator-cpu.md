@@ -100,7 +100,15 @@ names of pyOpenSSL's `Connection`, because `recv_into` copies as much as `recv`.
 | Reused shared-memory slots instead of files | Not built. An upload must stay until its checkpoint commits, in case it has to be subtracted: 32 slots, or 2.5 GB, for each node. Staging now costs 15 to 18 s in all |
 | The record loop in C | Not built. It would save only the interpreter's part of 2.6 million calls, estimated at 5 s |
 
-A wrong lead: on the shared machine, staging writes were a quarter of the profile, nearly all in zeroing
+On the shaped links of `alliance-small.toml`, one run each, a round took 29 to 35 against 30 to 35
+core-seconds: no clear gain. The same number of sites was cut off, and versions 3 and 4 took 46.0 and 45.6 s
+against 43.5 and 45.8 s.
+
+Checkpoints and mirroring were left alone. A round of 108 uploads on unshaped links had six checkpoints
+and mirrored nothing. A checkpoint follows at most about 32 uploads, so a full round has about 20
+(extrapolated). Downloads are already slices of one shared mapping, with no copy before OpenSSL's.
+
+A wrong guess: on the shared machine, staging writes were a quarter of the profile, nearly all in zeroing
 new pages. That did not appear on the quiet machine. The likely cause is a host that takes free pages
 back from its guest.
 
@@ -122,4 +130,5 @@ Core-seconds in one full round of 228, on family 25 with every core saturated by
 
 The target of 150 is missed. On this processor OpenSSL's AES-GCM uses AES-NI without VAES, and AES-GCM,
 sockets, masks, record copies and additions already take about 120 s. Kernel TLS would remove the copies
-and most Python calls, but this kernel lacks it.
+and most Python calls, but the measured kernel lacks it. The three supervisors and etcd members use 0.3
+of a core between them (family 26, loaded), probably for their polls and heartbeats. That was not changed.
