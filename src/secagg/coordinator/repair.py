@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Iterator
 from typing import NoReturn
 
 from secagg.concurrency import repeat_forever, run_until_first_raises
@@ -20,6 +21,21 @@ _PREFETCH_INTERVAL_SECONDS = 0.2
 _REPAIR_CONCURRENCY = 8
 _BATCH_SIZE = 100
 _MAX_BATCHED_BLOB_BYTES = 128 * 1024
+_MAX_BATCH_BYTES = 512 * 1024
+"""The peer holds several copies of each batch in memory while it sends it."""
+
+
+def iterate_batches(blobs: list[BlobRef]) -> Iterator[list[BlobRef]]:
+    batch: list[BlobRef] = []
+    batch_bytes = 0
+    for blob in blobs:
+        if len(batch) == _BATCH_SIZE or batch_bytes + blob.size > _MAX_BATCH_BYTES:
+            yield batch
+            batch, batch_bytes = [], 0
+        batch.append(blob)
+        batch_bytes += blob.size
+    if batch:
+        yield batch
 
 
 async def prefetch_share_tables(services: NodeServices) -> NoReturn:
@@ -95,7 +111,7 @@ class BlobRepairer:
         small = [blob for blob in missing if blob.size <= _MAX_BATCHED_BLOB_BYTES]
         if len(small) > _REPAIR_CONCURRENCY:
             missing = [blob for blob in missing if blob.size > _MAX_BATCHED_BLOB_BYTES]
-            batches = (small[at : at + _BATCH_SIZE] for at in range(0, len(small), _BATCH_SIZE))
+            batches = iterate_batches(small)
 
             async def fetch_batches() -> None:
                 for batch in batches:
