@@ -33,7 +33,24 @@ and sent to a follower as they grow. This needed three changes:
 The step `decode` in the leader's log therefore includes the pairwise masks, and `replicate` is only
 the last fsync.
 
-RESULTS
+## Result
+
+Machine A, three alternating runs each, in seconds. Each run is one version with 60 sites dropped
+before their upload. "Before" is 605331c. "After" also has the changes of the same period to the
+upload path and to the sites' CPU, which account for most of the gain at 100k. The host was busiest
+during the first pair.
+
+| Workload | Measure | Before | After |
+| --- | --- | --- | --- |
+| 600 x 20M, 32 cores | Publish time | 2.62, 2.42, 2.49 | 2.46, 2.03, 2.01 |
+| | `unmask` + `decode` + `replicate` | 1.84, 1.68, 1.71 | 1.63, 1.41, 1.31 |
+| 600 x 100k, 8 cores | Publish time | 1.23, 0.96, 1.03 | 1.08, 0.81, 0.92 |
+| | `unmask` + `decode` + `replicate` | 0.31, 0.24, 0.31 | 0.31, 0.25, 0.27 |
+
+The target of 2 s is still missed. Of the 2.01 s, AES needs about 1.17 s, the final checkpoint takes
+0.32 s, confirm and reveal 0.21 s, and the commit and the first read 0.14 s. `unmask` takes 0.17 to
+0.23 s for about 0.11 s of self masks, because it waits for the last batch of pairwise seeds. Applying
+batches as they arrive could recover part of that, and was not tried.
 
 ## Each change by itself
 
