@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import threading
+import time
 import weakref
 
 import pytest
@@ -85,3 +86,15 @@ def test_objects_of_a_finished_task_are_freed_without_a_garbage_collection(shoul
         assert references[0]() is None
     finally:
         gc.enable()
+
+
+def test_sleep_excluding_stalls_outlasts_a_blocked_loop():
+    async def run_test():
+        task = asyncio.create_task(concurrency.sleep_excluding_stalls(0.001))
+        for _ in range(10):
+            await asyncio.sleep(0)
+            time.sleep(0.002)
+        assert not task.done()
+        await task
+
+    asyncio.run(run_test())

@@ -15,6 +15,7 @@ ResultT = TypeVar("ResultT")
 
 RECANCEL_SECONDS = 5.0
 FIRST_RETRY_WARNING_SECONDS = 5.0
+_SLEEP_STEP_COUNT = 16
 
 
 class Notifier:
@@ -44,6 +45,15 @@ async def wait_for_event(event: asyncio.Event, timeout_seconds: float | None) ->
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(timeout_seconds):
             await event.wait()
+
+
+async def sleep_excluding_stalls(seconds: float) -> None:
+    """Sleep in steps, so that an overloaded event loop also completes many iterations.
+
+    A peer's timeout then expires only after this process has had the time to read its reply.
+    """
+    for _ in range(_SLEEP_STEP_COUNT):
+        await asyncio.sleep(seconds / _SLEEP_STEP_COUNT)
 
 
 async def run_in_thread_to_completion(function: Callable[[], ResultT]) -> ResultT:

@@ -11,7 +11,7 @@ from typing import Any, NoReturn, TypeVar
 
 import aiohttp
 
-from secagg.concurrency import Notifier, run_until_first_returns
+from secagg.concurrency import Notifier, run_until_first_returns, sleep_excluding_stalls
 from secagg.errors import ProtocolError, UnavailableError
 from secagg.protocol.messages import (
     Endpoint,
@@ -201,27 +201,34 @@ class Connection:
         first = self._endpoint
         others = [item for item in self._list_nodes_by_suspicion() if item.name != first.name]
         hedge_seconds = self._reply_seconds if self.status else _FIRST_HEDGE_SECONDS
+        timeout_seconds = max(5.0, 3 * self._reply_seconds) if self.status else 15.0
         sessions: list[tuple[Endpoint, aiohttp.ClientWebSocketResponse]] = []
 
         async def open_session(endpoint: Endpoint) -> None:
             websocket = await self.client.connect_websocket(
                 endpoint,
                 "/v1/session",
-                timeout_seconds=max(5.0, 3 * self._reply_seconds) if self.status else 15.0,
+                timeout_seconds=None,
                 max_message_bytes=_MAX_NODE_MESSAGE_BYTES,
             )
             sessions.append((endpoint, websocket))
 
         async def open_later(endpoint: Endpoint, delay_seconds: float) -> None:
             while True:
-                await asyncio.sleep(delay_seconds)
+                await sleep_excluding_stalls(delay_seconds)
                 with contextlib.suppress(UnavailableError, RequestError):
                     return await open_session(endpoint)
+
+        async def raise_on_timeout() -> NoReturn:
+            await sleep_excluding_stalls(timeout_seconds)
+            with translate_network_errors(first):
+                raise TimeoutError
 
         try:
             await run_until_first_returns(
                 open_session(first),
                 *(open_later(item, index * hedge_seconds) for index, item in enumerate(others, 1)),
+                raise_on_timeout(),
             )
             endpoint, websocket = sessions.pop(0)
         finally:

@@ -192,7 +192,12 @@ class HttpClient:
             return await read_limited(response.content, max_response_bytes)
 
     async def connect_websocket(
-        self, endpoint: Endpoint, path: str, *, timeout_seconds: float, max_message_bytes: int
+        self,
+        endpoint: Endpoint,
+        path: str,
+        *,
+        timeout_seconds: float | None,
+        max_message_bytes: int,
     ) -> aiohttp.ClientWebSocketResponse:
         with translate_network_errors(endpoint):
             try:
