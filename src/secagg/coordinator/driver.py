@@ -18,7 +18,7 @@ from secagg.errors import SecaggError, UnavailableError
 from secagg.protocol.commands import apply_command
 from secagg.protocol.leader import Leader, UnmaskJob
 from secagg.protocol.operations import OperatorCommand
-from secagg.protocol.state import Checkpoint, ClusterState
+from secagg.protocol.state import Checkpoint, ClusterState, Phase
 from secagg.protocol.transitions import CheckpointRejectedError, Proposal, commit_checkpoint
 from secagg.protocol.view import StateView
 from secagg.storage.store import Store
@@ -27,6 +27,7 @@ logger = logging.getLogger(__name__)
 
 _PLAN_INTERVAL_SECONDS = 0.05
 _SUSPECT_TICK_COUNT = 2
+_MIN_THREADED_SAMPLE_SIZE = 1000
 Change = Callable[[StateView], Proposal | None]
 
 
@@ -124,7 +125,7 @@ class Driver:
         return True
 
     async def _plan_step(self) -> bool:
-        step = self.leader.plan(self._get_time())
+        step = await self._plan()
         publication = self._get_publication()
         if isinstance(step, UnmaskJob) and publication is not None:
             publication.start(step)
@@ -143,6 +144,14 @@ class Driver:
         if previous.run is not None and step.state.head != previous.state.head:
             await pass_gate(previous.run, "published")
         return True
+
+    async def _plan(self) -> Proposal | UnmaskJob | None:
+        """Building a large share table on the event loop would stop the leader's heartbeats."""
+        run = self.leader.view.run
+        if run and run.run.phase is Phase.SHARES and run.context.size >= _MIN_THREADED_SAMPLE_SIZE:
+            # Only this task modifies the leader, and it waits for the thread.
+            return await asyncio.to_thread(self.leader.plan, self._get_time())
+        return self.leader.plan(self._get_time())
 
     def _get_publication(self) -> Publication | None:
         """A publication lasts from the freeze of the survivor set to the end of its run."""

@@ -27,6 +27,7 @@ CIPHERTEXT_BYTES = SHARE_BYTES + 16
 SHARE_DIGEST_BYTES = 8
 ENTRY_BYTES = CIPHERTEXT_BYTES + SHARE_DIGEST_BYTES
 _NONCE = bytes(12)
+_TRANSPOSE_BLOCK_ROWS = 32
 
 
 class ShareKind(StrEnum):
@@ -99,11 +100,21 @@ def decrypt_share(
         return bytes(SHARE_BYTES)
 
 
-def encode_share_table(bundles: Sequence[BytesLike]) -> bytes:
-    """Transpose bundles, so that the entries of one member are contiguous."""
-    rows = np.frombuffer(b"".join(bundles), dtype=np.uint8).reshape(len(bundles), -1)
-    entries = rows[:, COMMITMENT_BYTES:].view(f"V{ENTRY_BYTES}")
-    return rows[:, :COMMITMENT_BYTES].tobytes() + np.ascontiguousarray(entries.T).tobytes()
+def encode_share_table(bundles: Sequence[BytesLike]) -> memoryview:
+    """Transpose bundles, so that the entries of one member are contiguous.
+
+    The table has 233 MB at 6,000 sites, so it is written once, in blocks that fit in the cache.
+    """
+    table = np.empty(len(bundles) * len(bundles[0]), dtype=np.uint8)
+    split = len(bundles) * COMMITMENT_BYTES
+    commitments = table[:split].reshape(len(bundles), COMMITMENT_BYTES)
+    entries = table[split:].view(f"V{ENTRY_BYTES}").reshape(-1, len(bundles))
+    for start in range(0, len(bundles), _TRANSPOSE_BLOCK_ROWS):
+        block = bundles[start : start + _TRANSPOSE_BLOCK_ROWS]
+        rows = np.frombuffer(b"".join(block), dtype=np.uint8).reshape(len(block), -1)
+        commitments[start : start + len(block)] = rows[:, :COMMITMENT_BYTES]
+        entries[:, start : start + len(block)] = rows[:, COMMITMENT_BYTES:].view(entries.dtype).T
+    return table.data
 
 
 class ShareTable:
