@@ -11,6 +11,7 @@ from secagg.protocol.wire import BlobRef, decode
 from secagg.transport.errors import ErrorCode, RequestError
 
 MAX_PAGE_SIZE = 1000
+_MAX_CACHED_PAGE_SIZE = 32
 _TIMEOUT_SECONDS = 3.0
 
 
@@ -19,6 +20,8 @@ class Catalog:
 
     def __init__(self, peers: Peers, follower: Follower) -> None:
         self._peers, self._follower = peers, follower
+        self._page_end = 0
+        self._pages_by_start: dict[int, list[bytes]] = {}
 
     async def list_records(self, start_key: str, end_key: str, limit: int) -> list[bytes]:
         """Ask further replicas only while the answer is empty or missing."""
@@ -49,9 +52,17 @@ class Catalog:
         state = self._follower.state
         if state is not None and limit == 1 and start == state.head_manifest.version:
             return [state.head]
-        return await self.list_records(
-            get_version_key(start), get_version_key(start + limit), limit
-        )
+        keys = (get_version_key(start), get_version_key(start + limit))
+        is_recent = state is not None and start + limit - 1 == state.head_manifest.version
+        if not is_recent or limit > _MAX_CACHED_PAGE_SIZE:
+            return await self.list_records(*keys, limit)
+        # After a publication, every sampled site asks for one of a few pages that end at the head.
+        if self._page_end != start + limit:
+            self._page_end, self._pages_by_start = start + limit, {}
+        pages = self._pages_by_start
+        if len(page := pages.get(start, [])) < limit:
+            page = pages[start] = await self.list_records(*keys, limit)
+        return page
 
     async def iterate_manifest_pages(self, start: int, last: int) -> AsyncIterator[list[Manifest]]:
         while start <= last:
