@@ -60,7 +60,7 @@ def test_share_bits_are_uniform():
     assert len(np.unique(limbs)) > 0.99 * limbs.size
 
 
-def test_coefficient_equal_to_prime_is_redrawn(monkeypatch):
+def test_random_value_equal_to_prime_is_redrawn(monkeypatch):
     random_bytes = iter([b"\xff" * 72, b"\x01\x00\x00\x00" * 18])
     monkeypatch.setattr(shamir.os, "urandom", lambda _: next(random_bytes))
 

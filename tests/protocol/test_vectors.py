@@ -4,7 +4,6 @@ Only the standard library, AES, BLAKE3 and the curve operations are used for the
 A change to vectors.json is a change of the wire format.
 """
 
-import hmac
 import json
 import math
 import struct
@@ -104,8 +103,8 @@ def compute_production_values():
 
 
 def derive_reference_key(secret, label, *positions):
-    info = b"secagg/1/" + label + b"\0" + b"".join(struct.pack("<I", item) for item in positions)
-    return hmac.digest(hmac.digest(RUN, secret, "sha256"), info + b"\x01", "sha256")[:16]
+    material = secret + RUN + b"".join(struct.pack("<I", item) for item in positions)
+    return blake3(material, derive_key_context=f"secagg v1 {label.decode()}").digest()[:16]
 
 
 def read_keystream(seed, block_index, size):
@@ -117,7 +116,9 @@ def create_reference_bundle(committee):
     words, point = struct.unpack("<8I", SECRET), committee.index(2) + 1
     limbs = [word % 2**30 for word in words]
     limbs.append(sum(word >> 30 << 2 * index for index, word in enumerate(words)))
-    values = ((limb + 0x01010101 * (point + point**2)) % (2**31 - 1) for limb in limbs)
+    # The quadratic with f(0) = limb and f(1) = f(2) = 0x01010101.
+    weight = (point - 1) * (point - 2) // 2
+    values = ((0x01010101 + (limb - 0x01010101) * weight) % (2**31 - 1) for limb in limbs)
     share, kind = struct.pack("<9I", *values), b"self-mask-share"
     associated_data = RUN + kind + struct.pack("<2I", POSITION, 2)
     associated_data += blake3(b"\x0f").digest() + ENCODING_DIGEST

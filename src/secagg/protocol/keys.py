@@ -4,9 +4,8 @@ import struct
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
+from blake3 import blake3
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
-from cryptography.hazmat.primitives.hashes import SHA256
-from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 from secagg.errors import ProtocolError
 from secagg.protocol.kernel import SEED_BYTES
@@ -50,9 +49,9 @@ class PrivateKey:
 
 
 def derive_key(secret: bytes, run: bytes, label: str, *positions: int) -> bytes:
-    """Return 16 bytes of HKDF-SHA256, with the run digest as the salt."""
-    info = f"secagg/1/{label}\0".encode() + struct.pack(f"<{len(positions)}I", *positions)
-    return HKDF(SHA256(), SEED_BYTES, run, info).derive(secret)
+    """Return 16 bytes of BLAKE3's key derivation mode. `secret` and `run` have 32 bytes each."""
+    material = secret + run + struct.pack(f"<{len(positions)}I", *positions)
+    return blake3(material, derive_key_context="secagg v1 " + label).digest(SEED_BYTES)
 
 
 def derive_self_seed(secret: bytes, run: bytes, position: int) -> bytes:

@@ -9,8 +9,11 @@ MAX_SHARE_COUNT products fits in 63 bits without a reduction. Integer products d
 
 import os
 from collections.abc import Sequence
+from functools import lru_cache
+from itertools import accumulate
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from secagg.errors import ConfigurationError, ProtocolError
@@ -26,8 +29,6 @@ SHARE_BYTES = 4 * _LIMB_COUNT
 _LOW_BITS = 30
 _LOW_MASK = (1 << _LOW_BITS) - 1
 _HIGH_BIT_OFFSETS = np.arange(0, 16, 2)
-# Coefficients per Horner step. Memory is proportional to this times share_count.
-_BLOCK_SIZE = 32
 
 
 def split_secret(secret: bytes, threshold: int, share_count: int) -> list[bytes]:
@@ -41,12 +42,13 @@ def split_secret(secret: bytes, threshold: int, share_count: int) -> list[bytes]
             f"cannot split secret: threshold={threshold} and share_count={share_count}, "
             f"expected 1 <= threshold <= share_count <= {MAX_SHARE_COUNT}"
         )
-    coefficients = _generate_field_elements(threshold * _LIMB_COUNT).reshape(-1, _LIMB_COUNT)
+    # Uniform values at x = 1 to threshold - 1 are equivalent to uniform coefficients.
+    values = _generate_field_elements(threshold * _LIMB_COUNT).reshape(-1, _LIMB_COUNT)
     words = np.frombuffer(secret, "<u4")
-    coefficients[0, :-1] = words & _LOW_MASK
-    coefficients[0, -1] = ((words >> _LOW_BITS) << _HIGH_BIT_OFFSETS).sum()
-    values = _evaluate_polynomials(coefficients, share_count)
-    return _split_rows(values, SHARE_BYTES)
+    values[0, :-1] = words & _LOW_MASK
+    values[0, -1] = ((words >> _LOW_BITS) << _HIGH_BIT_OFFSETS).sum()
+    shares = np.concatenate((values[1:], _extrapolate_values(values, share_count)), dtype=np.int64)
+    return _split_rows(shares, SHARE_BYTES)
 
 
 def combine_shares(member_indexes: Sequence[int], shares: NDArray[np.uint8]) -> list[bytes]:
@@ -81,19 +83,36 @@ def _generate_field_elements(count: int) -> NDArray[np.uint32]:
             return elements.astype("<u4")
 
 
-def _evaluate_polynomials(coefficients: NDArray[np.uint32], point_count: int) -> NDArray[np.int64]:
-    """Evaluate each column (lowest degree first) at x = 1 to `point_count`, one row per x."""
-    points = np.arange(1, point_count + 1, dtype=np.int64)
-    powers = np.ones((point_count, _BLOCK_SIZE + 1), np.int64)
-    for exponent in range(_BLOCK_SIZE):
-        powers[:, exponent + 1] = powers[:, exponent] * points % _PRIME
-    halves = coefficients.view("<u2").astype(np.int64)
-    values = np.zeros((point_count, _LIMB_COUNT), np.int64)
-    for start in reversed(range(0, len(halves), _BLOCK_SIZE)):
-        block = halves[start : start + _BLOCK_SIZE]
-        block_values = _join_halves(powers[:, : len(block)] @ block)
-        values = (values * powers[:, -1:] + block_values) % _PRIME
-    return values
+def _extrapolate_values(values: NDArray[np.uint32], last_point: int) -> NDArray[np.int64]:
+    """Given each column's values at x = 0 to t - 1, return those at x = t to `last_point`.
+
+    By Lagrange's formula, f(x) = x! / (x - t)! * sum of f(j) * weights[j] / (x - j).
+    """
+    weights, inverses, factors = _compute_extrapolation_tables(len(values), last_point)
+    terms = (values * weights[:, None] % _PRIME).astype("<u4")
+    halves = np.ascontiguousarray(terms[::-1].view("<u2").T, np.int64)
+    sums = np.einsum("xj,hj->xh", sliding_window_view(inverses, len(values)), halves)
+    return _join_halves(sums) * factors[:, None] % _PRIME
+
+
+@lru_cache(maxsize=4)
+def _compute_extrapolation_tables(threshold: int, last_point: int) -> list[NDArray[np.int64]]:
+    """Return the weights, the inverses of 1 to `last_point`, and x! / (x - t)! for each x."""
+    points = range(1, last_point + 1)
+    inverses = [pow(point, -1, _PRIME) for point in points]
+    factorials = list(accumulate(points, _multiply_elements, initial=1))
+    inverse_factorials = list(accumulate(inverses, _multiply_elements, initial=1))
+    degree = threshold - 1
+    weights = [
+        (-1) ** (degree - index) * inverse_factorials[index] * inverse_factorials[degree - index]
+        for index in range(threshold)
+    ]
+    factors = [factorials[x] * inverse_factorials[x - threshold] for x in points[degree:]]
+    return [np.array(table, np.int64) % _PRIME for table in (weights, inverses, factors)]
+
+
+def _multiply_elements(first: int, second: int) -> int:
+    return first * second % _PRIME
 
 
 def _compute_lagrange_weights(points: NDArray[np.int64]) -> NDArray[np.int64]:
