@@ -1,4 +1,5 @@
 import asyncio
+import select
 import socket
 
 import pytest
@@ -14,15 +15,20 @@ def test_disconnected_site_sends_no_data_and_a_fin_only_if_not_silent(is_silent)
         endpoint = sockets.create_socket((socket.AF_INET, socket.SOCK_STREAM, 0))
         endpoint.connect(address)
         transport, _ = await loop.create_connection(asyncio.Protocol, sock=endpoint)
+        peer = server.accept()[0]
+        if not is_silent:
+            peer.sendall(b"unread")  # Closing a socket with unread bytes would send a reset.
+            select.select([endpoint], [], [], 30)
         sockets.drop_connections(is_silent=is_silent)
         assert transport.is_closing()
         await asyncio.sleep(0.05)
+        return peer
 
     loop = TrackingLoop()
     with socket.create_server(("127.0.0.1", 0)) as server:
-        loop.run_until_complete(connect_and_drop(server.getsockname()))
+        peer = loop.run_until_complete(connect_and_drop(server.getsockname()))
         loop.close()
-        with server.accept()[0] as peer:
+        with peer:
             if is_silent:
                 peer.settimeout(0.3)
                 with pytest.raises(TimeoutError):

@@ -25,10 +25,10 @@ _HOSTS_PER_PROXY = 3
 
 
 def count_site_hosts(scenario: Scenario, sample_size: int) -> int:
-    """Leave a quarter of the cores to the coordinators; small scenarios need few processes."""
+    """A process can use about one core; small scenarios need few processes."""
     site_count = scenario.federation.sites
     demand = max(site_count / 100, sample_size / 16, sample_size * scenario.model.parameters / 4e7)
-    host_count = min(math.ceil(demand), math.ceil(count_cores() * 3 / 4), site_count)
+    host_count = min(math.ceil(demand), count_cores(), site_count)
     return max(host_count, math.ceil(site_count / _MAX_SITES_PER_PROCESS))
 
 

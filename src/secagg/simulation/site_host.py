@@ -27,6 +27,7 @@ from secagg.simulation.channel import (
     SitesConnected,
     StartSites,
 )
+from secagg.simulation.loop_executor import LoopExecutor
 from secagg.simulation.population import Population, format_site_id
 from secagg.simulation.shaping_proxy import format_proxy_url
 from secagg.simulation.shared_models import SharedModels, SimulatedModelCache
@@ -63,6 +64,7 @@ class SiteHost:
         self.ended_attempt = 0
         # A real site's protocol steps never wait for another site's training.
         self._training_pool = ThreadPoolExecutor(2)
+        self._protocol_executor = LoopExecutor()
 
     async def run_sites(self) -> None:
         """Return at `StopSites`, with the sites still running; the runner kills the process."""
@@ -153,6 +155,7 @@ class SiteHost:
             proxy=format_proxy_url(proxy_ports[link_index], site) if proxy_ports else None,
             socket_factory=probe.sockets.create_socket,
             verification_cache=self._verification_cache,
+            executor=self._protocol_executor,
         )
         # Unsampled sites verify no version, so a few are told to read the last one.
         is_reader = site in self._task.site_indexes[:_FINAL_READER_COUNT]

@@ -1,6 +1,7 @@
 """Tracking of a simulated site's sockets, so that it can vanish without sending a goodbye."""
 
 import asyncio
+import contextlib
 import socket
 import weakref
 from typing import Any
@@ -9,6 +10,8 @@ import uvloop
 
 from secagg.simulation.scenario import Link
 from secagg.simulation.shaping_proxy import limit_send_buffer
+
+_MAX_DISCARDED_BYTES = 2**16
 
 
 class _TrackedSocket(socket.socket):
@@ -23,6 +26,13 @@ class TrackingLoop(uvloop.Loop):
         if isinstance(endpoint := options.get("sock"), _TrackedSocket):
             endpoint.transport = connection[0]
         return connection
+
+
+def _send_fin(endpoint: socket.socket) -> None:
+    """Unread bytes would turn the FIN into a reset. A site with its own process has read them."""
+    with contextlib.suppress(OSError):
+        endpoint.shutdown(socket.SHUT_WR)
+        endpoint.recv(_MAX_DISCARDED_BYTES, socket.MSG_DONTWAIT)
 
 
 class SiteSockets:
@@ -49,6 +59,8 @@ class SiteSockets:
         for endpoint in list(self._sockets):
             if is_silent and endpoint.fileno() >= 0:
                 self._duplicates.append(endpoint.dup())
+            elif endpoint.transport:
+                _send_fin(endpoint)
             if endpoint.transport:
                 endpoint.transport.abort()
 

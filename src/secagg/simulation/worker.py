@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import os
 import socket
 import sys
@@ -72,5 +73,7 @@ async def _run_worker(descriptor: int) -> None:
 
 if __name__ == "__main__":
     configure_logging()
+    gc.freeze()
+    gc.set_threshold(20_000)  # A full collection traverses the objects of every site.
     TrackingLoop().run_until_complete(_run_worker(int(sys.argv[1])))
     os._exit(0)  # Thousands of sites need no orderly shutdown.

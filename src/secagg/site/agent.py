@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import logging
+from concurrent.futures import Executor
 
 from secagg.concurrency import run_until_first_returns, wait_until_cancelled
 from secagg.configuration import ClientDirectory
@@ -25,6 +26,8 @@ from secagg.transport.errors import RequestError
 
 logger = logging.getLogger(__name__)
 
+_CERTIFICATE_POLL_SECONDS = 30.0
+
 
 class SiteAgent:
     def __init__(
@@ -37,7 +40,10 @@ class SiteAgent:
         proxy: str | None = None,
         socket_factory: SocketFactory | None = None,
         verification_cache: VerificationCache | None = None,
+        executor: Executor | None = None,
     ) -> None:
+        """`executor` runs the signature checks and key agreements; the default is the loop's."""
+        self._executor = executor
         self._directory, self._produce_update, self._models = directory, produce_update, models
         self._observer = observer or SiteObserver()
         self._proxy, self._socket_factory = proxy, socket_factory
@@ -53,7 +59,9 @@ class SiteAgent:
                 await run_until_first_returns(
                     self._connection.run(),
                     self._runs.run(),
-                    reload_certificates_forever(self._directory, [client.ssl_context]),
+                    reload_certificates_forever(
+                        self._directory, [client.ssl_context], _CERTIFICATE_POLL_SECONDS
+                    ),
                     self._uplink.probe_when_sampled(),
                     self._follow_head(guard, until_version),
                 )
@@ -72,6 +80,7 @@ class SiteAgent:
             guard,
             self._verification_cache,
             observer,
+            self._executor,
         )
         self._downloader = Downloader(
             connection, models, observer, lambda: self._runs.is_model_needed
@@ -81,7 +90,14 @@ class SiteAgent:
             config.name, connection, self._downloader, models, self._produce_update
         )
         self._runs = RunHandler(
-            directory, connection, guard, self._versions, updates, self._uplink, observer
+            directory,
+            connection,
+            guard,
+            self._versions,
+            updates,
+            self._uplink,
+            observer,
+            self._executor,
         )
 
     def _build_report(self) -> Report:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from concurrent.futures import Executor
 from dataclasses import dataclass
 from typing import NoReturn
 
@@ -66,7 +67,9 @@ class RunHandler:
         updates: UpdateSource,
         uplink: UplinkEstimator,
         observer: SiteObserver,
+        executor: Executor | None,
     ) -> None:
+        self._executor = executor
         self._config, self._identity_key = directory.config, load_identity_key(directory)
         self._audit_log = AuditLog(directory.data_directory / "audit.jsonl")
         self._connection, self._guard, self._versions = connection, guard, versions
@@ -137,27 +140,27 @@ class RunHandler:
         if run is None:
             # The keys lived only in memory, so a restarted site withdraws from the run.
             return Withdrawal(digest, WithdrawalReason.RESTARTED)
-        participant = run.participant
+        participant, run_in_executor = run.participant, asyncio.get_running_loop().run_in_executor
         match request:
             case KeysRequest():
                 return participant.answer_keys()
             case SharesRequest():
-                answer = await asyncio.to_thread(participant.answer_shares, request)
+                answer = await run_in_executor(self._executor, participant.answer_shares, request)
                 await self._wait_for_upload_rate(run)
                 return answer
             case UploadRequest():
-                await asyncio.to_thread(participant.accept_upload_request, request)
+                await run_in_executor(self._executor, participant.accept_upload_request, request)
                 run.upload_task = run.upload_task or asyncio.create_task(self._upload(run, request))
                 return run.withdrawal
             case MemberKeys():
-                await asyncio.to_thread(participant.accept_member_keys, request)
+                await run_in_executor(self._executor, participant.accept_member_keys, request)
                 return None
             case ConfirmRequest():
                 confirmation = participant.answer_confirm(request)
                 await self._store_statement(run, request)
                 return confirmation
             case RevealRequest():
-                reveal = await asyncio.to_thread(participant.answer_reveal, request)
+                reveal = await run_in_executor(self._executor, participant.answer_reveal, request)
                 await self._store_statement(run, request)
                 if not run.has_revealed:
                     await self._audit_log.record(

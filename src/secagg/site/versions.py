@@ -1,6 +1,7 @@
 """Verified rosters and manifests. A site believes a version only after checking its certificate."""
 
 import asyncio
+from concurrent.futures import Executor
 from pathlib import Path
 
 from secagg.configuration import ClientConfig
@@ -28,7 +29,9 @@ class VersionTracker:
         guard: Guard,
         cache: VerificationCache,
         observer: SiteObserver,
+        executor: Executor | None = None,
     ) -> None:
+        self._executor = executor
         self.verify: SignatureVerifier = cache.get_verifier()
         self._config, self._roster_path, self._connection = config, roster_path, connection
         self._guard, self._cache, self._observer = guard, cache, observer
@@ -116,6 +119,12 @@ class VersionTracker:
         roster = await self.get_roster(get_roster_digest(evidence))
         if roster.federation_id != self._config.federation_id:
             raise ProtocolError(f"version {manifest.version} belongs to another federation")
-        await asyncio.to_thread(
-            verify_evidence, manifest, evidence, roster, self._config.authority_key, self.verify
+        await asyncio.get_running_loop().run_in_executor(
+            self._executor,
+            verify_evidence,
+            manifest,
+            evidence,
+            roster,
+            self._config.authority_key,
+            self.verify,
         )
