@@ -1,5 +1,6 @@
 """Reads of published versions, rosters and attempt records, through any replica's store."""
 
+import asyncio
 from collections.abc import AsyncIterator
 
 from secagg.coordinator.follower import Follower
@@ -21,7 +22,7 @@ class Catalog:
     def __init__(self, peers: Peers, follower: Follower) -> None:
         self._peers, self._follower = peers, follower
         self._page_end = 0
-        self._pages_by_start: dict[int, list[bytes]] = {}
+        self._reads_by_start: dict[int, asyncio.Task[list[bytes]]] = {}
 
     async def list_records(self, start_key: str, end_key: str, limit: int) -> list[bytes]:
         """Ask further replicas only while the answer is empty or missing."""
@@ -58,11 +59,17 @@ class Catalog:
             return await self.list_records(*keys, limit)
         # After a publication, every sampled site asks for one of a few pages that end at the head.
         if self._page_end != start + limit:
-            self._page_end, self._pages_by_start = start + limit, {}
-        pages = self._pages_by_start
-        if len(page := pages.get(start, [])) < limit:
-            page = pages[start] = await self.list_records(*keys, limit)
-        return page
+            self._page_end, self._reads_by_start = start + limit, {}
+        reads = self._reads_by_start
+        if (read := reads.get(start)) is None:
+
+            def discard_if_incomplete(task: asyncio.Task[list[bytes]]) -> None:
+                if task.cancelled() or task.exception() or len(task.result()) < limit:
+                    del reads[start]
+
+            read = reads[start] = asyncio.create_task(self.list_records(*keys, limit))
+            read.add_done_callback(discard_if_incomplete)
+        return await asyncio.shield(read)
 
     async def iterate_manifest_pages(self, start: int, last: int) -> AsyncIterator[list[Manifest]]:
         while start <= last:
