@@ -3,6 +3,7 @@
 import asyncio
 import socket
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from aiohttp import web
@@ -49,6 +50,7 @@ async def get_departure(federation, data):
     follower = SimpleNamespace(
         is_ready=True,
         view=None,
+        wait_for_first_leader=AsyncMock(),
         send_event=lambda event, **_: event.departure and departure.set_result(event.departure),
     )
     admission = Admission(follower)

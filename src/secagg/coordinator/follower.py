@@ -42,6 +42,7 @@ from secagg.transport.websocket import Watchdog
 logger = logging.getLogger(__name__)
 
 _RECONNECT_SECONDS = 0.1
+_START_UP_SECONDS = 15.0
 
 
 @dataclass(eq=False)
@@ -66,7 +67,7 @@ class Follower:
         self._peers, self._blobs = peers, blobs
         self._hello = Hello(peers.config.address, is_worker)
         self._leader_link: _Link | None = None
-        self._leader_lost_at = float("-inf")
+        self._started_at, self._leader_lost_at = time.monotonic(), float("-inf")
         self._followed_epochs: dict[str, int] = {}
         """`LeaderUpdate.followed_epoch` of each other replica whose link is alive."""
         self._majority_size = len(peers.config.replicas) // 2 + 1
@@ -91,6 +92,11 @@ class Follower:
             return False
         grace_seconds = max(2.0, self.view.state.current_settings.silence_seconds / 2)
         return self.has_leader or time.monotonic() < self._leader_lost_at + grace_seconds
+
+    async def wait_for_first_leader(self) -> None:
+        """Delay a site during start-up: each refusal would cost another TLS handshake."""
+        if (timeout_seconds := self._started_at + _START_UP_SECONDS - time.monotonic()) > 0:
+            await self.changed.wait_until(lambda: self.epoch and self.view, timeout_seconds)
 
     def get_loaded_state(self) -> ClusterState:
         """Return the state of `view`, whose blobs are loaded."""

@@ -77,6 +77,7 @@ class SessionHub:
         return web.Response()
 
     async def handle_session(self, request: web.Request) -> web.StreamResponse:
+        await self._follower.wait_for_first_leader()
         await self.confirm_readiness(request)
         index = self._admission.get_site_index(request)
         # `autoclose` would replace the site's close code with 1006 if the reply cannot be sent.

@@ -38,6 +38,7 @@ _MAX_NODE_MESSAGE_BYTES = 16 * 2**20
 _RETRANSMISSION_SECONDS = 2.0
 """Three lost copies of one segment delay a reply by less than this."""
 _FIRST_HEDGE_SECONDS = 0.5
+_RESTART_TIMEOUT_FACTOR = 3
 _MAX_REQUEST_FAILURES = 3
 _MAX_QUEUED_REQUESTS = 64
 _UNACKNOWLEDGED_DATA_MILLISECONDS = 45_000
@@ -81,6 +82,8 @@ class Connection:
         self._announced_endpoints: tuple[Endpoint, ...] = ()
         self._websocket: aiohttp.ClientWebSocketResponse | None = None
         self._move_count = 0
+        self._unhedged_attempt_count = 0
+        """Consecutive connection attempts that failed before their first hedge."""
         self._suspected_at: dict[str, float] = {}
         self._absent_names: list[str] = []
         self._is_reply_due = False
@@ -193,7 +196,8 @@ class Connection:
             if remainder == 0:
                 if cycle_count >= 4 and cycle_count.bit_count() == 1:
                     logger.warning("no node is reachable; still trying. Last error: %s", cause)
-                delay_seconds = min(0.1 * 2 ** min(cycle_count, 10), self._reply_seconds, 3.0)
+                # Idle sites have a longer heartbeat interval, so sampled sites reconnect first.
+                delay_seconds = min(0.1 * 2 ** min(cycle_count, 7), self.heartbeat_seconds)
                 await asyncio.sleep(delay_seconds * random.uniform(0.5, 1.0))
 
     async def _connect(self) -> aiohttp.ClientWebSocketResponse:
@@ -202,6 +206,12 @@ class Connection:
         others = [item for item in self._list_nodes_by_suspicion() if item.name != first.name]
         hedge_seconds = self._reply_seconds if self.status else _FIRST_HEDGE_SECONDS
         timeout_seconds = max(5.0, 3 * self._reply_seconds) if self.status else 15.0
+        if self._unhedged_attempt_count >= len(self._endpoints):
+            # Every node refused promptly, so all sites will return at once. Hedging against the
+            # resulting queue would multiply it.
+            hedge_seconds *= _RESTART_TIMEOUT_FACTOR
+            timeout_seconds *= _RESTART_TIMEOUT_FACTOR
+        self._unhedged_attempt_count += 1
         sessions: list[tuple[Endpoint, aiohttp.ClientWebSocketResponse]] = []
 
         async def open_session(endpoint: Endpoint) -> None:
@@ -216,6 +226,7 @@ class Connection:
         async def open_later(endpoint: Endpoint, delay_seconds: float) -> None:
             while True:
                 await sleep_excluding_stalls(delay_seconds)
+                self._unhedged_attempt_count = 0
                 with contextlib.suppress(UnavailableError, RequestError):
                     return await open_session(endpoint)
 
@@ -231,6 +242,7 @@ class Connection:
                 raise_on_timeout(),
             )
             endpoint, websocket = sessions.pop(0)
+            self._unhedged_attempt_count = 0
         finally:
             for _, unused_websocket in sessions:
                 await _close_websocket(unused_websocket, aiohttp.WSCloseCode.OK)
