@@ -33,6 +33,8 @@ from secagg.simulation.scenario import FaultPhase, Scenario
 from secagg.simulation.site_fleet import SiteFleet
 
 _POLL_SECONDS = 0.2
+_MAX_POLLED_SITES_PER_SECOND = 3000
+"""A status request makes the leader classify every sampled site."""
 _START_TIMEOUT_SECONDS = 120.0
 _RECOVERY_TIMEOUT_SECONDS = 60.0
 _OUTAGE_OBSERVATION_SECONDS = 5.0
@@ -151,6 +153,8 @@ class Director:
         scenario, round_seconds = self._scenario, self._federation.settings.round_seconds
         longest_fault = max((fault.duration_seconds or 0 for fault in scenario.faults), default=0)
         stall_seconds = 2 * round_seconds + longest_fault + _RECOVERY_TIMEOUT_SECONDS
+        sample_size = self._federation.policy.sample_size
+        poll_seconds = max(_POLL_SECONDS, sample_size / _MAX_POLLED_SITES_PER_SECOND)
         reason = None
         while (
             self._head_version < scenario.versions and self._last_attempt < scenario.attempt_limit
@@ -165,7 +169,7 @@ class Director:
                 message = f"no attempt ended for {stall_seconds:.0f} s; last status: {reason}"
                 self._record_event(events.RunFailed(message))
                 return
-            await asyncio.sleep(_POLL_SECONDS)
+            await asyncio.sleep(poll_seconds)
             try:
                 reason = await self._poll_status()
             except UnavailableError as error:
