@@ -1,0 +1,87 @@
+# The control plane at 600 and 6,000 sites
+
+Machine A is that of `docs/performance.md`. "VM" is an 8-core AMD EPYC virtual machine whose speed
+varied by up to 60% between runs, so small differences there are not significant.
+
+## Problem
+
+- `scale-6000` changed its leader twice without a fault, both times at the end of the shares phase.
+- Its 24,000 sites took 68 s to connect. With 4,800 sites on 4 loaded cores, they had not all
+  connected after 290 s, and TLS handshakes were 65% of the workers' profile.
+- `peer-600x100k` took 16.6 s a round on 8 cores, with 0.13 s of CPU for each site.
+
+| Machine A | Before | After, one run |
+| --- | --- | --- |
+| `peer-600x100k`: round; site CPU | 16.6 s; 0.13 s | 10.3 and 10.9 s; 0.089 s |
+| 24,000 sites connect | 68 s | 25 s |
+| 6,000 sites: version 1; version 2 | 252 s; 150 s | 185 s; 139 s |
+| Leader changes without a fault | 2 in version 1 | 0 in three versions |
+| A round with all replicas killed at half of the upload | not completed | 143 s, 5,400 of 5,400 live sites |
+
+The 6,000-site runs had a profiler attached and a time limit. The limit ended the second one during
+the oracle's comparison, so only the protocol's checksums verified its three versions.
+
+## The leader changes
+
+The guess was a slow planning loop or missed etcd heartbeats. The leader's loop was mostly idle.
+Closing the shares phase made four copies of a 233 MB table on that loop, and followers allow 2.5 s
+of silence. The table is now written once, in blocks, and from 1,000 sites on in a thread.
+
+## Mass reconnection
+
+A site hedged its connection to the other nodes after 0.5 or 3 s, and every refusal by a node without
+a leader cost a full handshake. Both multiply the load when all nodes are merely busy. The table counts
+connections accepted after a restart of all replicas, with 1,500 of 6,000 sites on four VMs. Each site
+needs one, and each unfinished upload another.
+
+| Changes, cumulative | Connections |
+| --- | --- |
+| Timeouts exclude the site's own stalls | 21,850; 13,823 |
+| Idle sites retry at their longer heartbeat interval | 24,670: no gain by itself |
+| A starting worker holds a session request for up to 15 s, until it has a leader | 18,529; 11,555 |
+| Hedges and timeouts are 3 times longer after every node has refused promptly | 10,258; 9,840; 7,781 |
+
+The first change was expected to be the whole fix. Removing it from a later build changed little:
+160 and 187 coordinator core-seconds without it, 166 with it. At 24,000 sites the restart took about
+37,000 connections and 20 s. A cold start still takes three connections for each site, because of the
+first hedge at 0.5 s.
+
+## A site's CPU
+
+At 600 sites, a site verifies about 460 signatures and makes 510 key agreements. On the VM they cost
+72 and 45 µs, so the floor is 56 ms; the two libraries were half of all busy samples after the changes.
+libsodium's X25519 was no faster than OpenSSL's (38 against 33 µs), and constructing a public key
+object costs 2 to 3 µs, so both stay.
+
+| Change | Without | With | Measure |
+| --- | --- | --- | --- |
+| BLAKE3 `derive_key` replaces HKDF-SHA256 | 5.9 µs | 2.0 µs | One key, VM |
+| t - 1 random shares, and the others by extrapolation | 0.81 ms | 0.20 ms | 143 of 229 shares, VM |
+| | 11.4 ms | 2.0 ms | 600 of 1,000 shares, VM |
+| Workers cache the newest page of manifests | 25.3, 22.1 s | 9.1, 12.6 s | Coordinator CPU of version 2; the VM was also faster in the runs with the cache |
+
+The first manifest cache did not share a read among concurrent requests, and left that CPU at 21 to 28 s.
+
+Three changes affect only the simulator, and so the comparison with Flower but no deployment:
+
+| Change | Round without, s | With, s |
+| --- | --- | --- |
+| One site process for each core, not for three quarters of them | 14.0 to 14.2 | 11.8 to 13.1 |
+| Protocol steps run between loop iterations, not in threads that contend for the GIL | 13.5 to 15.6 | 13.2 to 14.0 |
+| A killed site sends a FIN even if a status is unread | 19.6 to 20.8, or 30 to 31 | no reset in 720 kills |
+
+A reset made the leader wait for 15 s. It is rare for a site with its own process, which reads a
+status at once. Only draining the socket was not enough, because a status could arrive before the close.
+
+Sites also poll their certificate every 30 s instead of 2 s, which was 9% of their event loops at
+24,000 sites, and the simulator polls a large sample's status less often. Neither was timed alone.
+
+## What remains
+
+- The leader waits a quarter of the round's age for killed sites: a fifth of `peer-600x100k`.
+- At 6,000 sites the upload phase takes 93 s, with 40% or more of the cores idle and a long tail.
+  The transfer queue of each worker is the suspected limit.
+- The committee grows from 255 to 647 and the degree from 108 to 186, so shares and unmasking grow
+  25 and about 16 times. Heartbeats cost the product of the sites and the round's length.
+- Periodic garbage collection was 3% of the workers' profile, and 1.8% when limited to 0.3% of a
+  process's time. The run above had that limit. It was dropped because it delays the release of memory.
