@@ -68,7 +68,7 @@ Three changes affect only the simulator, and so the comparison with Flower but n
 | --- | --- | --- |
 | One site process for each core, not for three quarters of them | 14.0 to 14.2 | 11.8 to 13.1 |
 | Protocol steps run between loop iterations, not in threads that contend for the GIL | 13.5 to 15.6 | 13.2 to 14.0 |
-| A killed site sends a FIN even if a status is unread | 19.6 to 20.8, or 30 to 31 | no reset in 720 kills |
+| A killed site sends a FIN even if a status is unread | 10 more in 4 of 9 rounds | No reset in 12 rounds |
 
 A reset made the leader wait for 15 s. It is rare for a site with its own process, which reads a
 status at once. Only draining the socket was not enough, because a status could arrive before the close.
