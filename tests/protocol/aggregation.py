@@ -98,7 +98,7 @@ class Aggregation:
     def sum_uploads(self, upload_format):
         total = PartialSum(upload_format)
         for position in self.survivors:
-            total.add_uploads({position: read_upload(self.create_upload(upload_format, position))})
+            total.add_upload(position, read_upload(self.create_upload(upload_format, position)))
         return total
 
     def remove_masks(self, upload_format, total, positions):

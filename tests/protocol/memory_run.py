@@ -92,7 +92,8 @@ def store_blob(blobs, attempt, data):
 
 def create_checkpoint(run, blobs, uploads, source="node", sequence_number=1):
     total, positions = PartialSum(run.upload_format), sorted(uploads)
-    total.add_uploads(uploads)
+    for position, upload in uploads.items():
+        total.add_upload(position, upload)
     bundles = [run.upload_format.split_upload(item, uploads[item])[2] for item in positions]
     members, attempt = pack_positions(positions, run.context.size), run.attempt.number
     table = store_blob(blobs, attempt, encode_share_table(bundles))

@@ -254,7 +254,7 @@ def test_wrong_sum_aborts(fault):
 
     def count_twice(upload_format, total):
         extra = PartialSum(upload_format)
-        extra.add_uploads({0: read_upload(aggregation.create_upload(upload_format, 0))})
+        extra.add_upload(0, read_upload(aggregation.create_upload(upload_format, 0)))
         if fault == "vector_counted_twice":
             aggregation.remove_masks(upload_format, extra, [0])
             extra.data[extra.words.nbytes :] = bytes(upload_format.trailer.size)
@@ -331,8 +331,9 @@ def test_subtracting_upload_restores_partial_sum():
     uploads = {item: read_upload(aggregation.create_upload(upload_format, item)) for item in (0, 1)}
     total, expected = PartialSum(upload_format), PartialSum(upload_format)
 
-    total.add_uploads(uploads)
-    total.add_uploads({1: uploads[1]}, subtract=True)
+    total.add_upload(0, uploads[0])
+    total.add_upload(1, uploads[1])
+    total.add_upload(1, uploads[1], subtract=True)
 
-    expected.add_uploads({0: uploads[0]})
+    expected.add_upload(0, uploads[0])
     assert total.data == expected.data

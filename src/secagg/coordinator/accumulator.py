@@ -156,7 +156,7 @@ class _RunningSum:
         bundles = {}
         for position in positions:
             upload = map_file(self._services.staging.get_upload(self.run, position).complete_path)
-            self._sum.add_uploads({position: upload}, subtract=subtract)
+            self._sum.add_upload(position, upload, subtract=subtract)
             bundles[position] = bytes(self._format.split_upload(position, upload)[2])
         return bundles
 

@@ -85,8 +85,8 @@ class Publication:
         parts = await retry_until_available(
             lambda: asyncio.gather(*map(self._services.blobs.load_despite_disk_errors, blobs)), 0.1
         )
-        total = PartialSum(run.upload_format, self._services.compute_pool.map)
-        await asyncio.to_thread(total.add_partial_sums, parts)
+        total = PartialSum(run.upload_format)
+        await asyncio.to_thread(total.add_partial_sums, parts, self._services.compute_pool.map)
         return total
 
     async def _enter_step(self, run: RunView, step: str) -> None:

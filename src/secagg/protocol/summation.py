@@ -1,6 +1,6 @@
 """The running sum of masked uploads."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import numpy as np
@@ -18,8 +18,8 @@ BLOCK_WORDS = 2**18
 class PartialSum:
     """`data` is the stored form: the vector as 32-bit words, then the trailer."""
 
-    def __init__(self, upload_format: UploadFormat, map_blocks: BlockMapper = map) -> None:
-        self._format, self._map_blocks = upload_format, map_blocks
+    def __init__(self, upload_format: UploadFormat) -> None:
+        self._format = upload_format
         self._vector_size = 4 * upload_format.word_count
         array = np.zeros(self._vector_size + upload_format.trailer.size, dtype=np.uint8)
         self.data = array.data
@@ -29,19 +29,17 @@ class PartialSum:
     def trailer(self) -> int:
         return int.from_bytes(self.data[self._vector_size :], "little")
 
-    def add_uploads(self, uploads: Mapping[int, memoryview], *, subtract: bool = False) -> None:
-        """Add or subtract complete uploads, given by position.
+    def add_upload(self, position: int, upload: memoryview, *, subtract: bool = False) -> None:
+        """One thread adds faster than any link delivers, in a third of a thread pool's CPU time."""
+        vector, trailer, _ = self._format.split_upload(position, upload)
+        width = self._format.get_width(position)
+        shift = self._format.encoding.dropped_bits[position]
+        add_packed(self.words, vector, width, shift, subtract=subtract)
+        self._add_trailer(trailer, -1 if subtract else 1)
 
-        One thread outruns any link, and takes a third of the CPU time that `map_blocks` would.
-        """
-        for position, upload in uploads.items():
-            vector, trailer, _ = self._format.split_upload(position, upload)
-            width = self._format.get_width(position)
-            shift = self._format.encoding.dropped_bits[position]
-            add_packed(self.words, vector, width, shift, subtract=subtract)
-            self._add_trailer(trailer, -1 if subtract else 1)
-
-    def add_partial_sums(self, partial_sums: Iterable[memoryview]) -> None:
+    def add_partial_sums(
+        self, partial_sums: Iterable[memoryview], map_blocks: BlockMapper = map
+    ) -> None:
         parts = list(partial_sums)
 
         def add_block(block: tuple[int, int]) -> None:
@@ -49,7 +47,7 @@ class PartialSum:
             for data in parts:
                 add_packed(self.words[start:stop], data[4 * start : 4 * stop], 32, 0)
 
-        list(self._map_blocks(add_block, split_range(len(self.words), BLOCK_WORDS)))
+        list(map_blocks(add_block, split_range(len(self.words), BLOCK_WORDS)))
         for data in parts:
             self._add_trailer(data[self._vector_size :], 1)
 
