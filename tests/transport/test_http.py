@@ -10,7 +10,8 @@ import uvloop
 from aiohttp import web
 
 from secagg.concurrency import run_until_first_returns
-from secagg.coordinator.http import iterate_body, read_body, send_bytes, serve_forever
+from secagg.coordinator.http import read_body, send_bytes, serve_forever
+from secagg.coordinator.request_body import iterate_body
 from secagg.errors import UnavailableError
 from secagg.identity.server_tls import ServerCredentials
 from secagg.identity.tls import create_client_context

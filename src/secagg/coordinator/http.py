@@ -2,20 +2,20 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncGenerator, Callable, Iterable
+from collections.abc import Callable, Iterable
 from typing import Any, NoReturn, cast
 
 import aiohttp
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
+from secagg.coordinator.request_body import close_after_bypass
 from secagg.errors import ConfigurationError, SecaggError, UnavailableError
 from secagg.identity.server_tls import ServerCredentials
 from secagg.protocol.wire import DIGEST_BYTES, BytesLike, encode
 from secagg.transport.client import CHUNK_BYTES, iterate_chunks, read_limited
 from secagg.transport.errors import HTTP_STATUS_BY_CODE, ErrorCode, RequestError
-from secagg.transport.tls_records import allocate_buffer
-from secagg.transport.tls_server import TlsTransport, accept_forever, create_listener
+from secagg.transport.tls_server import accept_forever, create_listener
 
 logger = logging.getLogger(__name__)
 
@@ -29,18 +29,6 @@ HANDLER_OPTIONS: dict[str, Any] = {
 _BODY_TIMEOUT_SECONDS = 60.0
 _RESPONSE_CHUNK_BYTES = 2**20
 """The server's transport does not copy a chunk, so a large one only saves calls."""
-_MIN_BYPASSED_BYTES = 2**20
-"""A bypass costs the client a new connection, which a smaller body would not repay."""
-_BODY_CHUNK_BYTES = 2**19
-_BODY_CHUNK_SECONDS = 0.25
-_IS_PARSER_BYPASSED = web.RequestKey("is_parser_bypassed", bool)
-
-
-async def _close_after_bypass(request: web.Request, response: web.StreamResponse) -> None:
-    """aiohttp's parser still expects the bypassed bytes, so it cannot find the next request."""
-    if request.get(_IS_PARSER_BYPASSED):
-        response.force_close()
-        response.headers["Connection"] = "close"
 
 
 @web.middleware
@@ -73,7 +61,7 @@ async def serve_forever(
     """All workers of a node listen on the same ports."""
     application = web.Application(middlewares=[_render_errors, *middlewares])
     application.add_routes(routes)
-    application.on_response_prepare.append(_close_after_bypass)
+    application.on_response_prepare.append(close_after_bypass)
     runner = web.AppRunner(application, handler_cancellation=True, **HANDLER_OPTIONS)
     await runner.setup()
     server = cast(web.Server, runner.server)  # It is None only before `setup`.
@@ -121,33 +109,6 @@ def get_content_length(request: web.Request, max_bytes: int) -> int:
 async def read_body(request: web.Request, max_bytes: int) -> bytes:
     async with asyncio.timeout(_BODY_TIMEOUT_SECONDS):
         return await read_limited(request.content, get_content_length(request, max_bytes))
-
-
-async def iterate_body(request: web.Request, offset: int = 0) -> AsyncGenerator[BytesLike, None]:
-    """Yield the body in chunks, each valid until the next. The caller must close the generator.
-
-    A large body bypasses aiohttp's parser and its copies. Its chunks end at multiples of
-    `_BODY_CHUNK_BYTES` in a file where it begins at `offset`, so the page cache uses large folios.
-    """
-    remaining_size, transport = request.content_length or 0, request.transport
-    if remaining_size < _MIN_BYPASSED_BYTES or not isinstance(transport, TlsTransport):
-        async for chunk in request.content.iter_any():
-            yield chunk
-        return
-    stop = offset + remaining_size
-    while chunk := request.content.read_nowait():
-        offset += len(chunk)
-        yield chunk
-    if offset == stop:
-        return
-    request[_IS_PARSER_BYPASSED] = True
-    buffer = allocate_buffer(_BODY_CHUNK_BYTES)
-    with transport.bypass_protocol():
-        while offset < stop:
-            size = min(stop - offset, _BODY_CHUNK_BYTES - offset % _BODY_CHUNK_BYTES)
-            if size := await transport.receive_into(buffer[:size], _BODY_CHUNK_SECONDS):
-                offset += size
-                yield buffer[:size]
 
 
 def create_response(document: object) -> web.Response:

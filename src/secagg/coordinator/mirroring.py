@@ -13,14 +13,9 @@ from aiohttp import web
 
 from secagg.concurrency import run_until_first_returns, wait_for_event
 from secagg.configuration import NodeAddress
-from secagg.coordinator.http import (
-    create_response,
-    get_content_length,
-    iterate_body,
-    parse_digest,
-    parse_integer,
-)
+from secagg.coordinator.http import create_response, get_content_length, parse_digest, parse_integer
 from secagg.coordinator.open_run import find_open_run, wait_for_open_run
+from secagg.coordinator.request_body import iterate_body
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.staging import StagedUpload
 from secagg.coordinator.upload_writer import UploadWriter

@@ -12,13 +12,13 @@ from secagg.coordinator.admission import Admission
 from secagg.coordinator.http import (
     create_response,
     get_content_length,
-    iterate_body,
     parse_digest,
     parse_integer,
     read_body,
 )
 from secagg.coordinator.mirroring import Mirroring
 from secagg.coordinator.open_run import find_open_run, wait_for_open_run
+from secagg.coordinator.request_body import iterate_body
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.staging import StagedUpload
 from secagg.coordinator.transfer_queue import TransferQueue, is_slow_transfer

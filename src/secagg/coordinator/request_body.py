@@ -1,0 +1,52 @@
+"""Streams a large request body from the TLS transport, without aiohttp's parser.
+
+A server whose handlers call `iterate_body` must run `close_after_bypass` before each response.
+"""
+
+from collections.abc import AsyncGenerator
+
+from aiohttp import web
+
+from secagg.protocol.wire import BytesLike
+from secagg.transport.tls_records import allocate_buffer
+from secagg.transport.tls_server import TlsTransport
+
+_MIN_BYPASSED_BYTES = 2**20
+"""A bypass costs the client a new connection, which a smaller body would not repay."""
+_BODY_CHUNK_BYTES = 2**19
+_BODY_CHUNK_SECONDS = 0.25
+_IS_PARSER_BYPASSED = web.RequestKey("is_parser_bypassed", bool)
+
+
+async def close_after_bypass(request: web.Request, response: web.StreamResponse) -> None:
+    """aiohttp's parser still expects the bypassed bytes, so it cannot find the next request."""
+    if request.get(_IS_PARSER_BYPASSED):
+        response.force_close()
+        response.headers["Connection"] = "close"
+
+
+async def iterate_body(request: web.Request, offset: int = 0) -> AsyncGenerator[BytesLike, None]:
+    """Yield the body in chunks, each valid until the next. The caller must close the generator.
+
+    A large body bypasses aiohttp's parser and its copies. Its chunks end at multiples of
+    `_BODY_CHUNK_BYTES` in a file where it begins at `offset`, so the page cache uses large folios.
+    """
+    remaining_size, transport = request.content_length or 0, request.transport
+    if remaining_size < _MIN_BYPASSED_BYTES or not isinstance(transport, TlsTransport):
+        async for chunk in request.content.iter_any():
+            yield chunk
+        return
+    stop = offset + remaining_size
+    while chunk := request.content.read_nowait():
+        offset += len(chunk)
+        yield chunk
+    if offset == stop:
+        return
+    request[_IS_PARSER_BYPASSED] = True
+    buffer = allocate_buffer(_BODY_CHUNK_BYTES)
+    with transport.bypass_protocol():
+        while offset < stop:
+            size = min(stop - offset, _BODY_CHUNK_BYTES - offset % _BODY_CHUNK_BYTES)
+            if size := await transport.receive_into(buffer[:size], _BODY_CHUNK_SECONDS):
+                offset += size
+                yield buffer[:size]
