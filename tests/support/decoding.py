@@ -16,7 +16,7 @@ def decode_version(upload_format, words, trailer, base, **options):
     decoder = plan_decoding(upload_format, trailer, base, **options)
     if isinstance(decoder, DecodingFailure):
         return decoder
-    blocks = [decoder.decode_block(words, index) for index in range(len(decoder.blocks))]
+    blocks = [decoder.decode_block(words, index) for index in range(len(decoder.block_ranges))]
     if isinstance(version := decoder.verify_blocks(blocks), DecodingFailure):
         return version
     return AssembledVersion(

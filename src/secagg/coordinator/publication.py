@@ -104,7 +104,7 @@ class Publication:
             return lambda leader, now: leader.request_more_reveals()
 
         await self._enter_step(run, "unmask")
-        total, trailer, seeds = await self._start_unmasking(run, secrets)
+        total, trailer, seeds = await self._unmask_trailer(run, secrets)
         await self._enter_step(run, "decode")
         survivor_positions = list_positions(run.committed)
         plan: Scales | VersionDecoder | DecodingFailure
@@ -127,7 +127,7 @@ class Publication:
             return _create_abort(run, plan)
         return await self._build_version(job, plan, total, seeds)
 
-    async def _start_unmasking(
+    async def _unmask_trailer(
         self, run: RunView, secrets: dict[int, bytes]
     ) -> tuple[PartialSum, int, MaskSeeds]:
         """Return the sum, its unmasked trailer, and the seeds still to apply to its vector."""
@@ -160,11 +160,11 @@ class Publication:
             BlobStream(attempt, header) for header in (decoder.model_header, decoder.delta_header)
         )
         blocks: list[DecodedBlock] = []
-        early_blocks: dict[int, DecodedBlock] = {}
+        out_of_order_blocks: dict[int, DecodedBlock] = {}
 
         def append_block(block_index: int, block: DecodedBlock) -> None:
-            early_blocks[block_index] = block
-            while (next_block := early_blocks.pop(len(blocks), None)) is not None:
+            out_of_order_blocks[block_index] = block
+            while (next_block := out_of_order_blocks.pop(len(blocks), None)) is not None:
                 blocks.append(next_block)
                 model.append_chunk(next_block.model_bytes)
                 delta.append_chunk(next_block.delta_bytes)

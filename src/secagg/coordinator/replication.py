@@ -116,9 +116,9 @@ class BlobReplicator:
             get_blob_path(blob.attempt, blob.digest),
             timeout_seconds=_STALL_SECONDS,
         ) as response:
-            await self.receive(blob.attempt, blob.digest, response.content)
+            await self.receive_blob(blob.attempt, blob.digest, response.content)
 
-    async def receive(
+    async def receive_blob(
         self, attempt: int, expected_digest: bytes | None, stream: aiohttp.StreamReader
     ) -> BlobRef:
         """Return only after the blob is durable on the local disk."""

@@ -29,6 +29,8 @@ _MIN_PIECE_WORDS = 2**13
 _MAX_PIECE_MASK_BYTES = 2**28
 """About 20 ms of one thread: the most by which the threads' finishing times should differ."""
 _WORDS_PER_REQUEST = 2**19
+_MAX_DELEGATED_PIECE_WORDS = _WORDS_PER_REQUEST // 16
+"""A peer divides each request into at least 16 pieces for its threads."""
 _REQUESTS_PER_NODE = 2
 _MIN_DISTRIBUTED_MASK_BYTES = 8 * 2**30
 _EXCHANGES_PER_REQUEST = 400
@@ -80,7 +82,8 @@ def list_unmasking_routes(services: NodeServices) -> list[web.RouteDef]:
             start, stop = piece
             add_masks(words[start:stop], job.start + start, job.seeds.added, job.seeds.subtracted)
 
-        pieces = split_range(len(words), min(_select_piece_words(job.seeds), 2**15))
+        piece_words = min(_select_piece_words(job.seeds), _MAX_DELEGATED_PIECE_WORDS)
+        pieces = split_range(len(words), piece_words)
         await asyncio.to_thread(list, services.compute_pool.map(expand_piece, pieces))
         return await send_bytes(request, words.view(np.uint8).data)
 
@@ -91,8 +94,13 @@ def list_unmasking_routes(services: NodeServices) -> list[web.RouteDef]:
     return [web.post("/v1/masks", send_masks), web.post("/v1/seeds", send_seeds)]
 
 
+def _count_exchanges(sites: Sequence[DroppedSite]) -> int:
+    return sum(len(site.neighbor_keys) for site in sites)
+
+
 def has_many_exchanges(sites: Sequence[DroppedSite]) -> bool:
-    return sum(len(site.neighbor_keys) for site in sites) >= 2 * _EXCHANGES_PER_REQUEST
+    """Whether the key exchanges of `sites` fill at least two requests to worker processes."""
+    return _count_exchanges(sites) >= 2 * _EXCHANGES_PER_REQUEST
 
 
 async def derive_pairwise_masks(
@@ -102,7 +110,7 @@ async def derive_pairwise_masks(
     nodes = services.peers.connected_nodes
     if not (nodes and has_many_exchanges(sites)):
         return [await asyncio.to_thread(_SeedRequest(run, trailer_size, sites).derive_masks)]
-    exchange_count = sum(len(site.neighbor_keys) for site in sites)
+    exchange_count = _count_exchanges(sites)
     request_count = min(exchange_count // _EXCHANGES_PER_REQUEST, _MAX_SEED_REQUEST_COUNT)
 
     async def derive_batch(node: NodeAddress, job: _SeedRequest) -> PairwiseMasks:

@@ -40,12 +40,12 @@ def list_blob_routes(blobs: BlobReplicator) -> list[web.RouteDef]:
         blob = BlobRef(attempt, digest, get_content_length(request, 2**62))
         # Holding the lock keeps the other processes from fetching what is already arriving.
         async with blobs.local.lock_blob(blob):
-            await blobs.receive(attempt, digest, request.content)
+            await blobs.receive_blob(attempt, digest, request.content)
         return web.Response()
 
     async def receive_stream(request: web.Request) -> web.Response:
         attempt = parse_integer(request, "attempt")
-        return create_response(await blobs.receive(attempt, None, request.content))
+        return create_response(await blobs.receive_blob(attempt, None, request.content))
 
     async def send_batch(request: web.Request) -> web.Response:
         batch = decode(await read_body(request, 2**20), list[BlobRef])

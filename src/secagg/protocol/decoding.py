@@ -116,15 +116,15 @@ class VersionDecoder:
         self._dropped_bits = [dropped_bits[position] for position in survivor_positions]
         self._bias = get_narrowing_bias(self._dropped_bits)
         self._result = base.allocate_successor()
-        self.blocks = split_range(base.parameter_count, BLOCK_VALUES)
+        self.block_ranges = split_range(base.parameter_count, BLOCK_VALUES)
         self.model_header = self._result.data[: base.header_bytes]
-        self.delta_header = encode_delta_header(rounding.delta_steps, len(self.blocks))
+        self.delta_header = encode_delta_header(rounding.delta_steps, len(self.block_ranges))
 
     def decode_block(self, words: NDArray[np.uint32], block_index: int) -> DecodedBlock:
         """`words` is the whole vector. Only the range of this block must be unmasked."""
         base, encoding, delta_steps = self._base, self._format.encoding, self._rounding.delta_steps
         sample_count = float(self._totals.sample_count)
-        start, stop = self.blocks[block_index]
+        start, stop = self.block_ranges[block_index]
         integers = _extend_sign(words[start:stop], encoding.modulus_bits)
         checksum = compute_checksum(integers, start, self._format.checksum_seed)
         for segment in base.iterate_segments(start, stop):
