@@ -18,17 +18,12 @@ from secagg.protocol.wire import create_blob_ref
 from secagg.storage.blobs import BlobStore
 from secagg.transport.client import HttpClient
 from tests.support.federations import create_small_federation
+from tests.support.polling import wait_until
 from tests.support.tls_servers import serve_tls
 
 ATTEMPT = 7
 HEADER, BODY = (np.random.default_rng(seed).bytes(3 * 2**20) for seed in range(2))
 EXPECTED_BLOB = create_blob_ref(ATTEMPT, HEADER + BODY)
-
-
-async def wait_until(condition):
-    async with asyncio.timeout(120):
-        while not condition():
-            await asyncio.sleep(0.01)
 
 
 def list_files(store):

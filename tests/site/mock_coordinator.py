@@ -22,22 +22,16 @@ from secagg.site.agent import SiteAgent
 from tests.protocol.membership_fixtures import Membership
 from tests.protocol.memory_run import MemoryCoordinator, create_update
 from tests.support.federations import create_small_federation
+from tests.support.polling import wait_until
 from tests.support.tls_servers import serve_tls
 
 OTHER_SITES = [1, 2, 3]
-TIMEOUT_SECONDS = 60
 _ANSWER_TYPES = {
     messages.KeysRequest: messages.KeysAnswer,
     messages.SharesRequest: messages.SharesAnswer,
     messages.ConfirmRequest: messages.Confirmation,
     messages.RevealRequest: messages.RevealAnswer,
 }
-
-
-async def wait_until(predicate):
-    async with asyncio.timeout(TIMEOUT_SECONDS):
-        while not predicate():
-            await asyncio.sleep(0.01)
 
 
 def _load_membership(federation, node):

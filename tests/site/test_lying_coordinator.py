@@ -25,7 +25,8 @@ from secagg.protocol.shares import CIPHERTEXT_BYTES, ShareTable
 from secagg.protocol.wire import decode, encode, pack_indexes, pack_positions
 from tests.protocol.membership_fixtures import derive_signing_key
 from tests.protocol.memory_run import MemoryCoordinator, compute_mean, store_blob
-from tests.site.mock_coordinator import OTHER_SITES, wait_until
+from tests.site.mock_coordinator import OTHER_SITES
+from tests.support.polling import wait_until
 
 
 def test_honest_round_counts_the_site(scenario):

@@ -12,8 +12,8 @@ from secagg.protocol.wire import encode
 from secagg.site.model_cache import DiskModelCache
 from secagg.site.versions import VersionTracker
 from secagg.transport.errors import HTTP_STATUS_BY_CODE, ErrorCode
-from tests.site.mock_coordinator import wait_until
 from tests.site.scenario import Scenario
+from tests.support.polling import wait_until
 
 
 def list_errors(caplog):

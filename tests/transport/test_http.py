@@ -18,6 +18,7 @@ from secagg.identity.tls import create_client_context
 from secagg.transport.client import CHUNK_BYTES, HttpClient
 from secagg.transport.errors import ErrorCode, RequestError
 from tests.support.federations import create_small_federation
+from tests.support.polling import wait_until
 from tests.support.tls_servers import reset_socket, wait_until_acknowledged
 
 TIMEOUT_SECONDS = 30
@@ -197,8 +198,7 @@ class BodyRecorder:
         return web.Response(body=b"received")
 
     async def wait_for_size(self, size):
-        while len(self.received) < size:
-            await asyncio.sleep(0.005)
+        await wait_until(lambda: len(self.received) >= size)
 
 
 def send_body_prefix(context, endpoint, size):

@@ -16,6 +16,7 @@ from secagg.identity.certificates import read_client_identity
 from secagg.identity.tls import create_client_context
 from secagg.transport import tls_server
 from tests.support.federations import create_small_federation
+from tests.support.polling import wait_until
 from tests.support.tls_servers import reset_socket, serve_tls, wait_until_acknowledged
 
 TIMEOUT_SECONDS = 30
@@ -75,11 +76,6 @@ class Harness:
         client, protocol = await self.connect()
         client.sendall(b"ping")
         await wait_until(lambda: protocol.received == b"ping")
-
-
-async def wait_until(condition):
-    while not condition():
-        await asyncio.sleep(0.005)
 
 
 def read_until_closed(client):
