@@ -76,7 +76,7 @@ async def get_departure(federation, data):
     ],
     ids=["moved", "stopped", "killed", "abandoned_handshake"],
 )
-def test_departure(tmp_path, data, expected):
+def test_departure_follows_from_the_last_frames(tmp_path, data, expected):
     federation = create_small_federation(tmp_path / "federation")
 
     assert asyncio.run(get_departure(federation, data)) is expected

@@ -41,6 +41,7 @@ def test_turn_depends_on_the_rates_of_running_transfers(monkeypatch, rates, expe
 def test_end_of_a_transfer_grants_a_turn_without_a_poll(monkeypatch):
     monkeypatch.setattr(transfer_queue, "time", type("Clock", (), {"monotonic": lambda: 0.0}))
     monkeypatch.setattr(transfer_queue, "_POLL_SECONDS", 3600)
+    monkeypatch.setattr(transfer_queue, "_MAX_WAIT_SECONDS", 120)
 
     async def wait_behind_three_transfers():
         queue = transfer_queue.TransferQueue()
