@@ -73,5 +73,6 @@ The identity key is also no longer an input of a key derivation.
 ## The audit log
 
 An fsync before all four releases would put two more on the path from the upload cutoff to
-publication. Only the upload releases the site's own data, so `AuditLog.sync_records` precedes that
-one, in a thread; it also covers every earlier line. A truncated last line used to corrupt the next record.
+publication. Only the upload releases the site's own data, so at first one fsync preceded only that
+release, in a thread; it also covered every earlier line. A truncated last line used to corrupt the next record.
+Finding 6 in `independent-promise-check.md` reversed this choice: every line is now fsynced before its release.
