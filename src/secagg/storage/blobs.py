@@ -65,6 +65,7 @@ class BlobWriter:
         descriptor, name = tempfile.mkstemp(TEMPORARY_SUFFIX, ".", self._directory)
         self._temporary_path = Path(name)
         self._file = open(descriptor, "wb")  # noqa: SIM115 - closed by __exit__
+        fcntl.flock(descriptor, fcntl.LOCK_EX)  # Protects the file from `prune_attempt`.
         self._hasher = blake3()
 
     def __enter__(self) -> Self:
@@ -218,14 +219,18 @@ class BlobStore:
             return
         kept_names = {digest.hex() for digest in kept_digests}
         for path in attempt_directory.glob("*"):
-            # A recent temporary file may be the repair of a kept blob.
+            # A temporary file with a live writer may be the repair of a kept blob.
             is_temporary = path.suffix == TEMPORARY_SUFFIX
-            if path.stem not in kept_names and not (is_temporary and _is_recent(path)):
+            if path.stem not in kept_names and not (is_temporary and _is_locked(path)):
                 path.unlink(missing_ok=True)
 
 
-def _is_recent(path: Path) -> bool:
+def _is_locked(path: Path) -> bool:
     try:
-        return time.time() - path.stat().st_mtime < 600
-    except FileNotFoundError:
+        with path.open("rb") as file:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except BlockingIOError:
         return True
+    except FileNotFoundError:
+        pass
+    return False
