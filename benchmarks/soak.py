@@ -8,7 +8,6 @@ The first replica is paused and partitioned but never killed, so that its proces
 import argparse
 import asyncio
 import contextlib
-import math
 import random
 import signal
 import statistics
@@ -39,7 +38,10 @@ MAX_FAULT_SECONDS = 4.0
 MAX_GROWTH = {"python_rss_mib": 10.0, "etcd_rss_mib": 40.0, "open_files": 10, "store_disk_mib": 130}
 """From the second to the last quarter of the run. etcd allocates its log in files of 64 MB."""
 MIN_QUARTER_SAMPLE_COUNT = 10
-"""With fewer, one burst of pooled connections can move a median by more than `MAX_GROWTH`."""
+"""With fewer, the connections that come and go move a median of `open_files` past its limit.
+
+Such a run instead compares the idle cluster before its first round and after its last.
+"""
 
 
 @dataclass(frozen=True)
@@ -52,7 +54,7 @@ class Soak:
     def __init__(self, version_count: int, seed: int) -> None:
         self._version_count, self._generator = version_count, random.Random(seed)
         self.samples: list[Sample] = []
-        self.idle_values: dict[str, float] = {}
+        self.idle_file_growth: int | None = None
         self.fault_counts: Counter[str] = Counter()
         self.version_bytes = 0
 
@@ -74,6 +76,7 @@ class Soak:
     async def inject_faults(self, control: ClusterControl) -> None:
         for name in control.names:
             await asyncio.to_thread(control.cluster.snapshot_node, name, "old")
+        initial_file_count = _count_open_files(control)
         await control.train_until(self._version_count)
         while True:
             await control.wait_for_recovery()
@@ -90,7 +93,7 @@ class Soak:
             await self._inject_fault(control, action, names)
         await self._wait_for_pruning(control)
         if len(self.samples) < 4 * MIN_QUARTER_SAMPLE_COUNT:
-            await self._wait_for_idle_connections_to_close(control)
+            await self._measure_idle_file_growth(control, initial_file_count)
 
     def _select_targets(self, action: str, names: list[str], leader: str) -> list[str]:
         if action == "outage":
@@ -141,15 +144,13 @@ class Soak:
         except AssertionError:
             raise AssertionError(f"files were never deleted: {list_extra_files()}") from None
 
-    async def _wait_for_idle_connections_to_close(self, control: ClusterControl) -> None:
-        """In a short run, growth is a leak only if the idle replica keeps it."""
-
-        def is_growth_released() -> bool:
-            self.idle_values = _measure_replica(control)
-            return not self.list_leaks()
+    async def _measure_idle_file_growth(self, control: ClusterControl, initial_count: int) -> None:
+        def is_within_limit() -> bool:
+            self.idle_file_growth = _count_open_files(control) - initial_count
+            return self.idle_file_growth <= MAX_GROWTH["open_files"]
 
         with contextlib.suppress(AssertionError):  # `list_leaks` reports what remains.
-            await control.wait_until("idle connections to close", is_growth_released)
+            await control.wait_until("pooled connections to expire", is_within_limit)
 
     def compute_quarter_medians(self, key: str) -> list[float]:
         quarters: list[list[float]] = [[], [], [], []]
@@ -161,8 +162,10 @@ class Soak:
         leaks = []
         for key, max_growth in MAX_GROWTH.items():
             medians = self.compute_quarter_medians(key)
-            final_value = min(medians[-1], self.idle_values.get(key, math.inf))
-            if (growth := final_value - medians[min(1, len(medians) - 1)]) > max_growth:
+            growth = medians[-1] - medians[min(1, len(medians) - 1)]
+            if key == "open_files" and self.idle_file_growth is not None:
+                growth = self.idle_file_growth
+            if growth > max_growth:
                 leaks.append(f"{key} grew by {growth:.1f}, expected at most {max_growth}")
         return leaks
 
@@ -185,6 +188,15 @@ def _list_files(directory: Path) -> list[Path]:
     while True:
         with contextlib.suppress(FileNotFoundError):
             return [path for path in directory.rglob("*") if path.is_file()]
+
+
+def _count_open_files(control: ClusterControl) -> int:
+    """Count on all replicas, because the sites' sessions and the leadership move between them."""
+    return sum(
+        process.num_fds()
+        for name in control.names
+        for process in control.list_processes(name, "supervisor", *PROCESS_ROLES)
+    )
 
 
 def _measure_replica(control: ClusterControl) -> dict[str, float]:

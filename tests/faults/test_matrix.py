@@ -52,18 +52,20 @@ def test_aborts_cut_offs_and_tracebacks_are_failures(tmp_path):
     assert len(list_report_failures(report, tmp_path, exempt_attempt=1)) == 2
 
 
-@pytest.mark.parametrize(
-    ("idle_values", "expected_leaks"),
-    [
-        ({}, ["open_files grew by 50.0, expected at most 10"]),
-        ({"open_files": 48}, ["open_files grew by 11.0, expected at most 10"]),
-        ({"open_files": 47}, []),
-    ],
-)
-def test_growth_of_open_files_is_a_leak_unless_it_is_released(idle_values, expected_leaks):
+def test_growth_of_open_files_is_a_leak():
     soak = Soak(100, seed=1)
-    soak.idle_values = idle_values
     for version in range(100):
         soak.samples.append(Sample(version, dict.fromkeys(MAX_GROWTH, 0) | {"open_files": version}))
+
+    assert soak.list_leaks() == ["open_files grew by 50.0, expected at most 10"]
+
+
+@pytest.mark.parametrize(
+    ("growth", "expected_leaks"), [(10, []), (11, ["open_files grew by 11.0, expected at most 10"])]
+)
+def test_files_that_the_idle_cluster_keeps_open_are_a_leak(growth, expected_leaks):
+    soak = Soak(40, seed=1)
+    soak.samples.append(Sample(0, dict.fromkeys(MAX_GROWTH, 0)))
+    soak.idle_file_growth = growth
 
     assert soak.list_leaks() == expected_leaks
