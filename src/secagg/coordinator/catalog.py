@@ -12,6 +12,8 @@ from secagg.protocol.wire import BlobRef, decode
 from secagg.transport.errors import ErrorCode, RequestError
 
 MAX_PAGE_SIZE = 1000
+_ITERATION_PAGE_SIZE = 200
+"""A page is in memory several times while it is read from the store and decoded."""
 _MAX_CACHED_PAGE_SIZE = 32
 _TIMEOUT_SECONDS = 3.0
 
@@ -73,7 +75,7 @@ class Catalog:
 
     async def iterate_manifest_pages(self, start: int, last: int) -> AsyncIterator[list[Manifest]]:
         while start <= last:
-            limit = min(MAX_PAGE_SIZE, last + 1 - start)
+            limit = min(_ITERATION_PAGE_SIZE, last + 1 - start)
             page = [decode(item, Manifest) for item in await self.list_manifests(start, limit)]
             if not page or [item.version for item in page] != list(range(start, start + len(page))):
                 raise UnavailableError(f"no replica has version {start} yet")
