@@ -37,11 +37,13 @@ ACTIONS = (
 MAX_FAULT_SECONDS = 4.0
 MAX_GROWTH = {"python_rss_mib": 10.0, "etcd_rss_mib": 40.0, "open_files": 10, "store_disk_mib": 130}
 """From the second to the last quarter of the run. etcd allocates its log in files of 64 MB."""
-MIN_QUARTER_SAMPLE_COUNT = 10
-"""With fewer, the connections that come and go move a median of `open_files` past its limit.
+MIN_LONG_RUN_VERSION_COUNT = 400
+"""In a shorter run, the connections that come and go move a median of `open_files` past its limit.
 
-Such a run instead compares the idle cluster before its first round and after its last.
+Such a run instead compares the idle cluster after its first round and after its last.
 """
+POOL_EXPIRY_SECONDS = 65.0
+"""aiohttp closes a pooled connection after at most twice the keep-alive timeout of 30 s."""
 
 
 @dataclass(frozen=True)
@@ -76,7 +78,8 @@ class Soak:
     async def inject_faults(self, control: ClusterControl) -> None:
         for name in control.names:
             await asyncio.to_thread(control.cluster.snapshot_node, name, "old")
-        initial_file_count = _count_open_files(control)
+        is_short = self._version_count < MIN_LONG_RUN_VERSION_COUNT
+        initial_file_count = await _measure_initial_file_count(control) if is_short else 0
         await control.train_until(self._version_count)
         while True:
             await control.wait_for_recovery()
@@ -92,7 +95,7 @@ class Soak:
             self.fault_counts[action] += 1
             await self._inject_fault(control, action, names)
         await self._wait_for_pruning(control)
-        if len(self.samples) < 4 * MIN_QUARTER_SAMPLE_COUNT:
+        if is_short:
             await self._measure_idle_file_growth(control, initial_file_count)
 
     def _select_targets(self, action: str, names: list[str], leader: str) -> list[str]:
@@ -190,13 +193,21 @@ def _list_files(directory: Path) -> list[Path]:
             return [path for path in directory.rglob("*") if path.is_file()]
 
 
+async def _measure_initial_file_count(control: ClusterControl) -> int:
+    await control.publish_until(1)
+    await asyncio.sleep(POOL_EXPIRY_SECONDS)
+    return _count_open_files(control)
+
+
 def _count_open_files(control: ClusterControl) -> int:
     """Count on all replicas, because the sites' sessions and the leadership move between them."""
-    return sum(
-        process.num_fds()
-        for name in control.names
-        for process in control.list_processes(name, "supervisor", *PROCESS_ROLES)
-    )
+    while True:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return sum(
+                process.num_fds()
+                for name in control.names
+                for process in control.list_processes(name, "supervisor", *PROCESS_ROLES)
+            )
 
 
 def _measure_replica(control: ClusterControl) -> dict[str, float]:
