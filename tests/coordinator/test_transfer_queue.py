@@ -53,3 +53,17 @@ def test_end_of_a_transfer_grants_a_turn_without_a_poll(monkeypatch):
             await turn
 
     asyncio.run(wait_behind_three_transfers())
+
+
+def test_turns_that_have_not_started_count_less_than_transfers(monkeypatch):
+    monkeypatch.setattr(transfer_queue, "time", type("Clock", (), {"monotonic": lambda: 0.0}))
+    monkeypatch.setattr(transfer_queue, "_MAX_WAIT_SECONDS", 0.05)
+
+    async def request_turns():
+        queue = transfer_queue.TransferQueue()
+        for _ in range(9):
+            await queue.wait_for_turn()
+        with pytest.raises(RequestError, match="other transfers are ahead"):
+            await queue.wait_for_turn()
+
+    asyncio.run(request_turns())

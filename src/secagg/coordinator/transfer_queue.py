@@ -19,6 +19,8 @@ _FAST_BYTES_PER_SECOND = 14e6
 _MAX_FAST_TRANSFERS = 3
 _SAMPLE_SECONDS = 0.5
 """A transfer counts as fast until it has been measured for this long."""
+_GRANT_LOAD = 1 / 3
+"""Until its first byte, a granted transfer uses no link: the site masks its first block."""
 _POLL_SECONDS = 0.1
 """Notices transfers that slow down. One that ends wakes the queue at once."""
 _MAX_WAIT_SECONDS = 5.0
@@ -68,7 +70,8 @@ class TransferQueue:
         now = time.monotonic()
         while self._granted_at and self._granted_at[0] < now - _SAMPLE_SECONDS:
             self._granted_at.popleft()
-        return len(self._granted_at) + sum(item.measure_load(now) for item in self._transfers)
+        running_load = sum(item.measure_load(now) for item in self._transfers)
+        return running_load + _GRANT_LOAD * len(self._granted_at)
 
     @contextlib.contextmanager
     def track_transfer(self) -> Iterator[Transfer]:
