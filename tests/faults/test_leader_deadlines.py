@@ -88,7 +88,7 @@ def test_silent_link_of_a_missing_site_extends_a_setup_phase(link, expected_time
 
 @pytest.mark.parametrize(
     ("committed_count", "silent_since", "expected_time"),
-    [(4, -10.0, 4.8), (4, 2.5, 5.7), (4, 4.5, 6.4), (2, -10.0, 6.4)],
+    [(4, -10.0, 4.8), (4, 0.2, 6.4), (4, 4.5, 6.4), (2, -10.0, 6.4)],
 )
 def test_upload_outlasts_its_deadline_for_a_failover_or_to_avert_an_abort(
     committed_count, silent_since, expected_time

@@ -160,7 +160,7 @@ class Leader:
         max_seconds = _BUSY_SETUP_SILENCES * view.attempt.settings.silence_seconds
         if now < min(self._answered_at + phase_seconds, collection.started_at + max_seconds):
             return False
-        return not self._has_failing_over_site(collection, now)
+        return not self._has_delayed_site(collection, now, since=now)
 
     def _announce_next_sample(self, now: float) -> bytes | None:
         state = self.view.state
@@ -234,11 +234,13 @@ class Leader:
         if now >= (view.attempt.upload_deadline + view.attempt.deadline) / 2:
             return False
         self._was_short_at_deadline |= bool(view.context.find_survivor_defect(view.committed))
-        return self._was_short_at_deadline or self._has_failing_over_site(collection, now)
+        return self._was_short_at_deadline or self._has_delayed_site(
+            collection, now, since=view.attempt.opened_at
+        )
 
-    def _has_failing_over_site(self, collection: PhaseCollection, now: float) -> bool:
+    def _has_delayed_site(self, collection: PhaseCollection, now: float, *, since: float) -> bool:
         return any(
-            self.presence.is_failing_over(collection.view.context.sample[position], now)
+            self.presence.was_failing_over(collection.view.context.sample[position], since)
             for position in collection.iterate_awaited(now)
         )
 

@@ -112,10 +112,10 @@ class Presence:
     def suspect_all_links(self, now: float) -> None:
         self._all_displaced_at = now
 
-    def is_failing_over(self, index: int, now: float) -> bool:
-        """Whether a node's failure, not the site, may be the cause of a missing answer."""
+    def was_failing_over(self, index: int, since: float) -> bool:
+        """Whether a node's failure may have delayed the site's answers at or after `since`."""
         displaced_at = max(self._all_displaced_at, self._displaced_at.get(index, float("-inf")))
-        return now < displaced_at + _FAILOVER_SILENCES * self.silence_seconds
+        return since < displaced_at + _FAILOVER_SILENCES * self.silence_seconds
 
     def await_returning_sites(self, departed_since: float, now: float) -> None:
         """Give sites that left during the last attempt a moment to return for the new one."""
