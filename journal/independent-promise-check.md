@@ -88,7 +88,7 @@ Finding 2 did not recur on the 200 Mbit/s links in 105 s of packet loss.
 | 7 | After a power loss of all nodes, a slow site's resumed upload failed its digest. The site stopped with 9 s left for a 5.5 s upload, and was listed as `training_failed`. The staged file had probably lost unsynced bytes. |
 | 8 | A killed and restarted site rejected one delta for its digest, with no node fault. It was counted in the next round. The cause is unknown. |
 
-Findings 6 to 8 were changed afterwards. Each has a test that fails without the change; none was repeated on separate machines.
+Findings 6 to 8 were changed afterwards. Each has a test that fails without the change; run 5 repeated their faults.
 
 | | Cause | Change |
 | --- | --- | --- |
@@ -99,10 +99,54 @@ Findings 6 to 8 were changed afterwards. Each has a test that fails without the 
 A preceding run on four cores of one machine (a78cda2, 7 of 9 sites, `SIGKILL` of the aggregator, each replica and a
 majority) passed every check for 20 versions. Its reader fell behind, so the last comparisons were made after a restart.
 
+## Run 5: after the changes for findings 6 to 8
+
+Commit e1be6aa, seeds 83 and 85, the setup of run 4. Later commits are not covered. The 35 faults were full, one-way and
+three-way partitions; power loss of each replica, a majority, the aggregator, site machines, and ten times all nodes; a replica
+that returned with an old disk and one with an empty disk; full disks on a replica, the aggregator and a site machine; 3% packet
+loss; a replica limited to 50 Mbit/s with 150 ms of delay; clock steps from -2.25 h to +3.75 h; and the destruction of the aggregator.
+
+| | 3 replicas | 5 replicas |
+| --- | --- | --- |
+| Checks passed | 14 of 14 | 14 of 14 |
+| Planted violations detected | 20 of 20 | 20 of 20 |
+| Versions, all compared with the float64 average | 75 | 196 |
+| Largest error | 9.9e-5 M | 8.9e-5 M |
+| Committed uploads | 1,084 | 3,415 |
+| Aborts after a loss of the majority or of most sites | 4 | 4 |
+| Longest round during a minority fault | 28 s | 28 s |
+
+One more attempt, on 3 replicas, aborted with `update_scale_changed`, as documented: its committed uploads held 0.09 of the
+previous round's sample count. The retry published 10 s later.
+
+| Finding | Recurred | Exposure |
+| --- | --- | --- |
+| 5 | No | 33 rounds sampled the 6 Mbit/s site with at most a minority fault |
+| 6 | No | Five power losses of site machines and one full disk left no unreadable or missing audit line |
+| 7 | No | Ten power losses of all nodes. No upload failed its digest, so the changed path may not have run |
+| 8 | No | 276 site kills. Run 4 saw it only once, so this is weak evidence |
+
+The soak and the fault matrix ran once on the same commit, on separate 8-core machines. **Both had failures**, but no
+violation reported by the simulator's checker.
+
+| Command | Result |
+| --- | --- |
+| `benchmarks.soak --seed 5`, on tmpfs | Failed: Python RSS grew by 11.8 MiB against a limit of 10 (254, 260, 266 and 272 MiB by quarter). 1,000 versions in 1,000 attempts, 118 faults, 809 s |
+| `benchmarks.soak --seed 11`, on tmpfs | Passed (252, 260, 258 and 257 MiB). 1,000 versions in 1,000 attempts, 125 faults, 798 s |
+| `benchmarks.fault_matrix --seed 8 --jobs 4`, split over six machines | 489 of 492 cases passed |
+
+The three failed cases have five replicas and `round_seconds=8`. The load of their machines was not recorded.
+
+| Case `minority_5x8s-partition-` | Failure |
+| --- | --- |
+| `follower-upload` | Two live sites missed the upload deadline. The upload phase, which contained the partition, lasted 3.4 s |
+| `leader-keys` | Three live sites missed it. The keys phase took 2.9 s with the failover, and the upload phase closed after 1.7 s |
+| `follower-reveal` | Attempt 1 aborted before the fault, with one survivor. Calibration took 5.0 s, against 1.4 and 2.5 s in the other two cases, which suggests CPU overload |
+
 ## Wrong guesses and gaps
 
 - The checker first compared the audit log's `base_digest` with a version's `digest`. It is the `manifest_digest`.
 - `check_average` kept only the last comparison of a version, so a restarted reader could hide a wrong one. A plant showed it.
 - Finding 4 left P3 unobserved for 21 versions of run 2.
-- Not covered: an old disk, `recover` and `restore`, proxies, roster and policy changes under faults, samples above 32 sites
+- Not covered: `recover` and `restore`, proxies, roster and policy changes under faults, samples above 32 sites
   (the sparse graph and a partial committee), the 1e-5 floor, and the alliance's 80 MB uploads on 2 Mbit/s links.
