@@ -48,7 +48,7 @@ separately.
 | Ingest | 985 MB/s | 2,710 MB/s |
 | Coordinator CPU | 14,700 s | 5,200 s |
 
-## What remains
+## What remained at a78cda2
 
 - Publication at 6,000 sites takes 19 s: 7 s of unmasking, 1 s of replication, and 8 s in the reveal
   phase before the secrets are restored, which was not profiled.
@@ -58,6 +58,49 @@ separately.
   run's relative error was 4e-5, so congestion probably still makes some sites look slow.
 - Unmasking spreads, but gains little from many small nodes: 1.0 to 1.5 s on three 2-core nodes and
   0.6 to 0.8 s on twelve, with the leader the busiest.
+
+## Remeasurement at 059bab3
+
+One run of each scenario, on other machines than before and not alternated with the earlier commits,
+so no difference is attributed to a single change. Plain TCP into five of the nodes reached 287 to
+602 MB/s. The four runs with 600 sites shared the site machines, three at a time; those were at most
+41% busy during an upload phase. All 13 versions passed, with no site cut off and no second election.
+
+| | Before (6f15218 or 658593d; a78cda2 for 6,000 sites) | 059bab3 |
+| --- | --- | --- |
+| 600 x 20M: round, s | 110, 102, 100 | 80, 80, 73 |
+| Publish, s | 4.7 to 5.9 | 3.1, 1.4, 3.1 |
+| Coordinator CPU, s | 601, 568, 508 | 348, 303, 306 |
+| Memory | 8.3 GiB | 5.9 GiB |
+| Relative error | 3e-5 to 5e-5 | 2e-6 to 3e-6 |
+| 600 x 5M, 3 nodes: ingest, MB/s; round, s | median 318, worst 252; 81 to 86 | 331, 263, 264; 69, 65, 60 |
+| 6 nodes | median 607, worst 576; 38 to 45 | 564, 571, 522; 41, 32, 32 |
+| 12 nodes | median 1,091, worst 788; 25 to 30 | 1,022, 894, 913; 26, 21, 24 |
+| 6,000 x 20M: round; publish | 291 s; 19 s | 279 s; 7.8 s |
+| Ingest; coordinator CPU; memory | 2,710 MB/s; 5,200 s; 70 GiB | 2,635 MB/s; 5,100 s; 44 GiB |
+| Sites left out of the calibration run | 190 | 513 |
+
+Median ingest fell by 7 to 17% although the rounds are shorter. The probable cause is that the keys and
+shares phases now end after 3 to 8 s, so most downloads fall into the interval that ingest measures.
+
+What limited each run:
+
+- **600 x 20M: the slowest replica's link.** It reached 297 MB/s with plain TCP, and received about
+  300 MB/s once the downloads had ended. Cores were 23 to 47% busy, and 0.1% of segments were
+  retransmitted. The upload phase ended 11, 13 and 5 s after the last upload, each time about 15 s
+  after the last dropout.
+- **600 x 5M: probably the replicas' two cores,** which were 66 to 84% busy with the tunnel. A node
+  received at most 170 MB/s, where plain TCP reached 287 and 377 MB/s. Three nodes also waited 11 to
+  13 s for the last dropout. With twelve, 90% of the uploads had arrived after 6.7 to 9.6 s and the
+  last after 10.7 to 12.1 s, and the aggregators were 33 to 63% busy.
+- **6,000 x 20M: the links.** Each node received mostly 200 to 500 MB/s, with its cores 27 to 48% busy.
+  The calibration run, with the model's download, took 80 s. 90% of the uploads had arrived after
+  125 s and the last after 166 s; the wait for the last dropout added 13 s.
+
+Publication at 6,000 sites no longer has the 8 s before the secrets are restored (`publish-time.md`).
+The reveal phase takes 6 s, of which the leader logs 1.0 s for `unmask` and 4.3 s for `decode`. The 513
+sites missed only the calibration run, nearly all at its deadline while they were still downloading.
+The main run's relative error was 2.7e-5.
 
 ## Shaping against real links
 
