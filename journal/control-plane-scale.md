@@ -76,11 +76,17 @@ status at once. Only draining the socket was not enough, because a status could 
 Sites also poll their certificate every 30 s instead of 2 s, which was 9% of their event loops at
 24,000 sites, and the simulator polls a large sample's status less often. Neither was timed alone.
 
+## Idle turns
+
+At 6,000 sites the upload phase left 40% or more of the cores idle. A trace of `scale-600` showed why: an
+8 MB upload took 0.05 s, but held its turn for another 0.15 s while the site masked its first block. A
+granted turn now counts as a third of a transfer until it starts. On 24 cores of machine B, one run each,
+that round fell from 11.2 to 7.7 s. Masking before the request would need no constant, but 6,000
+simulated sites would each hold a block while they wait.
+
 ## What remains
 
 - The leader waits a quarter of the round's age for killed sites: a fifth of `peer-600x100k`.
-- At 6,000 sites the upload phase takes 93 s, with 40% or more of the cores idle and a long tail.
-  The transfer queue of each worker is the suspected limit.
 - The committee grows from 255 to 647 and the degree from 108 to 186, so shares and unmasking grow
   25 and about 16 times. Heartbeats cost the product of the sites and the round's length.
 - Periodic garbage collection was 3% of the workers' profile, and 1.8% when limited to 0.3% of a

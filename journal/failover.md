@@ -42,6 +42,10 @@ site is awaited for as little as 0.4 s, so a site whose move was still under way
 abandoned handshake no longer counts as a kill, and the keys phase waits up to 3 s for a killed site, which can still join.
 The first guess, a slow restart of a simulated site, was not confirmed by delaying restarts by 1.2 s.
 
+With seed 8 on e1be6aa, four clusters at a time on 8-core virtual machines, 489 of 492 cases passed. The three others had five replicas and 8 s rounds.
+In two, a failover used most of the upload window, and live sites were cut off with the reserve unused, because the extension applied only
+during the failover itself. It now applies after any failover in the attempt. The third aborted before its fault: the calibration alone took 4.9 s.
+
 ## Disks and processes
 
 - **A wrong version was published.** Sixteen bytes changed in the leader's file of the base model during a round went into
@@ -93,8 +97,12 @@ Three more soaks, with seed 5, showed that glibc's per-thread arenas held the fr
 | Pools reuse the newest connection; the supervisor collects and trims | 5 | 252, 261, 265, 281 | 20.5 | Fails the memory limit |
 | The same | 2 | 254, 272, 274, 273 | 1.6 | Passes |
 | Catch-up batches of at most 512 KiB | 5 | 254, 263, 271, 274 | 11.1 | Fails the memory limit |
+| The same, on idle virtual machines | 5 | 254, 260, 266, 272 | 11.8 | Fails the memory limit |
+| The same | 11 | 252, 260, 258, 257 | -2.8 | Passes |
+| A trim every second, earlier collections, and pages of 200 manifests (0516f69) | 5 | 243, 250, 252, 256 | 5.7 | Passes |
+| The same | 11 | 243, 249, 253, 255 | 6.5 | Passes |
 
-None had a violation, an abort or a cut-off, and open files and disk use were within their limits. All but the last shared their cores with other tests.
+None had a violation, an abort or a cut-off, and open files and disk use were within their limits. Most shared their cores with other tests.
 
 - **The cycles were ours.** A closure in `concurrency.py` that rescheduled itself kept each run's view, partial sum and mapped blobs.
   A failed task and its caller's frame kept closed TLS connections. The core held up to 46 blob descriptors (a median of one eighth of the run), and now about 5.
@@ -102,11 +110,12 @@ None had a violation, an abort or a cut-off, and open files and disk use were wi
 - **The order of the pool** made no measurable difference under this load. It lets a burst's connections expire while a few requests continue.
 - **Serving a catch-up** raised a worker from 56 to as much as 103 MiB until the next trim, because four batches of 100 blobs were in memory several times over.
   The soak samples just after a recovery, and peers ask the leader first. So the growth depended on the quarter in which the measured replica led, and
-  the two passes above owe their margin to a high second quarter. A batch is now at most 512 KiB.
+  the first two passes above owe their margin to a high second quarter. A batch is now at most 512 KiB.
 - **No leak was found.** After a collection, the core's `malloc` bytes in use stayed between 23 and 28 MiB over 1,000 versions. The only object count that grew was
   that of the manifests in the scrubber's page, which holds at most 1,000.
-- **Resident memory is still not flat.** In the last run the core's lowest value rose from 53 to 60 MiB after the first quarter, and the worker's from 53 to 56.
-  Fragmentation and TLS buffers that reuse touched pages are the suspected causes. Neither they nor a plateau have been shown.
+- **The rest is in the C heap.** Stacks, mapped files and Python's arenas stay within 1 MiB after the first quarter. The last three changes were
+  measured only together, and their CPU cost not at all. uvloop gives each outgoing TLS connection 256 KiB, which stays resident if earlier data
+  touched those pages, so free pages are now released every second. A page of manifests grew with the chain until version 1,000.
 
 ## A false P4 report
 
@@ -118,10 +127,17 @@ One soak reported that version 73 was published without a majority. The harness 
 - With a delay inserted before the second fault, or after the first step of the recovery, the old records give the same report for a correct system.
 
 Each replica now has its own record. It begins when the partition is in force or every thread has stopped, and ends just before the step that undoes the fault.
-The checker is unchanged. One record after the last fault would have been simpler, but would miss the time between the second and the third fault of three.
+One record after the last fault would have been simpler, but would miss the time between the second and the third fault of three.
 `tests/faults/test_outage_records.py` inserts both delays, and plants a publication in an outage by making the partition ineffective.
 The check compares the cluster clock with the wall clock. Over 1,000 versions the former lagged by less than 0.07 s.
 
-The short soak of the test suite had the same race, and another: with two or three samples in a quarter, it exceeded a growth limit in two of four runs under load.
-A minute after the last round, its 199 descriptors had fallen to 133. A run with fewer than 40 samples now fails only if the idle replica keeps the growth.
-It therefore misses a leak of a few dozen sockets, which the full soak does not.
+An independent review found that these records hid a publication that spans the start of a third fault. The checker now merges adjacent intervals.
+
+The short soak of the test suite had the same race, and another: with two or three samples in a quarter, the sites and pooled connections
+that come and go moved the median of open files by up to 35, against a limit of 10.
+
+| Rule for open files in a short run | Verdict |
+| --- | --- |
+| The busy second quarter against the idle end (caadff7) | Rejected: it misses a leak of a few dozen sockets |
+| The idle start against the idle end, on all replicas | It caught a planted leak in an independent review, but start-up connections added about 15 to the limit |
+| **The same, from 65 s after the first version** | Chosen. Memory, disk and the long run keep their original rule |
