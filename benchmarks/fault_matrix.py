@@ -38,7 +38,7 @@ class Case:
     label: str
     scenario: Table
     may_abort: bool = False
-    """Whether the attempt with the fault may abort or cut off a live site."""
+    """Whether the attempt that the fault interrupts may abort or cut off a live site."""
 
     @property
     def name(self) -> str:
@@ -179,8 +179,15 @@ def run_case(case: Case, output_directory: Path) -> tuple[list[str], Table]:
     if not report_path.exists():
         return [f"no report: {result.stderr[-2000:]}"], {}
     report = json.loads(report_path.read_text())
-    exempt_attempt = case.scenario["faults"][0]["attempt"] if case.may_abort else None
+    exempt_attempt = _get_interrupted_attempt(case) if case.may_abort else None
     return list_report_failures(report, output_directory, exempt_attempt), report
+
+
+def _get_interrupted_attempt(case: Case) -> int:
+    """A leader that is partitioned just after its commit is already opening the next attempt."""
+    (fault,) = case.scenario["faults"]
+    is_after_commit = (fault["phase"], fault["progress"]) == ("publish", 1.0)
+    return fault["attempt"] + (is_after_commit and fault["action"] == "partition")
 
 
 def list_report_failures(
