@@ -98,3 +98,24 @@ def test_sleep_excluding_stalls_outlasts_a_blocked_loop():
         await task
 
     asyncio.run(run_test())
+
+
+def test_failure_of_a_cancelled_thread_is_not_logged(caplog):
+    may_fail = threading.Event()
+
+    def raise_error():
+        may_fail.wait()
+        raise FileNotFoundError
+
+    async def run_test():
+        task = asyncio.create_task(concurrency.run_in_thread_to_completion(raise_error))
+        await asyncio.sleep(0)
+        task.cancel()
+        await asyncio.sleep(0)
+        may_fail.set()
+        await asyncio.wait([task])
+        return task.cancelled()
+
+    assert asyncio.run(run_test())
+    gc.collect()
+    assert "never retrieved" not in caplog.text

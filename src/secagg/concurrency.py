@@ -65,6 +65,7 @@ async def run_in_thread_to_completion(function: Callable[[], ResultT]) -> Result
         while not future.done():
             with contextlib.suppress(asyncio.CancelledError):
                 await asyncio.wait([future])
+        future.exception()  # Nobody needs the outcome, but asyncio logs an unretrieved failure.
         raise
 
 

@@ -125,7 +125,7 @@ class Driver:
         return True
 
     async def _plan_step(self) -> bool:
-        step = await self._plan()
+        step = await self._run_planner()
         publication = self._get_publication()
         if isinstance(step, UnmaskJob) and publication is not None:
             publication.start(step)
@@ -145,7 +145,7 @@ class Driver:
             await pass_gate(previous.run, "published")
         return True
 
-    async def _plan(self) -> Proposal | UnmaskJob | None:
+    async def _run_planner(self) -> Proposal | UnmaskJob | None:
         """Building a large share table on the event loop would stop the leader's heartbeats."""
         run = self.leader.view.run
         if run and run.run.phase is Phase.SHARES and run.context.size >= _MIN_THREADED_SAMPLE_SIZE:
