@@ -143,6 +143,28 @@ The three failed cases have five replicas and `round_seconds=8`. The load of the
 | `leader-keys` | Three live sites missed it. The keys phase took 2.9 s with the failover, and the upload phase closed after 1.7 s |
 | `follower-reveal` | Attempt 1 aborted before the fault, with one survivor. Calibration took 5.0 s, against 1.4 and 2.5 s in the other two cases, which suggests CPU overload |
 
+## Run 6: after the change to the upload phase
+
+Commit 059bab3, seeds 93 and 95, the setup of run 4. The 14 faults in 380 s were full, one-way and three-way partitions; a
+partition of the aggregator; power loss of single replicas, the aggregator, all nodes and a site machine; 3% packet loss; a
+replica limited to 50 Mbit/s with 150 ms of delay; and clock steps of -2 h and +3 h.
+
+Both federations passed 14 of 14 checks and detected 20 of 20 plants, with 29 versions on 3 replicas and 63 on 5. The longest
+rounds during a minority fault were 19 and 14 s. The 44 s three-way partition aborted one attempt in each. On 5 replicas that
+abort was in the reveal phase, so the retry rule also aborted the next attempt; the one after it published 5 s later.
+
+`benchmarks.fault_matrix --seed 8 --jobs 4` ran once, split over six 8-core machines: **489 of 492 cases passed**, including
+the three that failed in run 5. The simulator's checker reported no violation. The machines were overloaded: their median
+one-minute load averages were 13 to 18, and the maxima 23 to 34.
+
+| Failed case | Load average | Failure | Later change |
+| --- | --- | --- | --- |
+| `minority_5x8s-partition-leader-upload` | 17 to 18 | Two live sites missed the upload deadline of attempt 1, before the fault. Calibration took 4.1 s of the 8 s round, which suggests CPU overload | None |
+| `long_outage_3-partition-majority-publish` | 11 to 14 | The partition began 0.07 s after attempt 2 published. It aborted attempt 3, which the case did not exempt | 5a0194d, to the test |
+| `long_outage_5-pause-all-upload` | 20 to 23 | Just after the expected abort, two replicas logged `Future exception was never retrieved`: a `FileNotFoundError` from renaming a temporary blob | f62f232 |
+
+This run does not cover those two changes.
+
 ## Wrong guesses and gaps
 
 - The checker first compared the audit log's `base_digest` with a version's `digest`. It is the `manifest_digest`.
