@@ -179,15 +179,21 @@ def run_case(case: Case, output_directory: Path) -> tuple[list[str], Table]:
     if not report_path.exists():
         return [f"no report: {result.stderr[-2000:]}"], {}
     report = json.loads(report_path.read_text())
-    exempt_attempt = _get_interrupted_attempt(case) if case.may_abort else None
+    exempt_attempt = _get_interrupted_attempt(case, report) if case.may_abort else None
     return list_report_failures(report, output_directory, exempt_attempt), report
 
 
-def _get_interrupted_attempt(case: Case) -> int:
-    """A leader that is partitioned just after its commit is already opening the next attempt."""
+def _get_interrupted_attempt(case: Case, report: Table) -> int:
+    """A leader that is cut off just after its commit may already have opened the next attempt."""
     (fault,) = case.scenario["faults"]
     is_after_commit = (fault["phase"], fault["progress"]) == ("publish", 1.0)
-    return fault["attempt"] + (is_after_commit and fault["action"] == "partition")
+    has_next_spanned_outage = any(
+        item["attempt"] == fault["attempt"] + 1
+        and item["abort_reason"] == "deadline_passed"
+        and item["round_seconds"] > fault["duration_seconds"]
+        for item in report["attempts"]
+    )
+    return fault["attempt"] + (is_after_commit and has_next_spanned_outage)
 
 
 def list_report_failures(
