@@ -33,4 +33,4 @@ site whose connection had been closed.
 Three runs of a78cda2 on a noisier machine of the same kind published in 3.58 s (5.40 s with the leader
 killed, and 9.06 s at worst), with 268 core-seconds and 6.3 GiB. The one `baseline` run beside them timed out,
 so they have no alternating reference. The slower publication fits the reuse of staging files, which was
-then removed (`coordinator-cpu.md`). The code after that removal has not been measured on an idle machine.
+then removed (`coordinator-cpu.md`). `docs/performance.md` has the later comparison.

@@ -1,0 +1,91 @@
+"""Draw the plots of docs/performance.md from benchmarks/results. Requires matplotlib.
+
+python benchmarks/plot_results.py
+"""
+
+import json
+import statistics
+from pathlib import Path
+
+from matplotlib import pyplot
+
+ROOT = Path(__file__).parents[1]
+COLOR_BY_SYSTEM = {"flower": "tab:orange", "baseline": "tab:gray", "current": "tab:blue"}
+LATER_ATTEMPTS = slice(1, None)
+"""The first attempt of a run also calibrates."""
+ALLIANCE_PANELS = (  # Title, field, attempts, roofline, target.
+    ("Publish, s", "publish_seconds", slice(1, 2), 0.7, 2),
+    ("With the leader killed, s", "publish_seconds", slice(2, 3), 1.5, 5),
+    ("Coordinator CPU, s", "coordinator_cpu_seconds", slice(1, 2), 110, 150),
+    ("Coordinator memory, GiB", "coordinator_rss_gib", slice(None), None, 8),
+    ("Site CPU, s", "site_cpu_seconds", slice(1, 2), 0.7, 1.2),
+)
+
+
+def read_runs():
+    paths = sorted((ROOT / "benchmarks/results").glob("*.jsonl"))
+    runs = [json.loads(line) for path in paths for line in path.read_text().splitlines()]
+    return [run for run in runs if run["passed"]]
+
+
+def select_values(runs, scenario, field, attempts=LATER_ATTEMPTS):
+    """Return the values by system. A system that is named after a commit is the current one."""
+    values = {system: [] for system in COLOR_BY_SYSTEM}
+    for run in runs:
+        if run["scenario"] == scenario:
+            system = run["system"] if run["system"] in values else "current"
+            if system == "flower":  # It runs one round.
+                values[system] += run[field]
+            elif field == "coordinator_rss_gib":
+                values[system].append(max(run[field][attempts]))
+            else:
+                values[system] += run[field][attempts]
+    return {system: items for system, items in values.items() if items}
+
+
+def draw_bars(axes, title, values_by_system):
+    """A bar is the median, and each dot is one measurement."""
+    for system, values in values_by_system.items():
+        median = statistics.median(values)
+        label = f"{system}\n{median:.3g}"
+        axes.bar(label, median, color=COLOR_BY_SYSTEM[system])
+        axes.plot([label] * len(values), values, "k.", markersize=4)
+    axes.set_title(title, fontsize=10)
+    axes.spines[["top", "right"]].set_visible(False)
+
+
+def create_panels(count):
+    return pyplot.subplots(1, count, figsize=(11, 3), layout="constrained")
+
+
+def draw_alliance_round(runs):
+    figure, panels = create_panels(len(ALLIANCE_PANELS))
+    for axes, (title, field, attempts, roofline, target) in zip(
+        panels, ALLIANCE_PANELS, strict=True
+    ):
+        draw_bars(axes, title, select_values(runs, "alliance-unshaped", field, attempts))
+        axes.axhline(target, color="tab:red", linestyle="--", label="target")
+        if roofline:
+            axes.axhline(roofline, color="black", linestyle=":", label="roofline")
+    figure.legend(*panels[0].get_legend_handles_labels(), loc="outside lower center", ncols=2)
+    return figure
+
+
+def draw_peer_comparison(runs):
+    figure, panels = create_panels(4)
+    cells = [(size, measure) for size in ("100x1m", "600x100k") for measure in ("round", "publish")]
+    for axes, (size, measure) in zip(panels, cells, strict=True):
+        values = select_values(runs, f"peer-{size}", f"{measure}_seconds")
+        draw_bars(axes, f"{size}: {measure}, s", values)
+        axes.set(yscale="log", ylim=(0.1, 400))
+    return figure
+
+
+def main():
+    runs = read_runs()
+    for name, draw in (("alliance-round", draw_alliance_round), ("flower", draw_peer_comparison)):
+        draw(runs).savefig(ROOT / f"docs/images/{name}.png", dpi=90)
+
+
+if __name__ == "__main__":
+    main()
