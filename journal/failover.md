@@ -46,6 +46,10 @@ With seed 8 on e1be6aa, four clusters at a time on 8-core virtual machines, 489 
 In two, a failover used most of the upload window, and live sites were cut off with the reserve unused, because the extension applied only
 during the failover itself. It now applies after any failover in the attempt. The third aborted before its fault: the calibration alone took 4.9 s.
 
+The same matrix on 059bab3 passed those three and failed three others, again with no violation. A cancelled blob write logged a traceback, which is
+fixed. One case was wrong: a partition just after the commit interrupts the next attempt, which it did not exempt. In the third, an 8 s round cut off two sites
+before its fault, after a calibration of 4.1 s at a load average of 17 on 8 cores. That one stands: such a round needs spare cores.
+
 ## Disks and processes
 
 - **A wrong version was published.** Sixteen bytes changed in the leader's file of the base model during a round went into
@@ -101,6 +105,7 @@ Three more soaks, with seed 5, showed that glibc's per-thread arenas held the fr
 | The same | 11 | 252, 260, 258, 257 | -2.8 | Passes |
 | A trim every second, earlier collections, and pages of 200 manifests (0516f69) | 5 | 243, 250, 252, 256 | 5.7 | Passes |
 | The same | 11 | 243, 249, 253, 255 | 6.5 | Passes |
+| 059bab3, 3,000 versions and 295 faults | 2 | 250, 255, 258, 257 | 2.7 | Passes |
 
 None had a violation, an abort or a cut-off, and open files and disk use were within their limits. Most shared their cores with other tests.
 
