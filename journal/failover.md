@@ -50,6 +50,10 @@ The same matrix on 059bab3 passed those three and failed three others, again wit
 fixed. One case was wrong: a partition just after the commit interrupts the next attempt, which it did not exempt. In the third, an 8 s round cut off two sites
 before its fault, after a calibration of 4.1 s at a load average of 17 on 8 cores. That one stands: such a round needs spare cores.
 
+`slow_links-pause-follower` failed once on f62f232, on two cores that a second test and a full-size simulation also used. The calibration took 7 s
+of the 54 s window, the paused node's sites lost up to 13 s, and two were left out as `link_too_slow`. Their estimates are compared with
+the upload deadline, not with its extension after a failover. Using the extension would add 3 s, which was about what they lacked; it is not built.
+
 ## Disks and processes
 
 - **A wrong version was published.** Sixteen bytes changed in the leader's file of the base model during a round went into
