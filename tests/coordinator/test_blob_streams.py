@@ -76,6 +76,7 @@ async def start_replicas(path, middlewares_by_index=None):
             config=endpoints[0],
             client=await stack.enter_async_context(client),
             list_replicas=lambda: endpoints,
+            majority_size=len(endpoints) // 2 + 1,
             get_worker_endpoint=lambda endpoint: endpoint,
         )
         yield BlobReplicator(stores[0], peers), stores

@@ -70,7 +70,6 @@ class Follower:
         self._started_at, self._leader_lost_at = time.monotonic(), float("-inf")
         self._followed_epochs: dict[str, int] = {}
         """`LeaderUpdate.followed_epoch` of each other replica whose link is alive."""
-        self._majority_size = len(peers.config.replicas) // 2 + 1
 
     @property
     def has_leader(self) -> bool:
@@ -88,7 +87,7 @@ class Follower:
         if self._peers.leader_name not in (None, self._peers.config.name):
             return True
         # Without a majority, no leader can be elected here and a local one cannot commit.
-        if len(self._followed_epochs) + self._peers.config.is_replica < self._majority_size:
+        if len(self._followed_epochs) + self._peers.config.is_replica < self._peers.majority_size:
             return False
         grace_seconds = max(2.0, self.view.state.current_settings.silence_seconds / 2)
         return self.has_leader or time.monotonic() < self._leader_lost_at + grace_seconds
@@ -107,7 +106,7 @@ class Follower:
     def is_followed_by_majority(self, leader_name: str, epoch: int) -> bool:
         """Whether the leader and the other replicas that still hear it form a majority."""
         names = {name for name, followed in self._followed_epochs.items() if followed >= epoch > 0}
-        return bool(names) and len(names | {leader_name}) >= self._majority_size
+        return bool(names) and len(names | {leader_name}) >= self._peers.majority_size
 
     def get_leader_endpoint(self) -> Endpoint:
         if self._leader_link is None:

@@ -10,6 +10,7 @@ from secagg.transport.client import HttpClient
 class Peers:
     def __init__(self, config: NodeConfig, client: HttpClient) -> None:
         self.config, self.client = config, client
+        self.majority_size = len(config.replicas) // 2 + 1
         self.leader_name: str | None = None
         self.connected_nodes: Sequence[NodeAddress] = ()
         """Replicas and aggregators that follow the leader, in name order."""

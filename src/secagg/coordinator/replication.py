@@ -147,17 +147,15 @@ class BlobReplicator:
 
         With `copy_to_all`, the remaining copies continue afterwards, so `data` must never change.
         """
-        replicas = self._peers.list_replicas()
-        copies = (self._store(replica, blob, data) for replica in replicas)
-        await self._run_hedged(blob, copies, len(replicas) // 2 + 1, run_all=copy_to_all)
+        copies = (self._store(replica, blob, data) for replica in self._peers.list_replicas())
+        await self._run_hedged(blob, copies, self._peers.majority_size, run_all=copy_to_all)
 
     async def store_stream_on_majority(self, stream: BlobStream) -> BlobRef:
         """Like `store_on_majority` with `copy_to_all`, but the copies start with the first chunk.
 
         A replica counts only if the digest that it computed is that of the complete `stream`.
         """
-        replicas = self._peers.list_replicas()
-        majority_size = len(replicas) // 2 + 1
+        replicas, majority_size = self._peers.list_replicas(), self._peers.majority_size
         early_copies = {
             replica.name: asyncio.create_task(self._store_stream(replica, stream, None))
             for replica in replicas[:majority_size]

@@ -29,7 +29,7 @@ class VersionTracker:
         guard: Guard,
         cache: VerificationCache,
         observer: SiteObserver,
-        executor: Executor | None = None,
+        executor: Executor | None,
     ) -> None:
         self._executor = executor
         self.verify: SignatureVerifier = cache.get_verifier()
