@@ -1,4 +1,5 @@
 import ast
+import graphlib
 from pathlib import Path
 
 import pytest
@@ -22,21 +23,32 @@ LAYERS = [
     {"errors"},
 ]
 DEPTHS = {package: depth for depth, layer in enumerate(LAYERS) for package in layer}
-IMPURE_MODULES = {"aiohttp", "asyncio", "datetime", "logging", "pathlib", "socket", "ssl", "time"}
+IMPURE_MODULES = {
+    *("aiohttp", "asyncio", "http", "socket", "ssl", "urllib", "uvloop"),
+    *("datetime", "time"),
+    *("fcntl", "logging", "pathlib", "shutil", "sqlite3", "subprocess", "tempfile"),
+}
 SOURCE_DIRECTORY = Path(secagg.__file__).parent
 
 
-def list_forbidden_imports(package, source):
+def list_imports(source):
     names = []
     for node in ast.walk(ast.parse(source)):
         if isinstance(node, ast.Import):
             names += [alias.name for alias in node.names]
         elif isinstance(node, ast.ImportFrom):
-            names += [f"{node.module}.{alias.name}" for alias in node.names]
+            prefix = "." * node.level + (f"{node.module}." if node.module else "")
+            names += [prefix + alias.name for alias in node.names]
+    return names
+
+
+def list_forbidden_imports(package, source):
     forbidden_names = []
-    for name in names:
+    for name in list_imports(source):
         root, target, *_ = [*name.split("."), "__init__"]
-        if root == "secagg":
+        if name.startswith("."):
+            is_allowed = False  # A relative import does not name its layer.
+        elif root == "secagg":
             target = target if target in DEPTHS else "__init__"
             is_allowed = target == package or DEPTHS[target] > DEPTHS[package]
         else:
@@ -44,6 +56,21 @@ def list_forbidden_imports(package, source):
         if not is_allowed:
             forbidden_names.append(name)
     return forbidden_names
+
+
+def find_import_cycle(source_by_module):
+    graph = {
+        module: {
+            name if name in source_by_module else name.rpartition(".")[0]
+            for name in list_imports(source)
+        }
+        for module, source in source_by_module.items()
+    }
+    try:
+        graphlib.TopologicalSorter(graph).prepare()
+    except graphlib.CycleError as error:
+        return error.args[1]
+    return None
 
 
 def test_imports_point_down_the_layers():
@@ -63,9 +90,30 @@ def test_imports_point_down_the_layers():
         pytest.param("site", "from secagg.coordinator import node", id="other_role"),
         pytest.param("protocol", "import secagg.storage.blobs", id="upward"),
         pytest.param("storage", "from secagg import cli", id="upward_from_root"),
+        pytest.param("site", "from ..coordinator import node", id="relative"),
+        pytest.param("site", "from .. import coordinator", id="relative_from_root"),
+        pytest.param("protocol", "import sqlite3", id="disk_in_core"),
         pytest.param("protocol", "def run():\n    import time", id="clock_in_core"),
         pytest.param("cli", "import pickle", id="pickle"),
     ],
 )
 def test_forbidden_import_is_reported(package, source):
     assert len(list_forbidden_imports(package, source)) == 1
+
+
+def test_modules_have_no_import_cycle():
+    source_by_module = {}
+    for path in (*SOURCE_DIRECTORY.rglob("*.py"), *SOURCE_DIRECTORY.rglob("*.pyi")):
+        parts = path.relative_to(SOURCE_DIRECTORY.parent).with_suffix("").parts
+        source_by_module[".".join(parts).removesuffix(".__init__")] = path.read_text()
+
+    assert find_import_cycle(source_by_module) is None
+
+
+def test_import_cycle_is_reported():
+    source_by_module = {
+        "secagg.site.agent": "from secagg.site.runs import RunHandler",
+        "secagg.site.runs": "def run():\n    from secagg.site import agent",
+    }
+
+    assert set(find_import_cycle(source_by_module)) == source_by_module.keys()
