@@ -18,7 +18,6 @@ from msgspec.structs import replace
 from secagg.administration.backup import Backup
 from secagg.administration.client import EncodedManifest
 from secagg.administration.progress import ProgressCallback, ignore_progress
-from secagg.administration.watermark import Watermark
 from secagg.cluster.etcd_process import (
     MIN_ELECTION_MILLISECONDS,
     build_etcd_command,
@@ -31,14 +30,13 @@ from secagg.cluster.guarded_disk import GuardedDisk, accept_local_state, lock_no
 from secagg.cluster.local_store import open_local_store
 from secagg.cluster.membership import format_join_flags
 from secagg.concurrency import retry_until_available
-from secagg.configuration import ClientDirectory, Genesis, NodeDirectory
+from secagg.configuration import Genesis, NodeDirectory
 from secagg.coordinator.state_store import read_state
 from secagg.errors import ConfigurationError, UnavailableError
 from secagg.protocol import wire
 from secagg.protocol.descriptor import Descriptor, RunKind
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.state import STATE_KEY, ClusterState, get_roster_key, get_version_key
-from secagg.site.guard import open_guard
 from secagg.storage.blobs import BlobStore
 from secagg.storage.files import sync_directory
 from secagg.storage.store import MAX_OPERATION_COUNT, Store
@@ -211,24 +209,3 @@ def _archive_data_directory(node: NodeDirectory, required_bytes: int) -> Path | 
     sync_directory(replaced_path)
     sync_directory(directory)
     return replaced_path
-
-
-async def accept_lost_versions(directory: ClientDirectory, version: int, digest: bytes) -> int:
-    """Make a stopped site, or an operator directory, follow the chain through this manifest.
-
-    Returns the highest version that it had seen. A site keeps its record of attempts, policies
-    and rosters, and its model, which may be the last copy of a lost version.
-    """
-    watermark = Watermark(directory)
-    with open_guard(directory.data_directory) as guard:
-        previous_version = watermark.read_version()
-        for path in directory.data_directory.glob("model/*.safetensors"):
-            held_version = path.name.partition("-")[0]
-            if held_version.isdecimal() and int(held_version) > version:
-                kept_directory = directory.data_directory / "lost-versions"
-                kept_directory.mkdir(exist_ok=True)
-                path.rename(kept_directory / path.name)
-        await guard.reset_version(version, digest)
-        watermark.path.unlink(missing_ok=True)
-        watermark.advance(version, digest)
-    return previous_version

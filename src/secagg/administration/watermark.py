@@ -7,7 +7,8 @@ from pathlib import Path
 from secagg.configuration import ClientDirectory
 from secagg.errors import ProtocolError
 from secagg.protocol import wire
-from secagg.site.guard import Guard
+from secagg.site.guard import open_guard, read_guard_state
+from secagg.site.model_cache import list_model_files
 from secagg.storage.files import write_durably
 
 
@@ -40,7 +41,7 @@ class Watermark:
     def list_pins(self) -> list[tuple[int, bytes]]:
         """Return versions and manifest digests that every later chain must contain."""
         pins = [pin] if (pin := self._read_record().pin) else []
-        site_state = Guard(self.directory.data_directory / "guard.bin").state
+        site_state = read_guard_state(self.directory.data_directory)
         if site_state.version_digest:
             pins.append((site_state.version, site_state.version_digest))
         return pins
@@ -56,3 +57,23 @@ class Watermark:
             record = _Record(max(version, old.highest_version), pin)
             if record != old:
                 write_durably(self.path, wire.encode(record))
+
+
+async def accept_lost_versions(directory: ClientDirectory, version: int, digest: bytes) -> int:
+    """Make a stopped site, or an operator directory, follow the chain through this manifest.
+
+    Returns the highest version that it had seen. A site keeps its record of attempts, policies
+    and rosters, and its model, which may be the last copy of a lost version.
+    """
+    watermark = Watermark(directory)
+    with open_guard(directory.data_directory) as guard:
+        previous_version = watermark.read_version()
+        for file in list_model_files(directory.data_directory / "model"):
+            if file.version > version:
+                kept_directory = directory.data_directory / "lost-versions"
+                kept_directory.mkdir(exist_ok=True)
+                file.path.rename(kept_directory / file.path.name)
+        await guard.reset_version(version, digest)
+        watermark.path.unlink(missing_ok=True)
+        watermark.advance(version, digest)
+    return previous_version

@@ -1,5 +1,6 @@
 """`secagg backup`, `secagg restore` and `secagg accept-loss`."""
 
+import re
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -106,10 +107,9 @@ def accept_loss(
 ) -> None:
     """Forget the versions after VERSION, which a restored cluster has lost. Stop the site first."""
     import asyncio
-    import re
 
     from secagg.administration.directories import find_client_directory
-    from secagg.administration.restore import accept_lost_versions
+    from secagg.administration.watermark import accept_lost_versions
 
     if not re.fullmatch(r"[0-9a-fA-F]{64}", digest):
         raise ConfigurationError(f"digest={digest!r} is invalid: expected 64 hexadecimal digits")

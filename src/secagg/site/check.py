@@ -24,7 +24,7 @@ from secagg.protocol.model import Model
 from secagg.protocol.operations import ClusterStatus
 from secagg.protocol.wire import decode
 from secagg.site.deadline_estimate import DeadlineEstimate
-from secagg.site.guard import Guard
+from secagg.site.guard import read_guard_state
 from secagg.site.link_measurement import fetch_model, measure_upload_rate
 from secagg.site.training import TrainContext, Trainer, TrainerRunner
 from secagg.transport.client import NodeClient
@@ -108,7 +108,7 @@ class SiteCheck:
         """Return the node with the newest head, and the lowest latency among those."""
         heads: list[tuple[Manifest, float, Endpoint]] = []
         # Read first, because a running site may advance while the nodes are asked.
-        seen_version = Guard(self.directory.data_directory / "guard.bin").state.version
+        seen_version = read_guard_state(self.directory.data_directory).version
 
         async def check_node(endpoint: Endpoint) -> tuple[str, str | None]:
             proxy, started_at = select_proxy(endpoint, self.proxy), time.monotonic()

@@ -18,6 +18,8 @@ from secagg.protocol.manifest import Statement
 from secagg.protocol.wire import Document, decode, encode
 from secagg.storage.files import acquire_lock, sync_directory, write_durably
 
+_FILE_NAME = "guard.bin"
+
 
 class GuardState(Document, frozen=True, kw_only=True):
     policy_serial: int = 0
@@ -78,6 +80,11 @@ class Guard:
         await self._store(version=version, version_digest=digest)
 
 
+def read_guard_state(data_directory: Path) -> GuardState:
+    """Takes no lock, so it is safe beside a running site."""
+    return Guard(data_directory / _FILE_NAME).state
+
+
 @contextlib.contextmanager
 def open_guard(data_directory: Path) -> Iterator[Guard]:
     """Lock the directory: two processes of one site could post two sets of keys for one run."""
@@ -90,6 +97,6 @@ def open_guard(data_directory: Path) -> Iterator[Guard]:
             f"another process already runs the site in {data_directory.parent}; stop it first",
         )
         try:
-            yield Guard(data_directory / "guard.bin")
+            yield Guard(data_directory / _FILE_NAME)
         finally:
             fcntl.flock(file, fcntl.LOCK_UN)  # A process forked by the trainer shares the lock.

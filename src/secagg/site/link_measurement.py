@@ -5,12 +5,12 @@ import time
 from collections.abc import Callable
 
 from secagg.configuration import ClientDirectory
-from secagg.errors import ProtocolError
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.messages import MAX_PROBE_BYTES, Endpoint
 from secagg.protocol.model import Model
 from secagg.protocol.pacing import MIN_PACED_BYTES
-from secagg.protocol.wire import verify_digest
+from secagg.protocol.wire import compute_digest, verify_digest
+from secagg.site.model_cache import list_model_files
 from secagg.site.uplink import MIN_PROBE_BYTES, subtract_latency, time_probe
 from secagg.transport.client import NodeClient
 
@@ -41,11 +41,7 @@ async def fetch_model(
 
     If the site already holds the model, the download stops as soon as it has given a rate.
     """
-    held_data = None
-    for path in directory.data_directory.glob(f"model/*-{head.model.digest.hex()}.safetensors"):
-        with contextlib.suppress(OSError, ProtocolError):  # A running site may replace the file.
-            verify_digest(file_data := path.read_bytes(), head.model.digest, str(path))
-            held_data = file_data
+    held_data = _read_held_model(directory, head.model.digest)
     data = bytearray()
     async with client.open_response(
         endpoint, "GET", f"/v1/versions/{head.version}/model"
@@ -61,3 +57,12 @@ async def fetch_model(
     if held_data is None:
         verify_digest(data, head.model.digest, f"model of version {head.version}")
     return Model(held_data or data), rate if head.model.size >= MIN_PACED_BYTES else 0
+
+
+def _read_held_model(directory: ClientDirectory, digest: bytes) -> bytes | None:
+    for file in list_model_files(directory.data_directory / "model"):
+        if file.hex_digest == digest.hex():
+            with contextlib.suppress(OSError):  # A running site may replace the file.
+                if compute_digest(data := file.path.read_bytes()) == digest:
+                    return data
+    return None

@@ -2,7 +2,7 @@
 
 import os
 from pathlib import Path
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from secagg.errors import ProtocolError
 from secagg.protocol.delta import apply_delta
@@ -36,6 +36,22 @@ class ModelCache(Protocol):
         """Like `install_model`, from the held model and the downloaded `manifest.delta`."""
 
 
+class ModelFile(NamedTuple):
+    path: Path
+    version: int
+    hex_digest: str
+
+
+def list_model_files(directory: Path) -> list[ModelFile]:
+    """Parse the file names of a `DiskModelCache`. The contents are not verified."""
+    files = []
+    for path in directory.glob("*.safetensors"):
+        version, _, hex_digest = path.stem.partition("-")
+        if version.isdecimal():
+            files.append(ModelFile(path, int(version), hex_digest))
+    return files
+
+
 class DiskModelCache:
     """Nothing is fsynced: the held model is verified at start, and can be downloaded again."""
 
@@ -46,10 +62,10 @@ class DiskModelCache:
 
     def get_held_version(self) -> tuple[int, bytes] | None:
         if self._held is None:
-            for path in self._directory.glob("*.safetensors"):
-                version, _, digest = path.stem.partition("-")
-                if version.isdecimal() and compute_digest(data := map_file(path)).hex() == digest:
-                    self._held = (int(version), bytes.fromhex(digest), Model(data))
+            for file in list_model_files(self._directory):
+                digest = compute_digest(data := map_file(file.path))
+                if digest.hex() == file.hex_digest:
+                    self._held = (file.version, digest, Model(data))
         return self._held[:2] if self._held else None
 
     def get_model(self) -> Model:
