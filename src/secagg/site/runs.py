@@ -56,6 +56,10 @@ class _Run:
     def digest(self) -> bytes:
         return self.participant.context.digest
 
+    @property
+    def is_main(self) -> bool:
+        return self.participant.context.descriptor.kind is RunKind.MAIN
+
 
 class RunHandler:
     def __init__(
@@ -86,7 +90,7 @@ class RunHandler:
         if status is None or status.run is None:
             return False
         # A site that is too late for the calibration still uploads in the main run.
-        is_main = run is not None and run.participant.context.descriptor.kind is RunKind.MAIN
+        is_main = run is not None and run.is_main
         return not (is_main and status.upload_state is UploadState.CLOSED)
 
     @property
@@ -124,7 +128,7 @@ class RunHandler:
                 else request.run
             )
             try:
-                answer = await self._answer(request, digest)
+                answer = await self._build_answer(request, digest)
             except (SecaggError, OSError) as error:
                 logger.error(
                     "site %s refuses %s: %s", self._config.name, type(request).__name__, error
@@ -133,7 +137,7 @@ class RunHandler:
             if answer is not None:
                 await self._connection.send(answer)
 
-    async def _answer(self, request: Request, digest: bytes) -> Answer | None:
+    async def _build_answer(self, request: Request, digest: bytes) -> Answer | None:
         run = self._run if self._run and self._run.digest == digest else None
         if isinstance(request, KeysRequest):
             run = run or await self._join_run(request)
@@ -150,7 +154,9 @@ class RunHandler:
                 return answer
             case UploadRequest():
                 await run_in_executor(self._executor, participant.accept_upload_request, request)
-                run.upload_task = run.upload_task or asyncio.create_task(self._upload(run, request))
+                run.upload_task = run.upload_task or asyncio.create_task(
+                    self._upload_or_withdraw(run, request)
+                )
                 return run.withdrawal
             case MemberKeys():
                 await run_in_executor(self._executor, participant.accept_member_keys, request)
@@ -215,49 +221,53 @@ class RunHandler:
     async def _wait_for_upload_rate(self, run: _Run) -> None:
         """The leader fixes the upload widths when the shares of a main run are in."""
         status = self._connection.status
-        if status is not None and run.participant.context.descriptor.kind is RunKind.MAIN:
+        if status is not None and run.is_main:
             await self._uplink.wait_for_rate(_MAX_PROBE_WAIT_FRACTION * status.round_seconds)
             await self._connection.send_report()
 
-    async def _upload(self, run: _Run, request: UploadRequest) -> None:
+    async def _upload_or_withdraw(self, run: _Run, request: UploadRequest) -> None:
+        run.withdrawal = Withdrawal(run.digest, await self._upload_when_trained(run, request))
+        await self._connection.send(run.withdrawal)
+
+    async def _upload_when_trained(self, run: _Run, request: UploadRequest) -> WithdrawalReason:
+        """Return only after a failure. Otherwise `_leave_run` cancels the task."""
+        if (result := await asyncio.shield(run.training)) is None:
+            return WithdrawalReason.TRAINING_FAILED
+        try:
+            upload = run.participant.create_upload(*result)
+            await self._audit_log.record(
+                "upload",
+                run.participant.context,
+                participants=request.participants,
+                encoding_digest=compute_digest(request.encoding).hex(),
+            )
+            run.transfer = UploadTransfer(
+                self._connection, self._observer, self._uplink.meter, run.digest, upload
+            )
+        except (SecaggError, OSError) as error:
+            logger.error("site %s refuses the upload: %s", self._config.name, error)
+            return WithdrawalReason.REFUSED_REQUEST
+        try:
+            await self._send_while_pending(run.digest, run.transfer)
+        except SecaggError as error:
+            logger.error("site %s stops its upload: %s", self._config.name, error)
+            return WithdrawalReason.TRAINING_FAILED
+
+    async def _send_while_pending(self, run_digest: bytes, transfer: UploadTransfer) -> NoReturn:
+        """A new leader may withdraw a cut-off; the transfer then resumes."""
         connection = self._connection
 
         def is_upload_pending() -> bool:
             status = connection.status
             return (
                 status is not None
-                and status.run == run.digest
+                and status.run == run_digest
                 and status.upload_state is UploadState.PENDING
             )
 
-        async def send_when_trained() -> WithdrawalReason:
-            if (result := await asyncio.shield(run.training)) is None:
-                return WithdrawalReason.TRAINING_FAILED
-            try:
-                upload = run.participant.create_upload(*result)
-                await self._audit_log.record(
-                    "upload",
-                    run.participant.context,
-                    participants=request.participants,
-                    encoding_digest=compute_digest(request.encoding).hex(),
-                )
-                run.transfer = UploadTransfer(
-                    connection, self._observer, self._uplink.meter, run.digest, upload
-                )
-            except (SecaggError, OSError) as error:
-                logger.error("site %s refuses the upload: %s", self._config.name, error)
-                return WithdrawalReason.REFUSED_REQUEST
-            try:
-                # A new leader may withdraw a cut-off; the transfer then resumes.
-                while True:
-                    await connection.changed.wait_until(is_upload_pending)
-                    await run_until_first_returns(
-                        run.transfer.send_until_cancelled(),
-                        connection.changed.wait_until(lambda: not is_upload_pending()),
-                    )
-            except SecaggError as error:
-                logger.error("site %s stops its upload: %s", self._config.name, error)
-                return WithdrawalReason.TRAINING_FAILED
-
-        run.withdrawal = Withdrawal(run.digest, await send_when_trained())
-        await connection.send(run.withdrawal)
+        while True:
+            await connection.changed.wait_until(is_upload_pending)
+            await run_until_first_returns(
+                transfer.send_until_cancelled(),
+                connection.changed.wait_until(lambda: not is_upload_pending()),
+            )
