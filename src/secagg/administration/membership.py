@@ -127,6 +127,31 @@ def approve_requests(
 
     A site's organization comes from `rows`, the roster or the invited sites, never from a request.
     """
+    _validate_requests(state, requests, replace_key)
+    site_keys = {
+        request.name: request.public_key.public_bytes_raw()
+        for request in requests
+        if isinstance(request.public_key, Ed25519PublicKey)
+    }
+    entries = _enroll_sites(state, site_keys, rows, replace_key)
+    decision = _sign_membership(authority, state, entries, policy_changes, allow_stall=False)
+    issued = _issue_certificates(authority, decision.state, requests)
+    notes = list(decision.notes)
+    site_count, policy = len(_list_organizations(entries)), decision.state.policy
+    if (
+        len(entries) > len(state.roster.sites)
+        and policy.sample_size < site_count <= MAX_DEFAULT_SAMPLE_SIZE
+    ):
+        notes.append(
+            f"Each attempt still samples {policy.sample_size} of the {site_count} sites; "
+            "`secagg settings set DIRECTORY sample_size=auto` samples all."
+        )
+    return Decision(issued.state, issued.certificates, notes, bool(site_keys or policy_changes))
+
+
+def _validate_requests(
+    state: AuthorityState, requests: Sequence[CertificateRequest], replace_key: bool
+) -> None:
     key_by_name: dict[tuple[Role, str], PublicKey] = {}
     for request in requests:
         if request.role == "operator":
@@ -144,25 +169,6 @@ def approve_requests(
             certificate = get_node_record(state, request.name).certificate
             if certificate and _read_public_key(certificate) != request.public_key:
                 raise _create_key_conflict_error(request.name)
-    site_keys = {
-        name: key.public_bytes_raw()
-        for (_, name), key in key_by_name.items()
-        if isinstance(key, Ed25519PublicKey)
-    }
-    entries = _enroll_sites(state, site_keys, rows, replace_key)
-    decision = _sign_membership(authority, state, entries, policy_changes, allow_stall=False)
-    issued = _issue_certificates(authority, decision.state, requests)
-    notes = list(decision.notes)
-    site_count, policy = len(_list_organizations(entries)), decision.state.policy
-    if (
-        len(entries) > len(state.roster.sites)
-        and policy.sample_size < site_count <= MAX_DEFAULT_SAMPLE_SIZE
-    ):
-        notes.append(
-            f"Each attempt still samples {policy.sample_size} of the {site_count} sites; "
-            "`secagg settings set DIRECTORY sample_size=auto` samples all."
-        )
-    return Decision(issued.state, issued.certificates, notes, bool(site_keys or policy_changes))
 
 
 def _create_key_conflict_error(name: str) -> ConfigurationError:

@@ -89,37 +89,20 @@ def create_federation(
     with create_directory_atomically(directory) as staging_path:
         staging = FederationDirectory(staging_path)
         authority = Authority.create(staging.authority_path)
-        operator_config = ClientConfig(
-            federation_id=policy.federation_id,
-            authority_key=authority.signing_key.public_key().public_bytes_raw(),
-            name="operator",
-            endpoints=tuple(replica.endpoint for replica in replicas),
-        )
-        _write_client(staging.operator_directory, authority, "operator", operator_config)
-        invitation = encode_invitation(operator_config, authority.node_ca_pem)
-        write_durably(staging.invitation_path, invitation, PUBLIC_FILE_MODE)
-        entries = []
-        for row in () if enroll_by_request else rows:
-            config = msgspec.structs.replace(operator_config, name=row.site_id)
-            key = _write_client(staging.get_site_directory(row.site_id), authority, "site", config)
-            entries.append(RosterEntry(row.site_id, row.organization, key))
-            report_progress(len(entries), len(rows))
-        roster = Roster(policy.federation_id, 0, tuple(entries))
+        operator_config = _write_operator(staging, authority, policy.federation_id, replicas)
+        enrolled_rows = [] if enroll_by_request else rows
+        roster = _write_sites(staging, authority, operator_config, enrolled_rows, report_progress)
         genesis = Genesis(
             manifest=manifest,
             signed_policy=sign_document(authority.signing_key, policy),
             signed_roster=sign_document(authority.signing_key, roster),
             settings=initial_settings,
         )
-        nodes = {}
+        nodes, worker_count = {}, values.get("worker_count")
         for address in replicas:
             node = staging.get_node_directory(address.name)
             node_config = create_node_config(
-                operator_config,
-                address,
-                replicas,
-                values.get("worker_count"),
-                is_public=bool(hosts),
+                operator_config, address, replicas, worker_count, is_public=bool(hosts)
             )
             nodes[address.name] = write_node_directory(
                 node, authority, node_config, wire.encode(genesis), has_key=not enroll_by_request
@@ -190,6 +173,41 @@ def _serialize_arrays(arrays: Mapping[str, NDArray[Any]]) -> bytes:
                 f"tensor {name!r} has dtype {array.dtype}, expected one of {list(DTYPE_NAMES)}"
             )
     return safetensors.numpy.save(contiguous_arrays)
+
+
+def _write_operator(
+    federation: FederationDirectory,
+    authority: Authority,
+    federation_id: str,
+    replicas: Sequence[NodeAddress],
+) -> ClientConfig:
+    """Write the operator's directory, and the invitation with the same public values."""
+    config = ClientConfig(
+        federation_id=federation_id,
+        authority_key=authority.signing_key.public_key().public_bytes_raw(),
+        name="operator",
+        endpoints=tuple(replica.endpoint for replica in replicas),
+    )
+    _write_client(federation.operator_directory, authority, "operator", config)
+    invitation = encode_invitation(config, authority.node_ca_pem)
+    write_durably(federation.invitation_path, invitation, PUBLIC_FILE_MODE)
+    return config
+
+
+def _write_sites(
+    federation: FederationDirectory,
+    authority: Authority,
+    operator_config: ClientConfig,
+    rows: Sequence[RosterRow],
+    report_progress: ProgressCallback,
+) -> Roster:
+    entries = []
+    for row in rows:
+        config = msgspec.structs.replace(operator_config, name=row.site_id)
+        key = _write_client(federation.get_site_directory(row.site_id), authority, "site", config)
+        entries.append(RosterEntry(row.site_id, row.organization, key))
+        report_progress(len(entries), len(rows))
+    return Roster(operator_config.federation_id, 0, tuple(entries))
 
 
 def _write_client(

@@ -23,6 +23,7 @@ if TYPE_CHECKING:
     from secagg.administration.authority import Authority, AuthorityState
     from secagg.administration.membership import Decision
     from secagg.administration.publication import Decide
+    from secagg.identity.issuance import CertificateRequest
 
 app = create_group("Approve, revoke and renew sites and nodes. Needs DIRECTORY/authority.")
 
@@ -129,6 +130,12 @@ def approve_enrollment(
         print_notes(decision.notes)
     else:
         decision = commit_and_report(directory, decide, timeout, is_offline=offline)
+    _print_requests(requests, decision)
+    if not dry_run:
+        _deliver_and_report(directory, decision, output)
+
+
+def _print_requests(requests: "list[CertificateRequest]", decision: "Decision") -> None:
     organizations = {entry.site_id: entry.organization for entry in decision.state.roster.sites}
     print_table(
         ("ROLE", "NAME", "KEY FINGERPRINT", "ORGANIZATION"),
@@ -142,8 +149,6 @@ def approve_enrollment(
             for request in requests
         ),
     )
-    if not dry_run:
-        _deliver_and_report(directory, decision, output)
 
 
 @app.command("add")

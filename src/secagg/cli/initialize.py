@@ -1,13 +1,16 @@
 """`secagg init`."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from secagg.cli.options import Assignments, Enroll
 from secagg.cli.output import print_line, print_notes, quote_path, show_progress
 from secagg.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from secagg.administration.provisioning import Federation
 
 MAX_SITE_COUNT = 1_000_000
 
@@ -35,11 +38,9 @@ def initialize_federation(
     assignments: Assignments = None,
 ) -> None:
     """Create a federation: its authority, its coordinators and its sites."""
-    from secagg.administration.enrollment import Invitation
     from secagg.administration.provisioning import create_federation
     from secagg.administration.roster import create_numbered_rows, read_roster
     from secagg.administration.settings import split_assignments
-    from secagg.configuration import read_config
 
     if (sites is None) == (roster is None):
         raise ConfigurationError("pass exactly one of --sites N and --roster ROSTER.csv")
@@ -69,12 +70,22 @@ def initialize_federation(
         f"from the coordinators colluding with up to {policy.max_colluding_sites} sampled site(s)."
     )
     print_notes(federation.notes)
+    _print_next_steps(federation, has_hosts=bool(hosts), enroll_by_request=enroll)
+
+
+def _print_next_steps(
+    federation: "Federation", *, has_hosts: bool, enroll_by_request: bool
+) -> None:
+    from secagg.administration.enrollment import Invitation
+    from secagg.configuration import read_config
+
+    directory, policy = federation.path, federation.policy
     print_line("Next:")
-    if hosts:
+    if has_hosts:
         print_line("  Move each node directory to its host. Keep authority/ off those hosts.")
         for node in federation.node_directories:
             print_line(f"    {node.path} -> {node.config.address.host}")
-    if enroll:
+    if enroll_by_request:
         fingerprint = read_config(federation.invitation_path, Invitation).fingerprint
         print_line("  On each node: secagg coordinator request NODE_DIRECTORY")
         print_line(f"  Send {federation.invitation_path} (fingerprint {fingerprint}) to the sites.")
@@ -84,10 +95,10 @@ def initialize_federation(
         print_line(f"  Here: secagg authority approve {quote_path(directory)} REQUEST...")
         print_line(f"  Training starts once sample_size={policy.sample_size} sites are enrolled.")
         return
-    site_path = quote_path(federation.get_site_directory(rows[0].site_id).path)
+    site_path = quote_path(federation.get_site_directory(federation.site_ids[0]).path)
     print_line(
         "  secagg coordinator run NODE_DIRECTORY"
-        if hosts
+        if has_hosts
         else f"  secagg cluster up {quote_path(directory)}"
     )
     print_line(f"  secagg site run {site_path} --trainer MODULE:FUNCTION  # and each other site")
