@@ -163,13 +163,15 @@ def _format_value(value: object) -> str:
     return json.dumps(value)
 
 
+def format_toml(table: Table) -> str:
+    return "".join(f"{key} = {_format_value(value)}\n" for key, value in table.items())
+
+
 def run_case(case: Case, output_directory: Path) -> tuple[list[str], Table]:
     """Return the failures and the report. `output_directory` receives the scenario and logs."""
     output_directory.mkdir(parents=True, exist_ok=True)
     scenario_path, report_path = output_directory / "case.toml", output_directory / "report.json"
-    scenario_path.write_text(
-        "".join(f"{key} = {_format_value(value)}\n" for key, value in case.scenario.items())
-    )
+    scenario_path.write_text(format_toml(case.scenario))
     options = ["--report", report_path, "--logs", output_directory]
     result = subprocess.run(
         [sys.executable, "-m", "secagg", "simulate", scenario_path, *options],

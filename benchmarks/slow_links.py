@@ -11,6 +11,8 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from fault_matrix import format_toml
+
 
 def add_unusable_links(scenario):
     scenario["links"][1]["fraction"] -= 0.05
@@ -39,22 +41,6 @@ VARIANTS = {
     ),
     "cadence": lambda scenario: scenario["timing"].update(back_to_back=False),
 }
-
-
-def format_toml(table):
-    """Scenario values are numbers, strings, booleans and lists, which JSON writes as TOML does."""
-    sections = {"": {}}
-    for name, value in table.items():
-        if isinstance(value, dict):
-            sections[f"[{name}]"] = value
-        elif isinstance(value, list):
-            sections |= {f"[[{name}]] # {index}": item for index, item in enumerate(value)}
-        else:
-            sections[""][name] = value
-    lines = []
-    for header, section in sections.items():
-        lines += [header, *(f"{key} = {json.dumps(value)}" for key, value in section.items())]
-    return "\n".join(lines) + "\n"
 
 
 def run_variant(scenario_path, output_directory, name):

@@ -15,7 +15,7 @@ from secagg.administration.download import STALL_TIMEOUT_SECONDS, BlobDownload
 from secagg.administration.failover import (
     RETRY_DELAY_SECONDS,
     StaleReplicaError,
-    cancel_tasks,
+    request_all,
     request_first,
 )
 from secagg.administration.progress import ProgressCallback, ignore_progress
@@ -128,11 +128,7 @@ class ClusterClient:
             heads.append(head)
 
         await self._request_first(ask_replica)
-        if tasks := [asyncio.create_task(ask_replica(other)) for other in self._endpoints[1:]]:
-            try:
-                await asyncio.wait(tasks, timeout=HEAD_GRACE_SECONDS)
-            finally:
-                await cancel_tasks(tasks)
+        await request_all(self._endpoints[1:], ask_replica, HEAD_GRACE_SECONDS)
         head = max(heads, key=lambda head: head.manifest.version)
         version = head.manifest.version
         if any(other.manifest.version == version and other != head for other in heads):

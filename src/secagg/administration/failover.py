@@ -1,10 +1,10 @@
 """Requests that any replica can answer. A dead or paused replica costs at most a short delay."""
 
 import asyncio
-import contextlib
-from collections.abc import Awaitable, Callable, Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Sequence
 from typing import Any, TypeVar
 
+from secagg.concurrency import wait_for_event
 from secagg.errors import ProtocolError, SecaggError, UnavailableError
 from secagg.protocol.messages import Endpoint
 from secagg.transport.errors import ErrorCode, RequestError
@@ -27,10 +27,23 @@ def is_retriable(error: SecaggError) -> bool:
     return isinstance(error, UnavailableError)
 
 
-async def cancel_tasks(tasks: Collection[asyncio.Task[Any]]) -> None:
+async def _cancel_tasks(tasks: Collection[asyncio.Task[Any]]) -> None:
     for task in tasks:
         task.cancel()
     await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def request_all(
+    endpoints: Sequence[Endpoint],
+    send: Callable[[Endpoint], Coroutine[Any, Any, None]],
+    timeout_seconds: float,
+) -> None:
+    """Run `send` for every endpoint for at most `timeout_seconds`, and ignore its failures."""
+    if tasks := [asyncio.create_task(send(endpoint)) for endpoint in endpoints]:
+        try:
+            await asyncio.wait(tasks, timeout=timeout_seconds)
+        finally:
+            await _cancel_tasks(tasks)
 
 
 async def request_first(
@@ -48,8 +61,7 @@ async def request_first(
 
     async def ask_endpoint(index: int) -> tuple[Endpoint, T]:
         if index:
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(has_failed[index - 1].wait(), index * HEDGE_DELAY_SECONDS)
+            await wait_for_event(has_failed[index - 1], index * HEDGE_DELAY_SECONDS)
         while True:
             try:
                 return endpoints[index], await send(endpoints[index])
@@ -70,7 +82,7 @@ async def request_first(
                     raise
                 errors.append(error)
     finally:
-        await cancel_tasks(tasks)
+        await _cancel_tasks(tasks)
     raise combine_errors(errors)
 
 

@@ -1,6 +1,5 @@
 """The status report: what the leader, each replica and the local files say."""
 
-import asyncio
 import contextlib
 import os
 import time
@@ -16,7 +15,7 @@ import msgspec
 from secagg.administration.authority import read_authority_state
 from secagg.administration.client import ClusterClient
 from secagg.administration.directories import FederationDirectory
-from secagg.administration.failover import cancel_tasks
+from secagg.administration.failover import request_all
 from secagg.administration.policy import describe_shortfall
 from secagg.administration.publication import is_published
 from secagg.administration.settings import POLICY_KEYS
@@ -192,11 +191,7 @@ async def _probe_replicas(
             if node.state == "unreachable":
                 node.state = "reachable"
 
-    tasks = [asyncio.create_task(probe_replica(endpoint)) for endpoint in endpoints]
-    try:
-        await asyncio.wait(tasks, timeout=PROBE_GRACE_SECONDS)
-    finally:
-        await cancel_tasks(tasks)
+    await request_all(endpoints, probe_replica, PROBE_GRACE_SECONDS)
     versions = [node.head_version for node in report.nodes if node.head_version is not None]
     if versions and report.head_version is None:
         client.watermark.advance(max(versions))

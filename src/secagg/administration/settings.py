@@ -4,12 +4,12 @@ import difflib
 import re
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, get_args
 
 import msgspec
 
 from secagg.errors import ConfigurationError
-from secagg.protocol.parameters import MAX_SAMPLE_SIZE, MIN_SAMPLE_SIZE
+from secagg.protocol.parameters import MAX_SAMPLE_SIZE, MIN_SAMPLE_SIZE, ThreatModel
 from secagg.protocol.settings import Settings
 
 _MAX_STORED_SAMPLE_SIZE = 8000
@@ -62,7 +62,7 @@ def _parse_metrics(value: Any) -> tuple[str, ...]:
 
 
 def _parse_threat_model(value: Any) -> object:
-    if value not in ("malicious", "semi_honest"):
+    if value not in get_args(ThreatModel):
         raise ValueError
     return value
 

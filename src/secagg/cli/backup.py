@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from secagg.cli.options import DEFAULT_TIMEOUT_SECONDS, AsJson, ClientPath, Timeout
+from secagg.cli.options import DEFAULT_TIMEOUT_SECONDS, AsJson, ClientPath, Confirmed, Timeout
 from secagg.cli.output import format_time, print_json, print_line, print_notes, show_progress
 from secagg.cli.session import run_with_client
 from secagg.errors import ConfigurationError
@@ -15,7 +15,6 @@ if TYPE_CHECKING:
     from secagg.administration.restore import RestoreReport
 
 BackupPath = Annotated[Path, typer.Argument(metavar="BACKUP_DIRECTORY")]
-Confirmed = Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")]
 
 
 def back_up_cluster(

@@ -9,6 +9,7 @@ from secagg.cli.backup import print_restart_steps
 from secagg.cli.enrollment import install_and_report, write_request
 from secagg.cli.options import (
     CertificatePath,
+    Confirmed,
     Enroll,
     FederationPath,
     LogFormat,
@@ -92,7 +93,7 @@ def replace_node(
 @coordinator_app.command("recover")
 def recover_cluster(
     directory: NodePath,
-    yes: Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")] = False,
+    is_confirmed: Confirmed = False,
 ) -> None:
     """Restart the cluster from this stopped replica's disk, after a majority of disks was lost."""
     import asyncio
@@ -105,7 +106,7 @@ def recover_cluster(
         f"Every other replica will discard its log, and versions that {node.config.name} does not "
         "hold will be lost. Continue?"
     )
-    if not yes:
+    if not is_confirmed:
         typer.confirm(prompt, abort=True, err=True)
     print_restart_steps(node.config.name, asyncio.run(recover_from_disk(node)))
 

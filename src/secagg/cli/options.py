@@ -44,6 +44,7 @@ RequestOutput = Annotated[
     Path | None,
     typer.Option("--output", help="The request file. Default: NAME.csr in the directory."),
 ]
+Confirmed = Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")]
 AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 Assignments = Annotated[
     list[str] | None, typer.Option("--set", metavar="KEY=VALUE", help="A setting. Repeatable.")
