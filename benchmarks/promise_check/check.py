@@ -14,7 +14,7 @@ from promises import CHECKS
 def print_summary(history):
     print("client events:", dict(Counter(record["event"] for record in history.events)))
     print("audit events:", dict(Counter(record["event"] for record in history.audit)))
-    print("uploads by node:", dict(Counter(r["node"] for r in history.select("received"))))
+    print("uploads by node:", dict(Counter(r["node"] for r in history.list_events("received"))))
     times = sorted(entry["seen_at"] for entry in history.get_entries().values())
     print("versions:", len(times) - 1)
     statuses = history.get_statuses()

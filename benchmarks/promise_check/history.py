@@ -27,19 +27,21 @@ class History:
     audit: list  # the sites' audit records, with `client` added
     faults: list
 
-    def select(self, event):
+    def list_events(self, event):
         return [record for record in self.events if record["event"] == event]
 
     def get_entries(self):
         """Return the first `model list` entry seen for each version, with its time as `seen_at`."""
         entries = {}
-        for record in sorted(self.select("list"), key=lambda record: record["time"]):
+        for record in sorted(self.list_events("list"), key=lambda record: record["time"]):
             for entry in record["entries"]:
                 entries.setdefault(entry["version"], {**entry, "seen_at": record["time"]})
         return entries
 
     def get_statuses(self):
-        return [{**record["status"], "seen_at": record["time"]} for record in self.select("status")]
+        return [
+            {**record["status"], "seen_at": record["time"]} for record in self.list_events("status")
+        ]
 
     def get_min_survivors(self):
         return self.get_statuses()[0]["settings"]["min_survivors"]

@@ -6,43 +6,43 @@ import promises
 from history import Fault
 
 
-def get_quiet_entry(history):
+def get_minority_fault_entry(history):
     """Return the first-seen `model list` entry of a round that the P6 checks judge."""
     version = next(promises.iterate_rounds_with_minority_faults(history))[0]["version"]
-    records = sorted(history.select("list"), key=lambda record: record["time"])
+    records = sorted(history.list_events("list"), key=lambda record: record["time"])
     return next(e for record in records for e in record["entries"] if e["version"] == version)
 
 
 def get_audit_record(history, event):
-    base_version = get_quiet_entry(history)["version"] - 1
+    base_version = get_minority_fault_entry(history)["version"] - 1
     return next(
         r for r in history.audit if (r["event"], r.get("base_version")) == (event, base_version)
     )
 
 
 def plant_changed_model(history):
-    history.events.append({**history.select("get")[0], "model_hash": "changed"})
+    history.events.append({**history.list_events("get")[0], "model_hash": "changed"})
 
 
 def plant_changed_manifest(history):
-    get_quiet_entry(history)["manifest_digest"] = "changed"
+    get_minority_fault_entry(history)["manifest_digest"] = "changed"
 
 
 def plant_gap(history):
-    del history.select("list")[-1]["versions"][1]
+    del history.list_events("list")[-1]["versions"][1]
 
 
 def plant_lost_versions(history):
-    del history.select("list")[-1]["versions"][1:]
+    del history.list_events("list")[-1]["versions"][1:]
 
 
 def plant_wrong_average(history):
-    result = history.select("comparison")[0]["tensors"]["membership"]
+    result = history.list_events("comparison")[0]["tensors"]["membership"]
     result["error"] = 2 * promises.ACCURACY_FLOOR * result["magnitude"]
 
 
 def plant_duplicate_survivor(history):
-    survivors = get_quiet_entry(history)["survivors"]
+    survivors = get_minority_fault_entry(history)["survivors"]
     survivors.append(survivors[0])
 
 
@@ -51,29 +51,29 @@ def plant_second_survivor_set(history):
 
 
 def plant_missing_survivors(history):
-    del get_quiet_entry(history)["survivors"][2:]
+    del get_minority_fault_entry(history)["survivors"][2:]
 
 
 def plant_unsampled_survivor(history):
-    get_quiet_entry(history)["survivors"].append("site-9999")
+    get_minority_fault_entry(history)["survivors"].append("site-9999")
 
 
 def plant_unaudited_upload(history):
-    history.events.append({**history.select("committed")[0], "attempt": -1})
+    history.events.append({**history.list_events("committed")[0], "attempt": -1})
 
 
 def plant_publication_without_majority(history):
-    seen_at = history.get_entries()[get_quiet_entry(history)["version"]]["seen_at"]
+    seen_at = history.get_entries()[get_minority_fault_entry(history)["version"]]["seen_at"]
     replicas = list(history.get_replica_names())
     history.faults.append(Fault(seen_at - 10, seen_at + 1, "replicas", replicas, "planted"))
 
 
 def plant_late_publication(history):
-    get_quiet_entry(history)["published_at"] += history.get_round_seconds()
+    get_minority_fault_entry(history)["published_at"] += history.get_round_seconds()
 
 
 def plant_stale_read(history):
-    history.events.append({**history.select("list")[-1], "versions": [0]})
+    history.events.append({**history.list_events("list")[-1], "versions": [0]})
 
 
 def plant_abort(history):
@@ -82,7 +82,7 @@ def plant_abort(history):
 
 
 def plant_stall(history):
-    history.select("list")[-1]["time"] += 3 * history.get_round_seconds()
+    history.list_events("list")[-1]["time"] += 3 * history.get_round_seconds()
 
 
 def plant_hang(history):

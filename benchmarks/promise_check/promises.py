@@ -14,12 +14,12 @@ OBSERVATION_SECONDS = 5  # readers see a version at most this long after its pub
 def check_immutability(history):
     """P1: a version has one manifest and one model, and versions have no gaps."""
     values = defaultdict(set)
-    for record in history.select("list"):
+    for record in history.list_events("list"):
         if record["versions"] != list(range(len(record["versions"]))):
             yield f"{record['client']} received a list with a gap: {record['versions']}"
         for entry in record["entries"]:
             values[entry["version"], "list entries"].add(repr(sorted(entry.items())))
-    for record in history.select("get") + history.select("train"):
+    for record in history.list_events("get") + history.list_events("train"):
         values[record["version"], "models"].add(record["model_hash"])
         if record.get("requested") not in (None, record["version"]):
             yield f"{record['client']} requested {record['requested']}, got {record['version']}"
@@ -37,7 +37,7 @@ def check_durability(history):
     """P1: after the last fault, each reader lists every version that was seen before its end."""
     end = max(fault.end for fault in history.faults)
     expected = max(v for v, entry in history.get_entries().items() if entry["seen_at"] <= end)
-    final_lists = {record["client"]: record for record in history.select("list")}
+    final_lists = {record["client"]: record for record in history.list_events("list")}
     for client, record in final_lists.items():
         if record["time"] < end or expected not in record["versions"]:
             yield f"{client} did not list version {expected} after the last fault"
@@ -46,8 +46,10 @@ def check_durability(history):
 def check_average(history):
     """P2: a version is the weighted average of its survivors, within the documented bounds."""
     entries = history.get_entries()
-    trained = {(record["client"], record["version"]) for record in history.select("train")}
-    comparisons = {record["version"]: record["tensors"] for record in history.select("comparison")}
+    trained = {(record["client"], record["version"]) for record in history.list_events("train")}
+    comparisons = {
+        record["version"]: record["tensors"] for record in history.list_events("comparison")
+    }
     end = max(fault.end for fault in history.faults)
     for version, entry in entries.items():
         if len(set(entry["survivors"])) != len(entry["survivors"]):
@@ -57,7 +59,7 @@ def check_average(history):
                 yield f"survivor {site_id} of version {version} never trained on its base"
         if version and version not in comparisons and entry["seen_at"] <= end:
             yield f"version {version} was never downloaded and compared"
-    for record in history.select("comparison"):
+    for record in history.list_events("comparison"):
         version = record["version"]
         for name, result in record["tensors"].items():
             previous = comparisons.get(version - 1, {}).get(name, result)
@@ -103,7 +105,7 @@ def check_audit_coverage(history):
     revealed = get_revealed_sets(history)
     uploads = {(r["client"], r["run"]) for r in history.audit if r["event"] == "upload"}
     audited = {(r["client"], r.get("attempt"), r["event"]) for r in history.audit}
-    for record, event in product(history.select("committed"), ("keys", "upload")):
+    for record, event in product(history.list_events("committed"), ("keys", "upload")):
         if (record["client"], record["attempt"], event) not in audited:
             yield f"{record['client']} has no {event} line for attempt {record['attempt']}"
     end = max(fault.end for fault in history.faults)
@@ -216,7 +218,7 @@ def check_no_abort(history):
 def check_live_sites_counted(history):
     """P6: such a round counts each sampled site that the recorder never kills."""
     samples = history.get_final_samples()
-    killed = {workload.get_site_index(record["client"]) for record in history.select("kill")}
+    killed = {workload.get_site_index(record["client"]) for record in history.list_events("kill")}
     for entry, descriptions in iterate_rounds_with_minority_faults(history):
         if missing := set(samples.get(entry["version"], ())) - killed - get_survivor_indexes(entry):
             numbers = sorted(index + 1 for index in missing)
@@ -231,7 +233,7 @@ def check_committed_uploads(history):
         last_attempts.get(version): entry["survivors"]
         for version, entry in history.get_entries().items()
     }
-    for record in history.select("committed"):
+    for record in history.list_events("committed"):
         if record["client"] not in survivors.get(record["attempt"], [record["client"]]):
             yield f"attempt {record['attempt']} lost the committed upload of {record['client']}"
 
@@ -239,7 +241,7 @@ def check_committed_uploads(history):
 def check_progress(history):
     """With the sites and a majority available, a version appears within two round_seconds."""
     times = sorted(entry["seen_at"] for entry in history.get_entries().values())
-    times.append(max(record["time"] for record in history.select("list")))
+    times.append(max(record["time"] for record in history.list_events("list")))
     outages = [f for f in history.faults if f.kind == "sites" or history.is_majority_fault(f)]
     for previous, current in pairwise(times):
         boundaries = [(f.start, f.end) for f in outages if f.end > previous and f.start < current]

@@ -87,7 +87,7 @@ class Reader:
             path = self.directory / "client.json"
             path.write_text(json.dumps({**json.loads(path.read_text()), "endpoints": [endpoint]}))
 
-    def append(self, event, **fields):
+    def record_event(self, event, **fields):
         append_event(self.record_path, event, client=self.name, **fields)
 
     def run_command(self, *words):
@@ -98,10 +98,10 @@ class Reader:
                 command, capture_output=True, text=True, timeout=HANG_TIMEOUT_SECONDS, check=False
             )
         except subprocess.TimeoutExpired:
-            self.append("hang", command=words)
+            self.record_event("hang", command=words)
             return None
         if result.returncode:
-            self.append("failure", command=words, stderr=result.stderr[-1500:])
+            self.record_event("failure", command=words, stderr=result.stderr[-1500:])
             return None
         return result.stdout
 
@@ -113,7 +113,9 @@ class Reader:
         entries = json.loads(output)
         new_entries = [entry for entry in entries if json.dumps(entry) not in self.seen_entries]
         self.seen_entries.update(map(json.dumps, new_entries))
-        self.append("list", versions=[entry["version"] for entry in entries], entries=new_entries)
+        self.record_event(
+            "list", versions=[entry["version"] for entry in entries], entries=new_entries
+        )
         return entries
 
     def get_model(self, version=None):
@@ -123,7 +125,7 @@ class Reader:
         if output is None:
             return None
         model = load_file(self.model_path)
-        self.append(
+        self.record_event(
             "get",
             requested=version,
             version=int(output.split()[2]),
@@ -142,7 +144,7 @@ class Reader:
     def poll_status(self):
         while True:
             if output := self.run_command("status", "--json"):
-                self.append("status", status=json.loads(output))
+                self.record_event("status", status=json.loads(output))
             time.sleep(POLL_INTERVAL_SECONDS)
 
     def compare_versions(self):
@@ -157,7 +159,7 @@ class Reader:
                 tensors = workload.compare_with_average(
                     base, model, version - 1, survivors, self.seed
                 )
-                self.append("comparison", version=version, tensors=tensors)
+                self.record_event("comparison", version=version, tensors=tensors)
             base = model
 
 

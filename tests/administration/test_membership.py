@@ -10,8 +10,8 @@ from secagg.administration.membership import (
     renew_certificates,
     revoke_sites,
 )
-from secagg.administration.publication import commit_decision
 from secagg.administration.roster import RosterRow
+from secagg.administration.synchronization import commit_decision
 from secagg.errors import ConfigurationError, UnavailableError
 from secagg.identity.certificates import generate_key, load_identity_key
 from secagg.identity.issuance import CertificateRequest

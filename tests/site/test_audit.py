@@ -13,7 +13,7 @@ CONTEXT = get_membership(4, 3).create_context()
 
 def record_events(audit_log, *events):
     for event in events:
-        asyncio.run(audit_log.record(event, CONTEXT))
+        asyncio.run(audit_log.record_event(event, CONTEXT))
 
 
 def list_events(path):

@@ -92,7 +92,7 @@ class Backup:
                 evidence = bytes(contents[blob]) if blob else b""
                 if (roster := rosters.get(chain.get_roster_digest(evidence))) is None:
                     raise ProtocolError(
-                        f"{self.index_path} lacks the roster of version {count - 1}"
+                        f"{self.index_path} lacks the roster of version {item.manifest.version}"
                     )
                 chain.verify_evidence(item.manifest, evidence, roster, index.authority_key)
             report_progress(count, len(items))
@@ -231,13 +231,15 @@ class _BackupRun:
 
     async def _copy_version(self, item: EncodedManifest) -> None:
         manifest = item.manifest
-        await self._download(manifest.version, "model", manifest.model)
+        await self._copy_blob(manifest.version, "model", manifest.model)
         if manifest.delta:
-            await self._download(manifest.version, "delta", manifest.delta)
+            await self._copy_blob(manifest.version, "delta", manifest.delta)
         if not self._has_blob(self._backup.manifests, wire.create_blob_ref(0, item.data)):
             self._backup.manifests.write_blob(0, item.data)
 
-    async def _download(self, version: int, kind: Literal["model", "delta"], blob: BlobRef) -> None:
+    async def _copy_blob(
+        self, version: int, kind: Literal["model", "delta"], blob: BlobRef
+    ) -> None:
         if self._has_blob(self._backup.blobs, blob):
             return
         path = self._backup.blobs.get_path(blob.attempt, blob.digest)

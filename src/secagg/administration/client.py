@@ -83,17 +83,19 @@ class ClusterClient:
         self._endpoints = sorted(self._endpoints, key=lambda other: other != endpoint)
         return result
 
-    async def _get_from(self, endpoint: Endpoint, path: str, params: Params = None) -> bytes:
+    async def _get_body(self, endpoint: Endpoint, path: str, params: Params = None) -> bytes:
         timeout_seconds = min(self.timeout_seconds, STALL_TIMEOUT_SECONDS)
         return await self._client.request(
             endpoint, "GET", path, params=params, timeout_seconds=timeout_seconds
         )
 
-    async def _get(self, path: str, parse: Callable[[bytes], T], params: Params = None) -> T:
+    async def _get_document(
+        self, path: str, parse: Callable[[bytes], T], params: Params = None
+    ) -> T:
         """`parse` raises for an unacceptable answer, which leaves the request to other replicas."""
 
         async def send(endpoint: Endpoint) -> T:
-            return parse(await self._get_from(endpoint, path, params))
+            return parse(await self._get_body(endpoint, path, params))
 
         return await self._request_first(send)
 
@@ -110,13 +112,13 @@ class ClusterClient:
             self._require_version(status.head_version, self.watermark.read_version())
             return status
 
-        status = await self._get("/v1/status", parse_status)
-        self.watermark.advance(status.head_version)
+        status = await self._get_document("/v1/status", parse_status)
+        self.watermark.record_version(status.head_version)
         return status
 
     async def get_replica_head(self, endpoint: Endpoint) -> EncodedManifest:
         """Return what one replica knows, which may be older than what was reported before."""
-        return EncodedManifest(wire.decode(await self._get_from(endpoint, "/v1/head"), bytes))
+        return EncodedManifest(wire.decode(await self._get_body(endpoint, "/v1/head"), bytes))
 
     async def get_head(self) -> EncodedManifest:
         """Return the newest manifest, never an older one than before. Works without a quorum."""
@@ -139,7 +141,7 @@ class ClusterClient:
                     f"version {pinned_version} differs from the one recorded in "
                     f"{self.directory.data_directory}; the version chain is forked"
                 )
-        self.watermark.advance(version, head.digest)
+        self.watermark.record_version(version, head.digest)
         return head
 
     async def _get_page(
@@ -151,7 +153,7 @@ class ClusterClient:
                 raise UnavailableError(f"a replica does not have version {start} yet")
             return [parse_item(version, item) for version, item in enumerate(items, start)]
 
-        return await self._get(path, parse_page, {"start": start, "limit": limit})
+        return await self._get_document(path, parse_page, {"start": start, "limit": limit})
 
     async def _list_manifests(self, start: int, head: EncodedManifest) -> list[EncodedManifest]:
         items: list[EncodedManifest] = []
@@ -223,7 +225,7 @@ class ClusterClient:
             wire.verify_digest(data, digest, "roster")
             return data
 
-        return await self._get(f"/v1/rosters/{digest.hex()}", verify_digest)
+        return await self._get_document(f"/v1/rosters/{digest.hex()}", verify_digest)
 
     async def get_roster(self, digest: bytes) -> Roster:
         if digest not in self._rosters:
@@ -241,7 +243,9 @@ class ClusterClient:
         def parse_records(data: bytes) -> list[AttemptRecord]:
             return wire.decode(data, list[AttemptRecord])
 
-        return await self._get("/v1/attempts", parse_records, {"start": start, "limit": limit})
+        return await self._get_document(
+            "/v1/attempts", parse_records, {"start": start, "limit": limit}
+        )
 
     async def send_command(self, command: OperatorCommand) -> None:
         """Send `command` to one replica at a time, and only to one that has just answered.

@@ -17,8 +17,8 @@ from secagg.administration.client import ClusterClient
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.failover import request_all
 from secagg.administration.policy import describe_shortfall
-from secagg.administration.publication import is_published
 from secagg.administration.settings import POLICY_KEYS
+from secagg.administration.synchronization import is_synchronized
 from secagg.cluster.status import read_supervisor_status
 from secagg.errors import SecaggError, UnavailableError
 from secagg.identity.certificates import get_expiry
@@ -175,7 +175,7 @@ async def _add_leader_status(
                 record.attempt, record.ended_at, record.abort_reason, record.abort_message
             )
     path = federation.authority_path
-    if os.access(path, os.R_OK) and not is_published(read_authority_state(path), status):
+    if os.access(path, os.R_OK) and not is_synchronized(read_authority_state(path), status):
         report.warnings.append(
             "the cluster lacks the latest roster or policy; run `secagg authority sync`"
         )
@@ -194,7 +194,7 @@ async def _probe_replicas(
     await request_all(endpoints, probe_replica, PROBE_GRACE_SECONDS)
     versions = [node.head_version for node in report.nodes if node.head_version is not None]
     if versions and report.head_version is None:
-        client.watermark.advance(max(versions))
+        client.watermark.record_version(max(versions))
         report.head_version = client.watermark.read_version()
 
 

@@ -139,7 +139,9 @@ def _parse_rows(lines: list[str], header_index: int, delimiter: str) -> list[Ros
             raise csv.Error("the quotation marks of the header are unbalanced")
         site_column, organization_column = sorted(columns, key=columns.__getitem__)
         for row_number, raw_cells in enumerate(reader, start=header_index + 2):
-            if any(cell.count("\n") and delimiter in cell for cell in _select(raw_cells, columns)):
+            if any(
+                cell.count("\n") and delimiter in cell for cell in _select_cells(raw_cells, columns)
+            ):
                 raise csv.Error(f"row {row_number} has an unclosed quotation mark")
             cells = [_normalize_text(cell) for cell in raw_cells] + [""] * len(header)
             if any(cells[len(header) :]):
@@ -154,5 +156,5 @@ def _parse_rows(lines: list[str], header_index: int, delimiter: str) -> list[Ros
     return rows
 
 
-def _select(cells: Sequence[str], indexes: Iterable[int]) -> list[str]:
+def _select_cells(cells: Sequence[str], indexes: Iterable[int]) -> list[str]:
     return [cells[index] for index in indexes if index < len(cells)]

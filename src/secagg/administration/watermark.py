@@ -46,7 +46,7 @@ class Watermark:
             pins.append((site_state.version, site_state.version_digest))
         return pins
 
-    def advance(self, version: int, digest: bytes | None = None) -> None:
+    def record_version(self, version: int, digest: bytes | None = None) -> None:
         self.path.parent.mkdir(mode=0o700, exist_ok=True)
         with self.path.with_suffix(".lock").open("a") as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
@@ -75,5 +75,5 @@ async def accept_lost_versions(directory: ClientDirectory, version: int, digest:
                 file.path.rename(kept_directory / file.path.name)
         await guard.reset_version(version, digest)
         watermark.path.unlink(missing_ok=True)
-        watermark.advance(version, digest)
+        watermark.record_version(version, digest)
     return previous_version

@@ -22,7 +22,7 @@ from secagg.errors import ConfigurationError
 if TYPE_CHECKING:
     from secagg.administration.authority import Authority, AuthorityState
     from secagg.administration.membership import Decision
-    from secagg.administration.publication import Decide
+    from secagg.administration.synchronization import Decide
     from secagg.identity.issuance import CertificateRequest
 
 app = create_group("Approve, revoke and renew sites and nodes. Needs DIRECTORY/authority.")
@@ -41,7 +41,7 @@ def commit_and_report(
     import asyncio
 
     from secagg.administration.directories import FederationDirectory
-    from secagg.administration.publication import commit_decision
+    from secagg.administration.synchronization import commit_decision
 
     decision = asyncio.run(
         commit_decision(

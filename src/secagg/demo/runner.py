@@ -140,7 +140,7 @@ class _Demo:
         model, path = forecaster.create_model(self._config), self._federation.path / "model"
         for version in range(1, VERSION_COUNT + 1):
             await self._wait_for_version(version)
-            client.watermark.advance(version)  # A replica that lags is then retried.
+            client.watermark.record_version(version)  # A replica that lags is then retried.
             listed = (await client.list_versions(version))[0]
             await client.download_model(path, version)
             base, model = model, load_file(path)

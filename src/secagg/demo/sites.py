@@ -76,7 +76,7 @@ class SiteGroup:
 
     async def _run_site(self, site_id: str) -> None:
         """A lost site restarts from its directory once the version is published."""
-        runner = TrainerRunner(self._train)
+        runner = TrainerRunner(self._train_model)
 
         async def produce_update(model: StoredModel, context: TrainContext) -> Update:
             is_in_held_run = observer.version == context.version + 1 == self._held_version
@@ -96,7 +96,7 @@ class SiteGroup:
     def _is_published(self, version: int) -> bool:
         return self.head_version >= version
 
-    def _train(self, model: Model, context: TrainContext) -> TrainResult:
+    def _train_model(self, model: Model, context: TrainContext) -> TrainResult:
         data = self._datasets[context.site_id]
         trained, loss = train_model(model, data, seed=context.version)
         update = PlaintextUpdate(model, trained, data.record_count)

@@ -26,7 +26,7 @@ class AuditLog:
         self._durable_end: tuple[int, int] | None = None
         """The file's inode and size after the last successful record of this process."""
 
-    async def record(self, event: str, context: RunContext, **details: object) -> None:
+    async def record_event(self, event: str, context: RunContext, **details: object) -> None:
         """Return once the line is durable, which usually takes one fsync."""
         descriptor = context.descriptor
         entry = {

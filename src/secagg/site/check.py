@@ -98,9 +98,9 @@ class SiteCheck:
             raise _CheckFailedError("credentials", detail, _RENEWAL_REMEDY)
         detail = f"site {name}; the certificate expires on {expiry:%Y-%m-%d}"
         is_expiring = expiry - now < _EXPIRY_WARNING_PERIOD
-        self._report("credentials", detail, _RENEWAL_REMEDY if is_expiring else None)
+        self._report_result("credentials", detail, _RENEWAL_REMEDY if is_expiring else None)
 
-    def _report(self, check: str, detail: str, remedy: str | None = None) -> None:
+    def _report_result(self, check: str, detail: str, remedy: str | None = None) -> None:
         outcome = Outcome.WARNING if remedy else Outcome.OK
         self.report_finding(Finding(check, outcome, detail, remedy))
 
@@ -146,7 +146,9 @@ class SiteCheck:
             remedy = "no leader answers: repeat the check, then tell the operator"
             raise _CheckFailedError("cluster", error, remedy) from None
         activity = f"attempt {status.attempt.attempt} is open" if status.attempt else None
-        self._report("cluster", f"{status.leader} leads; {activity or status.waiting_reason}")
+        self._report_result(
+            "cluster", f"{status.leader} leads; {activity or status.waiting_reason}"
+        )
         return status
 
     async def _check_link(
@@ -165,7 +167,7 @@ class SiteCheck:
             remedy = "repeat the check; a proxy or a firewall may limit large transfers"
             raise _CheckFailedError("link", error, remedy) from None
         download = _format_rate(download_rate) if download_rate else "not measured (small model)"
-        self._report("link", f"download {download}, upload {_format_rate(upload_rate)}")
+        self._report_result("link", f"download {download}, upload {_format_rate(upload_rate)}")
         return model, DeadlineEstimate(
             settings=status.settings,
             sample_size=policy.sample_size,
@@ -194,7 +196,7 @@ class SiteCheck:
             raise _CheckFailedError("training", _describe_exception(error), remedy) from None
         seconds = time.monotonic() - started_at
         changed_count = sum(magnitude > 0 for magnitude in update.magnitudes)
-        self._report(
+        self._report_result(
             "training",
             f"{seconds:.1f} s on version {version}; sample_count={update.sample_count}; "
             f"{changed_count} of {len(model.tensors)} tensors changed",
@@ -202,7 +204,9 @@ class SiteCheck:
         )
         if missing_names := [name for name in settings.metrics if name not in update.metrics]:
             detail = f"the result lacks {missing_names}, which the federation averages"
-            self._report("metrics", detail, "add them to the metrics that the trainer returns")
+            self._report_result(
+                "metrics", detail, "add them to the metrics that the trainer returns"
+            )
         return seconds
 
 

@@ -44,7 +44,7 @@ class Guard:
                 "ended, then delete the file"
             ) from None
 
-    async def _store(self, **changes: object) -> None:
+    async def _store_changes(self, **changes: object) -> None:
         async with self._lock:
             state = replace(self.state, **changes)
             if state != self.state:
@@ -61,7 +61,7 @@ class Guard:
         ):
             if value < minimum:
                 raise ProtocolError(f"{name} is {value}, expected at least {minimum}")
-        await self._store(
+        await self._store_changes(
             policy_serial=context.policy.serial,
             roster_serial=context.roster.serial,
             run_sequence_number=descriptor.sequence_number,
@@ -69,15 +69,15 @@ class Guard:
         )
 
     async def store_statement(self, statement: Statement) -> None:
-        await self._store(statement=statement)
+        await self._store_changes(statement=statement)
 
     async def store_version(self, version: int, digest: bytes) -> None:
         if version > self.state.version:
-            await self._store(version=version, version_digest=digest)
+            await self._store_changes(version=version, version_digest=digest)
 
     async def reset_version(self, version: int, digest: bytes) -> None:
         """Only for the site's owner, who accepts the loss of versions; never for a coordinator."""
-        await self._store(version=version, version_digest=digest)
+        await self._store_changes(version=version, version_digest=digest)
 
 
 def read_guard_state(data_directory: Path) -> GuardState:

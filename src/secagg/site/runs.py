@@ -169,7 +169,7 @@ class RunHandler:
                 reveal = await run_in_executor(self._executor, participant.answer_reveal, request)
                 await self._store_statement(run, request)
                 if not run.has_revealed:
-                    await self._audit_log.record(
+                    await self._audit_log.record_event(
                         "reveal", participant.context, survivors=request.statement.survivors
                     )
                     run.has_revealed = True
@@ -178,7 +178,7 @@ class RunHandler:
     async def _store_statement(self, run: _Run, request: ConfirmRequest | RevealRequest) -> None:
         if self._guard.state.statement != request.statement:
             # If the guard came first, a repeated request would skip a record that failed.
-            await self._audit_log.record(
+            await self._audit_log.record_event(
                 "confirm",
                 run.participant.context,
                 participants=request.statement.participants,
@@ -206,7 +206,7 @@ class RunHandler:
         )
         await self._guard.join_run(context)
         self._leave_run()
-        await self._audit_log.record(
+        await self._audit_log.record_event(
             "keys", context, sample=descriptor.sample, base_digest=descriptor.base_digest.hex()
         )
         upload_seconds = get_transfer_seconds(manifests[-1].model.size, self._uplink.meter.rate)
@@ -235,7 +235,7 @@ class RunHandler:
             return WithdrawalReason.TRAINING_FAILED
         try:
             upload = run.participant.create_upload(*result)
-            await self._audit_log.record(
+            await self._audit_log.record_event(
                 "upload",
                 run.participant.context,
                 participants=request.participants,

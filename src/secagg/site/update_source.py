@@ -44,7 +44,7 @@ class UpdateSource:
             or (has_failed and attempt != self._attempt)
         ):
             self.discard_update()
-            task = asyncio.create_task(self._train(base))
+            task = asyncio.create_task(self._train_on_base(base))
         self._task, self._version, self._attempt = task, base.version, attempt
         return task
 
@@ -53,7 +53,7 @@ class UpdateSource:
             self._task.cancel()
             self._task = None
 
-    async def _train(self, base: Manifest) -> TrainingResult:
+    async def _train_on_base(self, base: Manifest) -> TrainingResult:
         await self._connection.changed.wait_until(
             lambda: self._downloader.held_digest == base.model.digest
         )

@@ -39,7 +39,7 @@ class VersionTracker:
         self._recent: tuple[bytes, list[Manifest]] = (b"", [])
         self._version_lock, self._roster_lock = asyncio.Lock(), asyncio.Lock()
 
-    async def _fetch(self, path: str, **params: int) -> bytes:
+    async def _fetch_body(self, path: str, **params: int) -> bytes:
         client = self._connection.client
         body = await self._connection.call(
             lambda node: client.request(node, "GET", path, params=params)
@@ -53,7 +53,7 @@ class VersionTracker:
                 data = self._roster_path.read_bytes() if self._roster_path.exists() else b""
                 is_cached = compute_digest(data) == digest
                 if not is_cached:
-                    data = await self._fetch(f"/v1/rosters/{digest.hex()}")
+                    data = await self._fetch_body(f"/v1/rosters/{digest.hex()}")
                     verify_digest(data, digest, "roster")
                 roster = self._cache.parse_roster(self._config.authority_key, data)
                 if not is_cached and roster.serial >= self._guard.state.roster_serial:
@@ -89,7 +89,7 @@ class VersionTracker:
         while next_version <= version:
             limit = min(_PAGE_SIZE, version + 1 - next_version)
             page = decode(
-                await self._fetch("/v1/versions", start=next_version, limit=limit), list[bytes]
+                await self._fetch_body("/v1/versions", start=next_version, limit=limit), list[bytes]
             )
             if not page:
                 await asyncio.sleep(0.1)  # The node's store lags behind its leader.
@@ -115,7 +115,7 @@ class VersionTracker:
         return manifests
 
     async def _verify_certificate(self, manifest: Manifest) -> None:
-        evidence = await self._fetch(f"/v1/versions/{manifest.version}/evidence")
+        evidence = await self._fetch_body(f"/v1/versions/{manifest.version}/evidence")
         roster = await self.get_roster(get_roster_digest(evidence))
         if roster.federation_id != self._config.federation_id:
             raise ProtocolError(f"version {manifest.version} belongs to another federation")

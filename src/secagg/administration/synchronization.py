@@ -25,7 +25,7 @@ _FORK_REMEDY = (
 )
 
 
-def is_published(state: AuthorityState, status: ClusterStatus) -> bool:
+def is_synchronized(state: AuthorityState, status: ClusterStatus) -> bool:
     roster_digest = compute_digest(state.signed_roster)
     return (status.signed_policy, status.roster_digest) == (state.signed_policy, roster_digest)
 
@@ -64,7 +64,7 @@ async def _adopt_later_documents(
     client: ClusterClient, status: ClusterStatus, state: AuthorityState
 ) -> AuthorityState:
     """Catch up after the authority directory was restored from a backup."""
-    if is_published(state, status):
+    if is_synchronized(state, status):
         return state
     authority_key = state.operator_config.authority_key
     signed_roster = await client.get_signed_roster(status.roster_digest)
@@ -106,7 +106,7 @@ def _is_successor(roster: Roster, earlier_roster: Roster) -> bool:
 async def _send_documents(
     client: ClusterClient, status: ClusterStatus, state: AuthorityState
 ) -> None:
-    if is_published(state, status):
+    if is_synchronized(state, status):
         return
     has_roster = status.roster_digest == compute_digest(state.signed_roster)
     command = ChangeMembership(
