@@ -45,14 +45,10 @@ def _pace_queries(handler: Handler) -> Handler:
     return handle_query
 
 
-_QUEUE_FRACTION = 0.4
-"""Of the upload window. After this, no download waits for a turn."""
-
-
 class QueryHandlers:
     def __init__(self, services: NodeServices) -> None:
         self._services, self._catalog = services, services.catalog
-        self._download_queue = TransferQueue()
+        self._download_queue = TransferQueue(window_fraction=0.4)
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -83,20 +79,19 @@ class QueryHandlers:
         manifest = await self._catalog.get_manifest(parse_integer(request, "version"))
         blob = _get_part(manifest, request.match_info["part"])
         data = await self._services.blobs.load(blob)
-        if self._should_queue(request, manifest):
-            await self._download_queue.wait_for_turn()
+        await self._wait_for_turn(request, manifest)
         with self._download_queue.track_transfer() as transfer:
             return await send_bytes(request, data, transfer.add_bytes)
 
-    def _should_queue(self, request: web.Request, manifest: Manifest) -> bool:
+    async def _wait_for_turn(self, request: web.Request, manifest: Manifest) -> None:
         """Only a client that states its `rate` is prepared to wait."""
         follower = self._services.follower
         if "rate" not in request.query or (state := follower.state) is None:
-            return False
+            return
         settings = state.current_settings
         age_seconds = follower.clock.get_time() - state.attempt.opened_at if state.attempt else 0.0
-        is_slow = is_slow_transfer(manifest.model.size, parse_integer(request, "rate"), settings)
-        return not is_slow and age_seconds < _QUEUE_FRACTION * settings.upload_window_seconds
+        if not is_slow_transfer(manifest.model.size, parse_integer(request, "rate"), settings):
+            await self._download_queue.wait_for_turn(settings, age_seconds)
 
     async def send_evidence_page(self, request: web.Request) -> web.Response:
         manifests = await self._list_manifests(request, MAX_EVIDENCE_PAGE_SIZE)

@@ -23,7 +23,9 @@ _GRANT_LOAD = 1 / 3
 """Until its first byte, a granted transfer uses no link: the site masks its first block."""
 _POLL_SECONDS = 0.1
 """Notices transfers that slow down. One that ends wakes the queue at once."""
-_MAX_WAIT_SECONDS = 5.0
+_MIN_REFUSAL_SECONDS = 5.0
+_REFUSAL_HEARTBEATS = 6
+"""A waiting request is refused well before the site's read timeout of ten heartbeats."""
 _SLOW_FRACTION = 0.1
 """Of `round_seconds`. A site whose whole transfer takes longer cannot afford to wait."""
 
@@ -50,16 +52,22 @@ class Transfer:
 class TransferQueue:
     """One for each direction in each worker."""
 
-    def __init__(self) -> None:
+    def __init__(self, window_fraction: float) -> None:
+        """Nothing waits once `window_fraction` of the upload window has passed."""
+        self._window_fraction = window_fraction
         self._transfers: set[Transfer] = set()
         self._granted_at: deque[float] = deque()
         self._head_of_queue = asyncio.Lock()
         self._transfer_ended = Notifier()
 
-    async def wait_for_turn(self) -> None:
-        """Refuse after a few seconds, so that the client's read timeout does not expire."""
+    async def wait_for_turn(self, settings: Settings, attempt_age_seconds: float) -> None:
+        """Raise RequestError with the code BUSY if the site must ask again."""
+        seconds_left = self._window_fraction * settings.upload_window_seconds - attempt_age_seconds
+        if seconds_left <= 0:
+            return
+        wait_seconds = max(_MIN_REFUSAL_SECONDS, _REFUSAL_HEARTBEATS * settings.heartbeat_seconds)
         try:
-            async with asyncio.timeout(_MAX_WAIT_SECONDS), self._head_of_queue:
+            async with asyncio.timeout(min(wait_seconds, seconds_left)), self._head_of_queue:
                 while self._measure_load() >= _MAX_FAST_TRANSFERS:
                     await self._transfer_ended.wait(_POLL_SECONDS)
                 self._granted_at.append(time.monotonic())

@@ -32,14 +32,11 @@ from secagg.protocol.wire import BytesLike
 from secagg.storage.blobs import map_file
 from secagg.transport.errors import ErrorCode, RequestError
 
-_QUEUE_FRACTION = 0.5
-"""Of the upload window. After this, no upload waits for a turn."""
-
 
 class UploadHandlers:
     def __init__(self, services: NodeServices, admission: Admission, mirroring: Mirroring) -> None:
         self._services, self._admission, self._mirroring = services, admission, mirroring
-        self._queue = TransferQueue()
+        self._queue = TransferQueue(window_fraction=0.5)
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -80,11 +77,10 @@ class UploadHandlers:
         )
 
     async def _reserve_space(self, run: RunView, size: int, *, is_urgent: bool) -> None:
-        staging, settings = self._services.staging, run.attempt.settings
-        queue_until = run.attempt.opened_at + _QUEUE_FRACTION * settings.upload_window_seconds
-        is_late = self._services.follower.clock.get_time() > queue_until
-        if size >= MIN_QUEUED_BYTES and not (is_urgent or is_late):
-            await self._queue.wait_for_turn()
+        staging = self._services.staging
+        if size >= MIN_QUEUED_BYTES and not is_urgent:
+            age_seconds = self._services.follower.clock.get_time() - run.attempt.opened_at
+            await self._queue.wait_for_turn(run.attempt.settings, age_seconds)
         if staging.has_free_space(run, size, is_urgent=is_urgent):
             return
         if staging.list_uploads(run):
