@@ -35,6 +35,8 @@ logger = logging.getLogger(__name__)
 MAX_SITE_MESSAGE_BYTES = 4 * 2**20
 _IDLE_HEARTBEAT_FACTOR = 5
 _MAX_MISSED_HEARTBEATS = 5
+_REPLY_DELAY_FRACTION = 0.04
+"""Of the heartbeat interval. Replies in a batch cost less than one after each wake-up."""
 
 
 class _Session:
@@ -69,6 +71,7 @@ class SessionHub:
         self._follower, self._admission = follower, admission
         self._sessions: dict[int, _Session] = {}
         self._endpoints = Endpoints(())
+        self._unanswered: set[_Session] = set()
         follower.on_attached = self._introduce_sites
 
     async def confirm_readiness(self, request: web.Request) -> web.Response:
@@ -117,13 +120,25 @@ class SessionHub:
             if session.is_active and message != previous:
                 event = SiteEvent(session.index, message)
                 self._follower.send_event(event, is_urgent=message.upload_bytes_left == 0)
-            session.status = None
-            session.should_send.set()
+            self._schedule_reply(session)
             return
         run = self._follower.view.run if self._follower.view else None
         position = run.context.position_by_index.get(session.index) if run else None
         if run and position is not None and accept_answer(run, position, message):
             self._follower.send_event(SiteEvent(session.index, message))
+
+    def _schedule_reply(self, session: _Session) -> None:
+        if not self._unanswered:
+            view = self._follower.view
+            heartbeat_seconds = view.state.current_settings.heartbeat_seconds if view else 0.0
+            delay_seconds = _REPLY_DELAY_FRACTION * heartbeat_seconds
+            asyncio.get_running_loop().call_later(delay_seconds, self._release_replies)
+        session.status = None
+        self._unanswered.add(session)
+
+    def _release_replies(self) -> None:
+        while self._unanswered:
+            self._unanswered.pop().should_send.set()
 
     def _introduce_sites(self) -> None:
         for session in self._sessions.values():
