@@ -16,6 +16,7 @@ import resource
 import socket
 from collections import deque
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
 from typing import Any, NoReturn
 
 from cryptography.hazmat.bindings.openssl.binding import Binding
@@ -39,11 +40,19 @@ _BACKLOG = 4096
 _MAX_HANDSHAKE_COUNT = 4096
 
 
-class TlsTransport(asyncio.Transport):
-    """The protocol is created after the handshake. The extra `peer_certificate` is in DER.
+@dataclass
+class _ListenerState:
+    """What the connections of one listener share."""
 
-    The transport is a key of `handshakes` until its handshake ends.
-    """
+    handshakes: dict["TlsTransport", None] = field(default_factory=dict)
+    """The transports whose handshake has not ended, oldest first."""
+    read_buffer: memoryview = field(
+        default_factory=lambda: allocate_buffer(_READ_BYTES + RECORD_BYTES)
+    )
+
+
+class TlsTransport(asyncio.Transport):
+    """The protocol is created after the handshake. The extra `peer_certificate` is in DER."""
 
     def __init__(
         self,
@@ -51,7 +60,7 @@ class TlsTransport(asyncio.Transport):
         peer_address: Any,
         context: SSL.Context,
         create_protocol: Callable[[], asyncio.Protocol],
-        handshakes: dict["TlsTransport", None],
+        shared: _ListenerState,
     ) -> None:
         self._info = {
             "socket": sock,
@@ -73,8 +82,8 @@ class TlsTransport(asyncio.Transport):
         self._tls.set_accept_state()
         self._timer = self._loop.call_later(_HANDSHAKE_SECONDS, self.abort)
         self._loop.add_reader(self._descriptor, self._continue_handshake)
-        self._handshakes = handshakes
-        handshakes[self] = None
+        self._handshakes, self._read_buffer = shared.handshakes, shared.read_buffer
+        self._handshakes[self] = None
 
     def _continue_handshake(self) -> None:
         self._loop.remove_writer(self._descriptor)
@@ -110,7 +119,7 @@ class TlsTransport(asyncio.Transport):
 
     def _read_records(self) -> None:
         """The buffer has room for whole records, so OpenSSL keeps nothing that epoll cannot see."""
-        buffer = allocate_buffer(_READ_BYTES + RECORD_BYTES)
+        buffer = self._read_buffer
         size, failure = decrypt_records(self._tls, buffer, _READ_BYTES)
         # A read reports a reset only after the last record, and this call may be the last.
         if size >= _READ_BYTES and (
@@ -300,14 +309,14 @@ async def accept_forever(
     loop = asyncio.get_running_loop()
     max_descriptor_count, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
     max_handshake_count = min(_MAX_HANDSHAKE_COUNT, max_descriptor_count // 4)
-    handshakes: dict[TlsTransport, None] = {}
+    shared = _ListenerState()
     while True:
         try:
             sock, peer_address = await loop.sock_accept(listener)
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            TlsTransport(sock, peer_address, get_context(), create_protocol, handshakes)
-            if len(handshakes) > max_handshake_count:
-                next(iter(handshakes)).abort()
+            TlsTransport(sock, peer_address, get_context(), create_protocol, shared)
+            if len(shared.handshakes) > max_handshake_count:
+                next(iter(shared.handshakes)).abort()
         except ConnectionError:
             continue
         except OSError as error:
