@@ -1,11 +1,21 @@
 """The log reader against logs that etcd wrote, and against arbitrary bytes."""
 
+import os
+
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from secagg.cluster import accept_local_state, etcd_wal
 from secagg.cluster.etcd_wal import read_log_position
 from secagg.cluster.guarded_disk import GuardedDisk
-from tests.support.replica_group import create_replicas, start_replicas, wait_until
+from tests.support.replica_group import (
+    create_replicas,
+    kill_replicas,
+    sort_leader_first,
+    start_replicas,
+    wait_until,
+)
 
 
 def test_position_equals_the_one_that_etcd_reports_across_segments(tmp_path):
@@ -42,3 +52,74 @@ def test_arbitrary_tail_never_hides_the_log_or_raises(tmp_path_factory, tail, is
     data = encode_frame(entry_of_term_3_index_300) + (encode_frame(tail) if is_framed else tail)
     (path / "member/wal/0-0.wal").write_bytes(data)
     assert read_log_position(path) == (3, 300)
+
+
+def write_segment(etcd_directory, *hex_records):
+    path = etcd_directory / "member/wal/0-0.wal"
+    path.parent.mkdir(parents=True)
+    path.write_bytes(b"".join(encode_frame(bytes.fromhex(record)) for record in hex_records))
+    return path
+
+
+@pytest.mark.parametrize(("commit_index", "expected_position"), [(5, (3, 5)), (9, (4, 9))])
+def test_snapshot_counts_only_once_it_is_committed(tmp_path, commit_index, expected_position):
+    entry_of_term_3_index_5 = "0802 1001 1a06 0800 1003 1805"
+    snapshot_of_term_4_index_9 = "0805 1001 1a04 0809 1004"
+    state = f"0803 1001 1a06 0804 1000 18{commit_index:02x}"
+    write_segment(tmp_path, entry_of_term_3_index_5, snapshot_of_term_4_index_9, state)
+    assert read_log_position(tmp_path) == expected_position
+
+
+def test_segment_may_be_truncated_during_the_scan(tmp_path, monkeypatch):
+    """A starting etcd truncates the last segment, while peers still request the position."""
+    path = write_segment(tmp_path, *["0802 1001 1a06 0800 1003 1805" + "00" * 2**17] * 2)
+    decode_message = etcd_wal._decode_message
+
+    def truncate_and_decode(data):
+        os.truncate(path, 20)
+        return decode_message(data)
+
+    monkeypatch.setattr(etcd_wal, "_decode_message", truncate_and_decode)
+    assert read_log_position(tmp_path) == (3, 5)
+
+
+@pytest.mark.parametrize("lost_byte_count", [512, 10**6], ids=["one_sector", "all_later_sectors"])
+def test_override_keeps_the_write_before_a_torn_entry(tmp_path, lost_byte_count):
+    torn_value = b"torn" * 2000
+    with create_replicas(tmp_path) as replicas:
+        start_replicas(*replicas)
+        leader, *followers = sort_leader_first(replicas)
+        leader.write_value("key", b"acknowledged")
+        leader.write_value("torn", torn_value)
+        etcd_directory = GuardedDisk(leader.directory).etcd_directory
+        (path,) = etcd_directory.glob("member/wal/*.wal")
+        wait_until(lambda: torn_value in path.read_bytes(), "the leader has written the entry")
+        kill_replicas(*replicas)
+        intact_position = read_log_position(etcd_directory)
+
+        # With concurrent writes, the commit index of one entry follows the next entry.
+        frames = split_frames(path.read_bytes())
+        frame_count = 1 + next(i for i, frame in enumerate(frames) if b"acknowledged" in frame)
+        torn_frame = next(frame for frame in frames if torn_value in frame)
+        data = bytearray(b"".join([*frames[:frame_count], torn_frame]))
+        sector_offset = (data.index(torn_value) // 512 + 1) * 512
+        data[sector_offset : sector_offset + lost_byte_count] = bytes(lost_byte_count)
+        path.write_bytes(data + bytes(10**6))
+        torn_position = read_log_position(etcd_directory)
+
+        for follower in followers:
+            follower.wipe_disk()
+        (etcd_directory / "member/snap/db").unlink()  # Its last batch need not be durable either.
+        accept_local_state(leader.directory)
+        start_replicas(*replicas)
+        assert [replica.read_value("key") for replica in replicas] == [b"acknowledged"] * 3
+        assert leader.read_value("torn") is None
+        assert torn_position < intact_position
+
+
+def split_frames(segment):
+    frames, offset = [], 0
+    while length := int.from_bytes(segment[offset : offset + 7], "little"):
+        frames.append(segment[offset : offset + 8 + length + -length % 8])
+        offset += len(frames[-1])
+    return frames

@@ -3,19 +3,22 @@
 A segment is a sequence of frames: a little-endian 64-bit header (record length in the low 56 bits,
 padding length in the next 3), a protobuf `Record{1: type, 2: crc, 3: data}` and the padding.
 A zero header marks the preallocated remainder. etcd itself verifies the checksums when it starts.
+
+Segments are not memory-mapped: etcd may truncate one at any time, which would raise SIGBUS.
 """
 
-import mmap
 import os
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from pathlib import Path
+from typing import BinaryIO
 
 LogPosition = tuple[int, int]
 """The term and the index of the last entry. Raft orders logs by this pair."""
 
 _ENTRY_RECORD, _STATE_RECORD, _SNAPSHOT_RECORD = 2, 3, 5
 _HEADER_BYTES = 8
+_SECTOR_BYTES = 512
 _PREFIX_BYTES = 64
 """The integer fields of a record and of its payload precede their byte fields and fit in this."""
 
@@ -24,10 +27,15 @@ _PREFIX_BYTES = 64
 class _LogEnd:
     position: LogPosition | None = None
     snapshot_position: LogPosition = (0, 0)
+    committed_snapshot_position: LogPosition = (0, 0)
+    """etcd ignores a snapshot above the stored commit index."""
     term: int = 0
     vote: int = 0
     offset: int = 0
     checksum: int = 0
+    unsynced_frames: list[tuple[int, int]] = field(default_factory=list)
+    """The offset and the preceding checksum of each frame that a crash may have torn."""
+    is_torn: bool = False
 
 
 def _decode_varint(data: bytes, offset: int) -> tuple[int, int]:
@@ -66,35 +74,71 @@ def _encode_integers(*values: int) -> bytes:
     )
 
 
-def _iterate_frames(segment: mmap.mmap) -> Iterator[tuple[bytes, int]]:
-    """Yield the prefix of each record and the offset of the next frame."""
+def _read_frame_header(file: BinaryIO, offset: int) -> tuple[int, int]:
+    """Return the length of the record without and with its padding."""
+    file.seek(offset)
+    header = int.from_bytes(file.read(_HEADER_BYTES), "little")
+    length = header & (1 << 56) - 1
+    return length, length + (header >> 56 & 7)
+
+
+def _iterate_frames(file: BinaryIO, stop: int) -> Iterator[tuple[bytes, int]]:
+    """Yield the prefix of each record before `stop`, and the offset of the next frame."""
     offset = 0
-    while header := int.from_bytes(segment[offset : offset + _HEADER_BYTES], "little"):
-        length = header & (1 << 56) - 1
-        start = offset + _HEADER_BYTES
-        offset = start + length + (header >> 56 & 7)
-        if offset > len(segment):
+    while True:
+        length, padded_length = _read_frame_header(file, offset)
+        offset += _HEADER_BYTES + padded_length
+        if not length or offset > stop:
             return
-        yield segment[start : start + min(length, _PREFIX_BYTES)], offset
+        yield file.read(min(length, _PREFIX_BYTES)), offset
+
+
+def _scan_frames(file: BinaryIO, stop: int) -> _LogEnd:
+    end, record_type = _LogEnd(), 0
+    for prefix, next_offset in _iterate_frames(file, stop):
+        # A state record ends a batch, whose entries etcd fsyncs before it writes the next one.
+        if record_type == _STATE_RECORD:
+            end.unsynced_frames.clear()
+        end.unsynced_frames.append((end.offset, end.checksum))
+        try:
+            record, payload = _decode_message(prefix)
+            record_type, checksum = record[1], record[2]
+            fields, _ = _decode_message(payload)
+            if record_type == _ENTRY_RECORD:
+                end.position = (fields[2], fields[3])
+            elif record_type == _STATE_RECORD:
+                end.term, end.vote, commit_index = fields[1], fields[2], fields[3]
+                if commit_index >= end.snapshot_position[1]:
+                    end.committed_snapshot_position = end.snapshot_position
+            elif record_type == _SNAPSHOT_RECORD:
+                end.snapshot_position = (fields[2], fields[1])
+        except (IndexError, KeyError):
+            break
+        end.offset, end.checksum = next_offset, checksum
+    return end
+
+
+def _is_frame_torn(file: BinaryIO, offset: int, previous_checksum: int) -> bool:
+    """etcd truncates the log at an invalid record that has only zeros in some sector."""
+    length, padded_length = _read_frame_header(file, offset)
+    data = file.read(padded_length)
+    aligned = bytes((offset + _HEADER_BYTES) % _SECTOR_BYTES) + data
+    starts = range(0, len(aligned), _SECTOR_BYTES)
+    if all(any(aligned[start : start + _SECTOR_BYTES]) for start in starts):
+        return False
+    try:
+        record, payload = _decode_message(data[:length])
+        return record[2] != _update_crc32c(previous_checksum, payload)
+    except (IndexError, KeyError):
+        return True
 
 
 def _scan_segment(path: Path) -> _LogEnd:
-    end = _LogEnd()
-    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as segment:
-        for prefix, next_offset in _iterate_frames(segment):
-            try:
-                record, payload = _decode_message(prefix)
-                record_type, checksum = record[1], record[2]
-                fields, _ = _decode_message(payload)
-                if record_type == _ENTRY_RECORD:
-                    end.position = (fields[2], fields[3])
-                elif record_type == _STATE_RECORD:
-                    end.term, end.vote = fields[1], fields[2]
-                elif record_type == _SNAPSHOT_RECORD:
-                    end.snapshot_position = (fields[2], fields[1])
-            except (IndexError, KeyError):
-                break  # A torn write, which etcd truncates.
-            end.offset, end.checksum = next_offset, checksum
+    with path.open("rb") as file:
+        end = _scan_frames(file, os.fstat(file.fileno()).st_size)
+        for offset, previous_checksum in end.unsynced_frames:
+            if _is_frame_torn(file, offset, previous_checksum):
+                return replace(_scan_frames(file, offset), is_torn=True)
     return end
 
 
@@ -113,7 +157,7 @@ def read_log_position(etcd_directory: Path) -> LogPosition | None:
         for path in reversed(_list_segments(etcd_directory)):
             end = _scan_segment(path)
             # A snapshot received from the leader is ahead of the entries that precede it.
-            position = max(position, end.snapshot_position, end.position or (0, 0))
+            position = max(position, end.committed_snapshot_position, end.position or (0, 0))
             if end.position is not None:
                 break
     except (OSError, ValueError):
@@ -121,12 +165,19 @@ def read_log_position(etcd_directory: Path) -> LogPosition | None:
     return None if position == (0, 0) else position
 
 
+def _compute_crc32c_remainder(value: int) -> int:
+    for _ in range(8):
+        value = value >> 1 ^ (0x82F63B78 if value & 1 else 0)
+    return value
+
+
+_CRC32C_TABLE = [_compute_crc32c_remainder(byte) for byte in range(256)]
+
+
 def _update_crc32c(checksum: int, data: bytes) -> int:
     checksum ^= 0xFFFFFFFF
     for byte in data:
-        checksum ^= byte
-        for _ in range(8):
-            checksum = checksum >> 1 ^ (0x82F63B78 if checksum & 1 else 0)
+        checksum = checksum >> 8 ^ _CRC32C_TABLE[checksum & 0xFF ^ byte]
     return checksum ^ 0xFFFFFFFF
 
 
@@ -141,12 +192,17 @@ def commit_whole_log(etcd_directory: Path) -> None:
         return
     path = _list_segments(etcd_directory)[-1]
     end = _scan_segment(path)
+    position = max(position, end.snapshot_position)  # The new state commits the snapshot too.
     state = _encode_integers(max(end.term, position[0]), end.vote, position[1])
     record = _encode_integers(_STATE_RECORD, _update_crc32c(end.checksum, state))
     record += bytes([3 << 3 | 2, len(state)]) + state
     padding_length = -len(record) % 8
     header = len(record) | ((0x80 | padding_length) << 56 if padding_length else 0)
     with path.open("r+b") as file:
+        if end.is_torn:  # Zero the remainder, which etcd would read as the next frame.
+            size = file.seek(0, os.SEEK_END)
+            file.truncate(end.offset)
+            file.truncate(size)
         file.seek(end.offset)
         file.write(header.to_bytes(_HEADER_BYTES, "little") + record + bytes(padding_length))
         file.flush()
