@@ -10,8 +10,6 @@ import time
 from collections.abc import AsyncIterator, Sequence
 from typing import Any, NoReturn
 
-import psutil
-
 from secagg.errors import ConfigurationError
 
 logger = logging.getLogger(__name__)
@@ -83,11 +81,12 @@ async def _kill_if_stopped(process: asyncio.subprocess.Process) -> None:
 
     Polls are counted, not seconds, so that a pause of the whole node kills nothing.
     """
-    with contextlib.suppress(psutil.NoSuchProcess, ProcessLookupError):
-        handle, poll_count = psutil.Process(process.pid), 0
+    with contextlib.suppress(ChildProcessError, ProcessLookupError):
+        poll_count = 0
         while poll_count <= _MAX_STOPPED_POLL_COUNT:
             await asyncio.sleep(_STOPPED_POLL_SECONDS)
-            poll_count = poll_count + 1 if handle.status() == psutil.STATUS_STOPPED else 0
+            stop = os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WNOHANG | os.WNOWAIT)
+            poll_count = 0 if stop is None else poll_count + 1
         logger.warning("killing process %d, which a signal has stopped", process.pid)
         process.kill()
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from secagg.cluster.admission import GuardState, Report, get_quorum_size
 from secagg.cluster.guarded_disk import GuardedDisk
 from secagg.cluster.membership import list_members
+from secagg.concurrency import Notifier
 from secagg.configuration import NodeConfig
 from secagg.storage.etcd_gateway import EtcdGateway
 
@@ -26,11 +27,13 @@ class Witness:
         self._gateway = gateway
         self._checkpoint_time = 0.0
         self._reports: Mapping[str, Report] = {}
+        self._changed = Notifier()
         self.reachable_names = frozenset({config.name})
 
     def observe_reports(self, reports: Mapping[str, Report]) -> None:
         self._reports = reports
         self.reachable_names = frozenset({self._config.name, *reports})
+        self._changed.notify()
 
     def _get_active_names(self) -> frozenset[str]:
         """A replica that only a peer can reach can still form a quorum with that peer."""
@@ -75,10 +78,14 @@ class Witness:
                 else state
             )
         )
+        self._changed.notify()
 
     async def record_active_names(self) -> None:
-        if self._get_active_names() != self._disk.state.active_names:
-            await self.run_barrier()
+        """Wait until the active replicas differ from the recorded ones, then run a barrier."""
+        await self._changed.wait_until(
+            lambda: self._get_active_names() != self._disk.state.active_names
+        )
+        await self.run_barrier()
 
     async def count_voters(self) -> int:
         return sum(not member.is_learner for member in await list_members(self._gateway))
