@@ -8,6 +8,7 @@ import socket
 import pytest
 import uvloop
 from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 
 from secagg.concurrency import run_until_first_returns
 from secagg.coordinator.http import read_body, send_bytes, serve_forever
@@ -271,3 +272,24 @@ def test_refusal_in_the_middle_of_an_iterated_body_reaches_the_client(run_scenar
         assert refusal.value.code is ErrorCode.UPLOAD_CLOSED
 
     run_scenario(refuse_midway, scenario)
+
+
+def test_websocket_does_not_follow_a_redirect_to_a_server_without_tls(run_scenario):
+    async def accept_websocket(request):
+        websocket = web.WebSocketResponse()
+        await websocket.prepare(request)
+        return websocket
+
+    async def redirect_request(request):
+        raise web.HTTPFound(plain_server.make_url("/"))
+
+    async def scenario(client, endpoint):
+        async with plain_server:
+            with pytest.raises(UnavailableError, match="HTTP status 302"):
+                websocket = await client.connect_websocket(
+                    endpoint, "/", timeout_seconds=None, max_message_bytes=1024
+                )
+                await websocket.close()
+
+    plain_server = RawTestServer(accept_websocket)
+    run_scenario(redirect_request, scenario)

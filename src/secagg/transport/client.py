@@ -104,6 +104,17 @@ async def _limit_write_time(
         timeout.reschedule(None)
 
 
+async def _refuse_redirect(
+    request: aiohttp.ClientRequest, send_request: aiohttp.ClientHandlerType
+) -> aiohttp.ClientResponse:
+    """`ws_connect` has no `allow_redirects`, and would follow one to any host, without TLS."""
+    response = await send_request(request)
+    if 300 <= response.status < 400:
+        response.close()
+        raise aiohttp.ClientResponseError(response.request_info, (), status=response.status)
+    return response
+
+
 class HttpClient:
     def __init__(
         self,
@@ -122,6 +133,7 @@ class HttpClient:
             skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
             auto_decompress=False,
             read_bufsize=CHUNK_BYTES,
+            middlewares=(_refuse_redirect,),
         )
 
     async def __aenter__(self) -> Self:
@@ -160,7 +172,6 @@ class HttpClient:
                 headers=headers,
                 data=body,
                 proxy=self._get_proxy(endpoint),
-                allow_redirects=False,
                 timeout=aiohttp.ClientTimeout(connect=timeout_seconds, sock_read=timeout_seconds),
             )
             async with write_timeout, request as response:
