@@ -5,7 +5,7 @@ import signal
 import ssl
 
 import pytest
-from aiohttp import web
+from aiohttp import ClientTimeout, web
 from aiohttp.test_utils import TestServer as MockServer
 
 from secagg.storage.etcd_store import EtcdStore
@@ -83,3 +83,12 @@ def test_slow_commit_is_sent_once(expected_revisions, later_term):
     terms = iter([2])
     result = commit_to_mock(handle_transaction, lambda: next(terms, later_term), expected_revisions)
     assert result == (7, 1)
+
+
+def test_default_timeout_of_aiohttp_does_not_limit_a_request(monkeypatch):
+    async def handle_transaction(_):
+        await asyncio.sleep(0.2)
+        return {"header": {"revision": "7"}, "succeeded": True}
+
+    monkeypatch.setattr("aiohttp.client.DEFAULT_TIMEOUT", ClientTimeout(total=0.05))
+    assert commit_to_mock(handle_transaction, lambda: 2, {}) == (7, 1)

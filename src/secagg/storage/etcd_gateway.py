@@ -71,7 +71,8 @@ class EtcdGateway:
         """Send `request` once to `/v3/<method>`. Values of type `bytes` are encoded as base64."""
         if self._session is None:
             connector = aiohttp.TCPConnector(ssl=self._ssl_context, limit=0)
-            self._session = aiohttp.ClientSession(connector=connector)
+            timeout = aiohttp.ClientTimeout(total=None)  # The default would cap `timeout_seconds`.
+            self._session = aiohttp.ClientSession(connector=connector, timeout=timeout)
         url = f"{self._endpoint_url}/v3/{method}"
         try:
             async with (
