@@ -119,3 +119,21 @@ def test_etcd_is_found_through_the_variable_before_the_path(tmp_path, monkeypatc
         find_etcd()
     (tmp_path / "other").touch(mode=0o755)
     assert find_etcd() == tmp_path / "other"
+
+
+@pytest.mark.parametrize("version", ["3.3.25", "3.4.13", "3.7.0", "unknown"])
+def test_etcd_that_is_replaced_by_an_unsupported_version_is_refused(tmp_path, monkeypatch, version):
+    path = tmp_path / "etcd"
+    monkeypatch.setenv("SECAGG_ETCD", str(path))
+
+    def install_etcd(version):
+        new_path = tmp_path / version
+        new_path.write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\n")
+        new_path.chmod(0o755)
+        new_path.replace(path)
+
+    install_etcd("3.4.14")
+    assert require_etcd() == path
+    install_etcd(version)
+    with pytest.raises(ConfigurationError, match=f"etcd Version: {version}"):
+        require_etcd()
