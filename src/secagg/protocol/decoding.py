@@ -9,7 +9,8 @@ from numpy.typing import NDArray
 
 from secagg.protocol.delta import BLOCK_VALUES, apply_block, encode_block, encode_delta_header
 from secagg.protocol.encoding import UploadFormat
-from secagg.protocol.kernel import CHECKSUM_PRIME, compute_checksum
+from secagg.protocol.kernel import CHECKSUM_PRIME, add_masks, compute_checksum
+from secagg.protocol.keys import derive_key
 from secagg.protocol.model import Model, split_range
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.precision import (
@@ -25,6 +26,8 @@ from secagg.protocol.trailer import Totals
 
 _MAX_SUMMED_STEPS = 2.0**40
 """Beyond this, float64 no longer resolves single steps of the values that cancel in the sum."""
+_METRIC_DIGITS = 7
+"""A mean at full precision would give its denominator, the total sample count."""
 
 
 @dataclass(frozen=True)
@@ -115,6 +118,9 @@ class VersionDecoder:
         dropped_bits = upload_format.encoding.dropped_bits
         self._dropped_bits = [dropped_bits[position] for position in survivor_positions]
         self._bias = get_narrowing_bias(self._dropped_bits)
+        # No site knows the summed checksum, and every leader derives the same seed from it.
+        secret = totals.vector_checksum.to_bytes(32, "little")
+        self._dither_seed = derive_key(secret, upload_format.run, "dither")
         self._result = base.allocate_successor()
         self.block_ranges = split_range(base.parameter_count, BLOCK_VALUES)
         self.model_header = self._result.data[: base.header_bytes]
@@ -137,7 +143,8 @@ class VersionDecoder:
                 means = (part - self._bias) * encoding.steps[index] / sample_count
                 part[:] = _round_integer_means(means, base_values)
             else:
-                values = part - self._bias
+                values = _add_dither(part, segment.vector_offset, self._dither_seed)
+                values -= self._bias
                 values *= encoding.steps[index] / delta_steps[index] / sample_count
                 np.copyto(part, np.rint(values, out=values), casting="unsafe")
         apply_block(base, self._result, delta_steps, start, integers)
@@ -153,7 +160,7 @@ class VersionDecoder:
             return _CHECKSUM_FAILURE
         return DecodedVersion(
             error_bound=self._rounding.error_bound,
-            metrics=totals.metrics,
+            metrics={name: _round_metric(mean) for name, mean in totals.metrics.items()},
             scales=derive_scales(totals, survivor_count, is_published=True),
         )
 
@@ -185,6 +192,25 @@ def _extend_sign(words: NDArray[np.uint32], modulus_bits: int) -> NDArray[np.int
     unused_bits = 32 - modulus_bits
     signed = words.view(np.int32)
     return (signed << unused_bits >> unused_bits if unused_bits else signed).astype(np.int64)
+
+
+def _add_dither(integers: NDArray[np.int64], offset: int, seed: bytes) -> NDArray[np.float64]:
+    """Add uniform noise in [-0.5, 0.5) to each nonzero value.
+
+    Without it, the means are multiples of `step / total sample count`, and the period of the
+    delta's histogram gives that total exactly.
+    """
+    words = np.zeros(len(integers), dtype=np.uint32)
+    add_masks(words, offset, seed, b"")
+    words *= integers != 0
+    values = words.view(np.int32).astype(np.float64)
+    values *= 2.0**-32
+    values += integers
+    return values
+
+
+def _round_metric(mean: float) -> float:
+    return float(f"{mean:.{_METRIC_DIGITS}g}")
 
 
 def _round_integer_means(means: NDArray[np.float64], base: NDArray[Any]) -> NDArray[np.int64]:

@@ -24,6 +24,8 @@ _HEADROOM = 104.0
 _REFERENCE_SAMPLE_SIZE = 600
 _MAX_STEP_ROUNDING = 1.125
 _NOISE_DEVIATIONS = 6.0
+_DITHER_NOISE, _WORST_DITHER_NOISE = _NOISE_DEVIATIONS / math.sqrt(12), 0.5
+"""In steps. The decoder adds the dither to the sums of floating-point tensors."""
 _MIN_NOISE_MARGIN = 3.4
 _INTEGER_NOISE = 2.0**-12
 _RELATIVE_NOISE_BY_ITEMSIZE = {2: 2.0**-20, 4: 2.0**-27, 8: 2.0**-56}
@@ -195,13 +197,13 @@ def plan_rounding(
             delta_steps.append(0.0)
             continue
         unit = encoding.steps[index] / totals.sample_count
-        noise = expected_noise * unit
         reference = max(magnitude, previous.magnitudes[index] if previous.is_published else 0.0)
         if tensor.is_integer:
             is_exact = encoding.steps[index] <= 1 and not any(dropped_bits)
-            delta_step, excess_error = 1.0, 0.0 if is_exact else noise - 0.5
+            delta_step, excess_error = 1.0, 0.0 if is_exact else expected_noise * unit - 0.5
             bounds.append(0.0 if is_exact else worst_noise * unit)
         else:
+            noise = math.hypot(expected_noise, _DITHER_NOISE) * unit
             delta_step = _round_mantissa(noise / 2, 1, upward=False)
             if has_slow_downloads:
                 allowance = 2 * (0.97 * NARROW_TOLERANCE * magnitude - noise)
@@ -212,7 +214,8 @@ def plan_rounding(
                 delta_step = _round_mantissa(noise / 32, 1, upward=False)
             excess_error = excess_noise + delta_step / 2
             storage_error = _get_ulp(tensor, largest_values[index] + magnitude) * 0.51
-            bounds.append(worst_noise * unit + delta_step / 2 + storage_error)
+            worst_error = (worst_noise + _WORST_DITHER_NOISE) * unit
+            bounds.append(worst_error + delta_step / 2 + storage_error)
         delta_steps.append(delta_step)
         # At the smallest step a retry could do no better.
         if excess_error > tolerance * reference and encoding.steps[index] > MIN_STEP:

@@ -1,0 +1,67 @@
+"""A published version does not disclose the exact total sample count.
+
+Survivor sets are public, so two totals that differ by one site would give that site's count.
+"""
+
+from fractions import Fraction
+
+import numpy as np
+import pytest
+
+from secagg.protocol.delta import BLOCK_VALUES, Delta, decompress_block
+from secagg.protocol.wire import decode
+from secagg.site.training import TrainResult
+from tests.protocol.aggregation import Aggregation, create_gaussian_results
+
+
+def create_aggregation(site_count, value_count):
+    base_arrays = {"weight": np.zeros(value_count, np.float32)}
+    return Aggregation(base_arrays, create_gaussian_results(base_arrays, site_count, 1e-2, seed=0))
+
+
+@pytest.mark.parametrize("site_count", [3, 12])
+def test_histogram_of_delta_has_no_spectral_peak_at_total_sample_count(site_count):
+    """Integers that are divided by `divisor` and rounded have a peak at that frequency."""
+    aggregation = create_aggregation(site_count, 2 * BLOCK_VALUES)
+    scales = aggregation.compute_scales()
+    [step] = aggregation.create_format(scales).encoding.steps
+
+    delta = decode(aggregation.aggregate(scales).delta, Delta)
+
+    divisor = scales.sample_count * delta.steps[0] / step
+    first, second = (decompress_block(frames, BLOCK_VALUES) for frames in delta.blocks)
+    # A dither that repeats in each block would cancel in the difference.
+    for integers in (first, second, first - second):
+        amplitude = abs(np.exp(2j * np.pi * divisor * integers).mean())
+        assert amplitude < 5 / np.sqrt(BLOCK_VALUES)
+
+
+@pytest.mark.parametrize("previous_factor", [2 ** (index / 8) for index in range(8)])
+def test_dither_preserves_values_that_no_site_changed(previous_factor):
+    aggregation = create_aggregation(3, 4096)
+    for result in aggregation.results:
+        result.model["weight"][:2048] = 0
+
+    version = aggregation.aggregate(aggregation.compute_scales(previous_factor))
+
+    assert not version.model.get_values(0)[:2048].any()
+
+
+def test_repeated_decoding_gives_identical_delta():
+    aggregation = create_aggregation(3, 4096)
+
+    assert aggregation.aggregate().delta == aggregation.aggregate().delta
+
+
+def test_denominator_of_mean_accuracy_is_not_total_sample_count():
+    counts = [(17_001, 20_011), (250_007, 300_017), (80_021, 90_019)]
+    results = [
+        TrainResult({"weight": np.ones(4)}, sample_count, {"loss": correct_count / sample_count})
+        for correct_count, sample_count in counts
+    ]
+    exact_mean = Fraction(*map(sum, zip(*counts, strict=True)))
+
+    mean = Aggregation({"weight": np.zeros(4)}, results).aggregate().metrics["loss"]
+
+    assert mean == pytest.approx(float(exact_mean))
+    assert Fraction(mean).limit_denominator(10**6) != exact_mean
