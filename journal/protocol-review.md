@@ -1,4 +1,4 @@
-# Protocol review: what a chosen step and a second calibration gave away
+# Protocol reviews: what a chosen step, a second calibration and the delta gave away
 
 ## Problem
 
@@ -76,3 +76,45 @@ An fsync before all four releases would put two more on the path from the upload
 publication. Only the upload releases the site's own data, so at first one fsync preceded only that
 release, in a thread; it also covered every earlier line. A truncated last line used to corrupt the next record.
 Finding 6 in `independent-promise-check.md` reversed this choice: every line is now fsynced before its release.
+
+## The delta disclosed the exact total sample count
+
+A later independent review read the code against the specification. It found no reuse of a key, nonce
+or mask across retries, failovers, restarts or calibrations, and no missing binding or site check. It
+found one leak to sites under an *honest* coordinator.
+
+`error_bound` was rounded to hide the total W, and the threat model said that a site can "estimate"
+it. But the delta was `round(S / divisor)` for integers S, with `divisor = W * delta step / step`
+between 1 and 30. Some results have one more preimage than others, so the spectrum of the delta's
+histogram has a peak at the divisor. One FFT gave these, with the alias chosen by the true value; a
+site's rough estimate of W would have to do that:
+
+| Sites | Values | W | From the peak | After the fix |
+| --- | --- | --- | --- | --- |
+| 12 | 65,536 | 2,100,513 | 2,100,513.02 | No peak above the noise |
+| 100 | 262,144 | 14,422,413 | 14,422,413.4 | No peak above the noise |
+
+One dropout between two versions then gives every other site that site's sample count. A published
+accuracy did the same: continued fractions turned the float64 mean into 347,029 / 410,047.
+`tests/protocol/test_count_privacy.py` failed for both before the fix.
+
+| Option | Verdict |
+| --- | --- |
+| Perturb W by a secret factor | Not built. The floor allows about 1e-6, which hides only W's last digits. |
+| A dither table that repeats in each block | Not built. It cancels in the difference of two blocks; the test checks this. |
+| **A 32-bit AES-CTR dither for each nonzero value** | Chosen. Zeros are exempt, because at 3 sites half a step can round to a change of a frozen row. |
+| **Metrics with 7 significant digits** | Chosen, as about float32's precision. Several versions still give a total below 1e7 from an accuracy; the threat model says so. |
+
+Every figure of `measure_encoding` is unchanged. Decoding 20 million values took 211, 213 and 207 ms of
+CPU before, and 240, 235 and 231 ms after, in alternating runs after one warm-up pair. The leader's
+threads share those 25 ms.
+
+### Disks and logs
+
+A simulation of 12 sites and 4 versions ran at debug level, with mid-upload restarts and leader kills
+in the reveal and publish phases. A hook recorded all 4,170 private keys, shared secrets, self-mask
+secrets, derived keys and plain shares, and a 10 ms poll hard-linked the files, temporary ones included.
+None of the secrets occurred in those 889 files and logs, as bytes, hex, base64 or `repr`. The public
+keys, as a control, did. The state record's totals are in etcd's database and write-ahead log, which
+the threat model did not say. It now also states the bit that an overflow discloses, and the signs that
+a coarse step does.
