@@ -24,11 +24,12 @@ from secagg.administration.authority import read_authority_state
 from secagg.administration.client import ClusterClient
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.settings import apply_settings
+from secagg.concurrency import get_core_count
 from secagg.errors import SecaggError, UnavailableError
 from secagg.protocol.kernel import get_backend_name
 from secagg.protocol.operations import ChangeSettings
 from secagg.simulation import history as events
-from secagg.simulation.audit import audit_versions, count_cores
+from secagg.simulation.audit import audit_versions
 from secagg.simulation.channel import Channel, EndAttempt, StartSites, StopSites
 from secagg.simulation.local_cluster import LocalCluster
 from secagg.simulation.population import Population
@@ -153,7 +154,7 @@ class Machine:
         machine_index, machine_count = self.options.sites
         sites = sites[machine_index::machine_count]
         parameters = read_authority_state(self.federation.authority_path).policy.parameters
-        process_count, channels, process_ids = min(count_cores(), len(sites)), [], set()
+        process_count, channels, process_ids = min(get_core_count(), len(sites)), [], set()
         await anext(self.iterate_statuses())
         for index in range(process_count):
             channel, process_id = await self.start_site_process()
@@ -219,7 +220,7 @@ class Machine:
         (output_directory / "history.jsonl").write_bytes(history)
         usage = {
             "nodes": self.options.nodes,
-            "core_count": count_cores(),
+            "core_count": get_core_count(),
             "kernel": get_backend_name(),
             "samples": [[round(value, 3) for value in sample] for sample in self.samples],
         }

@@ -1,8 +1,9 @@
-"""Small asyncio building blocks."""
+"""Small building blocks for tasks and threads."""
 
 import asyncio
 import contextlib
 import logging
+import os
 import time
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, NoReturn, TypeVar, assert_never
@@ -16,6 +17,10 @@ ResultT = TypeVar("ResultT")
 RECANCEL_SECONDS = 5.0
 FIRST_RETRY_WARNING_SECONDS = 5.0
 _SLEEP_STEP_COUNT = 16
+
+
+def get_core_count() -> int:
+    return len(os.sched_getaffinity(0))
 
 
 class Notifier:

@@ -5,8 +5,7 @@ import time
 
 import pytest
 
-from secagg.cluster import accept_local_state, prepare_first_boot
-from secagg.cluster.guarded_disk import GuardedDisk
+from secagg.cluster.guarded_disk import GuardedDisk, accept_local_state, prepare_first_boot
 from secagg.errors import ConfigurationError
 from tests.support.replica_group import (
     create_replicas,

@@ -3,8 +3,7 @@ import shutil
 
 import pytest
 
-from secagg.cluster import run_supervisor
-from secagg.cluster.supervisor import _reserve_site_port
+from secagg.cluster.supervisor import _reserve_site_port, run_supervisor
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
 from tests.support.federations import create_small_federation

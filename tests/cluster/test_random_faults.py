@@ -11,7 +11,7 @@ import time
 
 import pytest
 
-from secagg.cluster import open_local_store
+from secagg.cluster.local_store import open_local_store
 from secagg.errors import UnavailableError
 from secagg.storage.store import ConflictError
 from tests.support.replica_group import (

@@ -5,7 +5,7 @@ import signal
 import pytest
 
 from secagg.administration.ports import allocate_loopback_address
-from secagg.cluster import accept_local_state
+from secagg.cluster.guarded_disk import accept_local_state
 from tests.support.replica_group import (
     create_replicas,
     kill_replicas,

@@ -7,7 +7,9 @@ import ssl
 
 import pytest
 
-from secagg.cluster import find_etcd, read_supervisor_status, require_etcd, run_supervisor
+from secagg.cluster.etcd_binary import find_etcd, require_etcd
+from secagg.cluster.status import read_supervisor_status
+from secagg.cluster.supervisor import run_supervisor
 from secagg.configuration import format_url
 from secagg.errors import ConfigurationError, UnavailableError
 from secagg.storage.etcd_gateway import EtcdGateway

@@ -7,7 +7,7 @@ import uuid
 
 import pytest
 
-from secagg.cluster import open_local_store
+from secagg.cluster.local_store import open_local_store
 from secagg.errors import ConfigurationError, UnavailableError
 from secagg.storage.sqlite_store import SqliteStore
 from secagg.storage.store import ConflictError, Record

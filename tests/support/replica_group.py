@@ -15,10 +15,11 @@ import psutil
 from secagg.administration.authority import Authority
 from secagg.administration.nodes import write_node_directory
 from secagg.administration.ports import allocate_loopback_address
-from secagg.cluster import open_local_store, prepare_first_boot, read_supervisor_status
 from secagg.cluster.etcd_process import create_local_gateway_context, get_local_gateway_url
-from secagg.cluster.guarded_disk import GuardedDisk
+from secagg.cluster.guarded_disk import GuardedDisk, prepare_first_boot
+from secagg.cluster.local_store import open_local_store
 from secagg.cluster.membership import list_members
+from secagg.cluster.status import read_supervisor_status
 from secagg.configuration import NodeConfig, NodeDirectory, encode_config
 from secagg.errors import UnavailableError
 from secagg.storage.etcd_gateway import EtcdGateway
@@ -28,7 +29,7 @@ TIMEOUT_SECONDS = 90
 
 SUPERVISOR_PROGRAM = """
 import asyncio, logging, pathlib, sys, uvloop
-from secagg.cluster import run_supervisor
+from secagg.cluster.supervisor import run_supervisor
 from secagg.configuration import NodeDirectory
 logging.basicConfig(level="INFO", format="%(asctime)s %(message)s")
 uvloop.run(run_supervisor(NodeDirectory(pathlib.Path(sys.argv[1])), {"child": ["sleep", "900"]}))

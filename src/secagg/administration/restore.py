@@ -34,6 +34,7 @@ from secagg.configuration import Genesis, NodeDirectory
 from secagg.coordinator.state_store import read_state
 from secagg.errors import ConfigurationError, UnavailableError
 from secagg.protocol import wire
+from secagg.protocol.chain import get_survivor_indexes
 from secagg.protocol.descriptor import Descriptor, RunKind
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.state import STATE_KEY, ClusterState, get_roster_key, get_version_key
@@ -86,9 +87,7 @@ def _list_frozen_sets(state: ClusterState) -> list[bytes]:
     if state.attempt is None or (statement := state.attempt.run.statement) is None:
         return []
     descriptor = wire.decode(state.attempt.run.descriptor, Descriptor)
-    sample = wire.unpack_indexes(descriptor.sample)
-    positions = wire.list_positions(wire.unpack_flags(statement.survivors, len(sample)))
-    survivors = wire.pack_indexes(sample[position] for position in positions)
+    survivors = wire.pack_indexes(get_survivor_indexes(descriptor, statement).tolist())
     return [survivors] if descriptor.kind is RunKind.MAIN else []
 
 

@@ -10,12 +10,11 @@ import msgspec
 
 from secagg.errors import ConfigurationError
 from secagg.protocol.parameters import MAX_SAMPLE_SIZE, MIN_SAMPLE_SIZE, ThreatModel
-from secagg.protocol.settings import Settings
+from secagg.protocol.settings import MAX_METRIC_COUNT, Settings
 
 _MAX_STORED_SAMPLE_SIZE = 8000
 """The state record of a larger sample may not fit into one store transaction."""
 
-MAX_METRIC_COUNT = 32
 POLICY_KEYS = (
     "sample_size",
     "min_survivors",

@@ -17,7 +17,6 @@ from secagg.concurrency import (
 )
 from secagg.configuration import NodeAddress
 from secagg.coordinator.clock import ClusterClock
-from secagg.coordinator.garbage_collection import collect_garbage_forever
 from secagg.coordinator.link_messages import (
     LINK_PATH,
     MAX_LINK_MESSAGE_BYTES,
@@ -123,7 +122,6 @@ class Follower:
     async def run(self) -> NoReturn:
         await run_until_first_raises(
             repeat_forever(self._load_next_view, 0.0),
-            collect_garbage_forever(),
             *(self._keep_link(replica) for replica in self._peers.config.replicas),
         )
 

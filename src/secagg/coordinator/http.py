@@ -26,6 +26,7 @@ HANDLER_OPTIONS: dict[str, Any] = {
     "lingering_time": 1.0,
     "read_bufsize": CHUNK_BYTES,
 }
+MAX_COMMAND_BYTES = 32 * 2**20
 _BODY_TIMEOUT_SECONDS = 60.0
 _RESPONSE_CHUNK_BYTES = 2**20
 """The server's transport does not copy a chunk, so a large one only saves calls."""

@@ -15,10 +15,9 @@ from secagg.concurrency import repeat_forever, run_until_first_raises, run_until
 from secagg.configuration import Genesis
 from secagg.coordinator.catalog import MAX_PAGE_SIZE
 from secagg.coordinator.driver import Driver
-from secagg.coordinator.http import create_response, parse_integer, read_body
+from secagg.coordinator.http import MAX_COMMAND_BYTES, create_response, parse_integer, read_body
 from secagg.coordinator.link_messages import LINK_PATH, MAX_MISSED_TICKS
 from secagg.coordinator.links import LinkHub
-from secagg.coordinator.queries import MAX_COMMAND_BYTES
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.state_store import StateRecord, SupersededError, commit_proposal, read_state
 from secagg.coordinator.status import build_status

@@ -10,7 +10,7 @@ import os
 import sys
 
 from secagg.cluster.supervisor import run_supervisor
-from secagg.concurrency import run_until_first_returns
+from secagg.concurrency import get_core_count, run_until_first_returns
 from secagg.configuration import Genesis, NodeDirectory
 from secagg.coordinator.garbage_collection import collect_garbage_forever
 from secagg.coordinator.monitoring import serve_monitoring
@@ -20,10 +20,6 @@ from secagg.protocol.wire import decode
 
 _ROUND_BYTES_PER_WORKER = 256 * 2**20
 _SAMPLED_SITES_PER_WORKER = 200
-
-
-def get_core_count() -> int:
-    return len(os.sched_getaffinity(0))
 
 
 def select_worker_count(directory: NodeDirectory) -> int:

@@ -12,6 +12,7 @@ from typing import NoReturn
 
 from secagg.concurrency import repeat_forever, retry_until_available, run_until_first_raises
 from secagg.coordinator.services import NodeServices
+from secagg.protocol.descriptor import RunKind, get_sequence_number
 from secagg.protocol.state import ClusterState
 from secagg.protocol.wire import BlobRef
 
@@ -77,7 +78,8 @@ class BlobPruner:
             for attempt in attempts:
                 if first_attempt <= attempt <= ended_attempt:
                     self._local.prune_attempt(attempt, kept.get(attempt, ()))
-            self._services.staging.delete_runs_before(2 * ended_attempt + 2)
+            last_sequence_number = get_sequence_number(ended_attempt, RunKind.MAIN)
+            self._services.staging.delete_runs_before(last_sequence_number + 1)
 
         await asyncio.to_thread(prune)
 

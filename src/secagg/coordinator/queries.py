@@ -8,6 +8,7 @@ from aiohttp.typedefs import Handler
 from secagg.coordinator.admission import get_connection
 from secagg.coordinator.catalog import MAX_PAGE_SIZE
 from secagg.coordinator.http import (
+    MAX_COMMAND_BYTES,
     create_response,
     parse_digest,
     parse_integer,
@@ -23,7 +24,6 @@ from secagg.protocol.state import get_attempt_key
 from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, decode
 from secagg.transport.errors import ErrorCode, RequestError
 
-MAX_COMMAND_BYTES = 32 * 2**20
 MAX_EVIDENCE_PAGE_SIZE = 100
 _MIN_QUERY_BYTES = 64 * 1024
 """What a query with a smaller response counts as."""

@@ -4,10 +4,11 @@ from collections.abc import Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+from secagg.concurrency import get_core_count
 from secagg.configuration import NodeDirectory
 from secagg.coordinator.catalog import Catalog
 from secagg.coordinator.follower import Follower
-from secagg.coordinator.node import get_core_count
+from secagg.coordinator.garbage_collection import collect_garbage_forever
 from secagg.coordinator.peers import Peers
 from secagg.coordinator.replication import BlobReplicator
 from secagg.coordinator.staging import Staging
@@ -34,4 +35,8 @@ class NodeServices:
 
     def list_loops(self) -> list[Coroutine[Any, Any, Any]]:
         contexts = [self.peers.client.ssl_context]
-        return [self.follower.run(), reload_certificates_forever(self.directory, contexts)]
+        return [
+            self.follower.run(),
+            collect_garbage_forever(),
+            reload_certificates_forever(self.directory, contexts),
+        ]

@@ -11,9 +11,9 @@ import numpy as np
 from aiohttp import web
 from numpy.typing import NDArray
 
+from secagg.concurrency import get_core_count
 from secagg.configuration import NodeAddress
 from secagg.coordinator.http import create_response, read_body, send_bytes
-from secagg.coordinator.node import get_core_count
 from secagg.coordinator.services import NodeServices
 from secagg.errors import SecaggError
 from secagg.protocol.delta import BLOCK_VALUES

@@ -2,6 +2,9 @@
 
 from collections.abc import Callable
 
+import numpy as np
+from numpy.typing import NDArray
+
 from secagg.errors import ProtocolError
 from secagg.protocol.descriptor import Descriptor, RunContext, RunKind
 from secagg.protocol.manifest import Certificate, Evidence, Manifest, Statement
@@ -94,9 +97,13 @@ def verify_evidence(
     return evidence
 
 
+def get_survivor_indexes(descriptor: Descriptor, statement: Statement) -> NDArray[np.uint32]:
+    sample = unpack_index_array(descriptor.sample)
+    return sample[unpack_flags(statement.survivors, len(sample))]
+
+
 def list_survivor_ids(evidence: Evidence, roster: Roster) -> list[str]:
     """`roster` may be any roster at least as recent as the evidence, as indexes never change."""
-    sample = unpack_index_array(decode(evidence.descriptor, Descriptor).sample)
-    survivors = sample[unpack_flags(evidence.statement.survivors, len(sample))]
+    survivors = get_survivor_indexes(decode(evidence.descriptor, Descriptor), evidence.statement)
     site_ids: list[str] = roster.site_id_array[survivors].tolist()
     return site_ids

@@ -40,8 +40,12 @@ class Descriptor(Document, frozen=True, kw_only=True):
 
     @property
     def sequence_number(self) -> int:
-        """Orders all runs of a federation."""
-        return 2 * self.attempt + (self.kind is RunKind.MAIN)
+        return get_sequence_number(self.attempt, self.kind)
+
+
+def get_sequence_number(attempt: int, kind: RunKind) -> int:
+    """Orders all runs of a federation."""
+    return 2 * attempt + (kind is RunKind.MAIN)
 
 
 class RunContext:

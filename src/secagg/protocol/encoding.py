@@ -9,6 +9,7 @@ from secagg.errors import ProtocolError
 from secagg.protocol.descriptor import RunContext, RunKind
 from secagg.protocol.kernel import SEED_BYTES, get_packed_size
 from secagg.protocol.model import Model
+from secagg.protocol.settings import MAX_METRIC_COUNT
 from secagg.protocol.shares import get_bundle_size
 from secagg.protocol.trailer import TrailerFormat
 from secagg.protocol.wire import Document, compute_digest, decode
@@ -16,7 +17,6 @@ from secagg.protocol.wire import Document, compute_digest, decode
 MIN_STEP, MAX_STEP = 2.0**-960, 2.0**1000
 MIN_WIDTH_BITS = 8
 UPLOAD_DIGEST_BYTES = 16
-MAX_METRIC_COUNT = 32
 
 
 class Encoding(Document, frozen=True, kw_only=True):

@@ -1,6 +1,8 @@
-"""Operational settings. They affect timing and precision, never privacy, and are not signed."""
+"""Operational settings: timing, precision and the averaged metrics. They are not signed."""
 
 from secagg.protocol.wire import Document
+
+MAX_METRIC_COUNT = 32
 
 
 class Settings(Document, frozen=True, kw_only=True):
@@ -12,7 +14,7 @@ class Settings(Document, frozen=True, kw_only=True):
     modulus_bits: int = 32
     """16 to 32."""
     metrics: tuple[str, ...] = ("loss",)
-    """Names of the training metrics that are averaged under the masks; at most 32."""
+    """Names of the training metrics that are averaged under the masks."""
     paused: bool = False
 
     @property

@@ -2,17 +2,18 @@
 
 import asyncio
 import functools
-import os
 from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
 
+from secagg.concurrency import get_core_count
 from secagg.configuration import NodeDirectory
 from secagg.errors import SecaggError
+from secagg.protocol.chain import get_survivor_indexes
 from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.manifest import Evidence
-from secagg.protocol.wire import BlobRef, decode, list_positions, unpack_flags, unpack_indexes
+from secagg.protocol.wire import BlobRef, decode
 from secagg.simulation import history as events
 from secagg.simulation.channel import Channel, CompareVersion, VersionCompared, start_worker
 from secagg.simulation.history import History
@@ -23,10 +24,6 @@ from secagg.simulation.scenario import Scenario
 from secagg.storage.blobs import BlobStore
 
 _VALUES_PER_WORKER = 3 * 10**8
-
-
-def count_cores() -> int:
-    return len(os.sched_getaffinity(0))
 
 
 async def audit_versions(
@@ -40,7 +37,7 @@ async def audit_versions(
         if audit.version in model_paths and audit.version - 1 in model_paths
     ]
     value_count = scenario.model.parameters * sum(len(audit.survivors) for audit in audits)
-    worker_count = min(count_cores(), 1 + value_count // _VALUES_PER_WORKER)
+    worker_count = min(get_core_count(), 1 + value_count // _VALUES_PER_WORKER)
     log_path = groups.temporary_directory / "oracle.log"
     channels = [(await start_worker(groups, log_path))[0] for _ in range(worker_count)]
     sample_counts = Population(scenario).sample_counts
@@ -113,9 +110,7 @@ def _find_intact_copy(stores: Sequence[BlobStore], blob: BlobRef) -> Path | None
 
 def _read_evidence(version: int, evidence: Evidence) -> events.VersionAudited:
     descriptor, statement = decode(evidence.descriptor, Descriptor), evidence.statement
-    sample = unpack_indexes(descriptor.sample)
-    positions = list_positions(unpack_flags(statement.survivors, len(sample)))
-    survivors = tuple(sample[position] for position in positions)
+    survivors = tuple(get_survivor_indexes(descriptor, statement).tolist())
     return events.VersionAudited(
         version, descriptor.attempt, statement.descriptor_digest, survivors
     )

@@ -5,8 +5,8 @@ import math
 from collections.abc import Callable
 
 from secagg.administration.provisioning import Federation
+from secagg.concurrency import get_core_count
 from secagg.errors import SecaggError
-from secagg.simulation.audit import count_cores
 from secagg.simulation.channel import (
     Channel,
     Message,
@@ -28,7 +28,7 @@ def count_site_hosts(scenario: Scenario, sample_size: int) -> int:
     """A process can use about one core; small scenarios need few processes."""
     site_count = scenario.federation.sites
     demand = max(site_count / 100, sample_size / 16, sample_size * scenario.model.parameters / 4e7)
-    host_count = min(math.ceil(demand), count_cores(), site_count)
+    host_count = min(math.ceil(demand), get_core_count(), site_count)
     return max(host_count, math.ceil(site_count / _MAX_SITES_PER_PROCESS))
 
 
