@@ -10,6 +10,8 @@ from msgspec.structs import replace
 
 from secagg.protocol import transitions
 from secagg.protocol.leader import Leader
+from secagg.protocol.messages import Report
+from secagg.protocol.operations import AbortReason, Exclusion
 from secagg.protocol.presence import Departure, Presence
 from secagg.protocol.settings import Settings
 from tests.protocol.membership_fixtures import get_membership
@@ -17,6 +19,7 @@ from tests.protocol.memory_run import MemoryCoordinator, create_checkpoint
 
 STEP_SECONDS = 0.05
 LATE_SITE = 4
+UPLOAD_RATE = 250_000
 
 
 class Round:
@@ -47,13 +50,35 @@ class Round:
             self.leader.receive(index, answer)
 
     def start_upload(self, committed_positions):
-        coordinator = self.coordinator
-        coordinator.close_keys()
-        coordinator.close_shares()
-        uploads = coordinator.create_uploads(committed_positions)
-        checkpoint = create_checkpoint(coordinator.run, coordinator.blobs, uploads)
+        self.coordinator.close_keys()
+        self.coordinator.close_shares()
+        self.commit_uploads(committed_positions)
+
+    def commit_uploads(self, positions):
+        coordinator, source = self.coordinator, f"node-{positions[0]}"
+        uploads = coordinator.create_uploads(positions)
+        checkpoint = create_checkpoint(coordinator.run, coordinator.blobs, uploads, source)
         coordinator.commit(transitions.commit_checkpoint(coordinator.view, checkpoint))
         self.leader.adopt(coordinator.view, self.now)
+
+    def run_uploads(self, finish_times, *, failover_at=None):
+        """Each site in `finish_times` reports a constant rate until it finishes or is cut off.
+
+        The link "other" is suspected from `failover_at`. Returns the state after the phase.
+        """
+        leader, digest = self.leader, self.coordinator.run.run.digest
+        while (proposal := leader.plan(self.now)) is None:
+            self.now += STEP_SECONDS
+            if failover_at is not None and self.now >= failover_at:
+                leader.presence.suspect_link("other", failover_at)
+            uploading = leader.collection.pending - leader.collection.cut_off
+            for position in uploading.intersection(finish_times):
+                bytes_left = max(0, int((finish_times[position] - self.now) * UPLOAD_RATE))
+                report = Report(run=digest, upload_bytes_left=bytes_left, upload_rate=UPLOAD_RATE)
+                leader.receive(position, report)
+                if bytes_left == 0:
+                    self.commit_uploads([position])
+        return proposal.state
 
     def find_closing_time(self):
         while self.leader.plan(self.now) is None:
@@ -98,6 +123,68 @@ def test_upload_outlasts_its_deadline_for_a_failover_or_to_avert_an_abort(
     round_.leader.presence.suspect_link("other", silent_since)
 
     assert round_.find_closing_time() == expected_time
+
+
+class TestMeasuredUploads:
+    """A 60 s round: the upload deadline is at 54 s, and its extension ends at 57 s."""
+
+    @pytest.mark.parametrize("failover_at", [5.0, 30.0])
+    def test_site_that_failed_over_may_finish_in_the_extension(self, failover_at):
+        round_ = Round(round_seconds=60)
+        round_.start_upload(range(4))
+        round_.advance_to(failover_at)
+
+        state = round_.run_uploads({LATE_SITE: 56.8}, failover_at=failover_at)
+
+        assert state.attempt.run.exclusions == {}
+        assert round_.now == pytest.approx(56.8, abs=2 * STEP_SECONDS)
+
+    def test_site_that_failed_over_is_not_told_to_stop_while_another_is_awaited(self):
+        round_ = Round(round_seconds=60)
+        round_.start_upload(range(3))
+
+        state = round_.run_uploads({3: 53.9, LATE_SITE: 56.8}, failover_at=5.0)
+
+        assert round_.leader.collection.cut_off == set()
+        assert state.attempt.run.exclusions == {}
+
+    def test_uploads_that_avert_an_abort_may_finish_in_the_extension(self):
+        round_ = Round(round_seconds=60)
+        round_.start_upload(range(2))
+
+        state = round_.run_uploads({2: 55.0, 3: 56.0, LATE_SITE: 56.8})
+
+        assert state.attempt is not None, state.last_attempt.abort_message
+        assert state.attempt.run.exclusions == {}
+
+    @pytest.mark.parametrize(
+        ("slow_site", "finish_time", "failover_at"),
+        [
+            pytest.param(LATE_SITE, 56.8, None, id="no_failover"),
+            pytest.param(3, 56.8, 0.0, id="failover_of_another_link"),
+            pytest.param(LATE_SITE, 60.0, 0.0, id="beyond_the_extension"),
+        ],
+    )
+    def test_phase_closes_early_without_a_site_that_cannot_meet_its_deadline(
+        self, slow_site, finish_time, failover_at
+    ):
+        round_ = Round(round_seconds=60)
+        round_.start_upload(range(2))
+        finish_times = dict.fromkeys(range(2, 5), 10.0) | {slow_site: finish_time}
+
+        state = round_.run_uploads(finish_times, failover_at=failover_at)
+
+        assert state.attempt.run.exclusions == {slow_site: Exclusion.LINK_TOO_SLOW}
+        assert round_.now < 11.6  # One heartbeat interval and half of `silence_seconds` later.
+
+    def test_attempt_aborts_if_the_extension_cannot_reach_min_survivors(self):
+        round_ = Round(round_seconds=60)
+        round_.start_upload(range(2))
+
+        state = round_.run_uploads(dict.fromkeys(range(2, 5), 57.1), failover_at=5.0)
+
+        assert state.last_attempt.abort_reason is AbortReason.TOO_FEW_SURVIVORS
+        assert round_.now <= 57 + STEP_SECONDS
 
 
 @pytest.mark.parametrize(

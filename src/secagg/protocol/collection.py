@@ -31,6 +31,9 @@ class PhaseCollection:
         self._withdrawals: dict[int, Exclusion] = {}
         self._late_since: dict[int, float] = {}
         self._paced_at = float("-inf")
+        self._extended_deadline = (view.attempt.upload_deadline + view.attempt.deadline) / 2
+        self.common_upload_deadline = self._select_common_upload_deadline()
+        """The result of `get_upload_deadline` for every site that no failover has delayed."""
 
     def _list_expected_positions(self) -> list[int]:
         view = self.view
@@ -46,11 +49,31 @@ class PhaseCollection:
                     position for position in view.context.committee if view.key_holders[position]
                 ]
 
-    def update_view(self, view: RunView) -> None:
+    def _select_common_upload_deadline(self) -> float:
+        view = self.view
+        if view.run.phase is Phase.UPLOAD and view.context.find_survivor_defect(view.committed):
+            return self._extended_deadline
+        return view.attempt.upload_deadline
+
+    def get_upload_deadline(self, position: int) -> float:
+        """Return until when the site is awaited, and by when its estimate must let it finish.
+
+        Half of the time after `Attempt.upload_deadline` goes to a site that a failover may have
+        delayed in this attempt, and to every site if closing at that deadline would abort it.
+        """
+        view = self.view
+        if self._presence.was_failing_over(view.context.sample[position], view.attempt.opened_at):
+            return self._extended_deadline
+        return self.common_upload_deadline
+
+    def update_view(self, view: RunView, now: float) -> None:
         """Adopt a later state of the same phase."""
         self.view = view
         if view.run.phase is Phase.UPLOAD:
             self.pending.difference_update(list_positions(view.committed))
+            # An extension that has begun outlasts the commit that averts the abort.
+            if now < view.attempt.upload_deadline:
+                self.common_upload_deadline = self._select_common_upload_deadline()
 
     def add_answer(self, position: int, answer: Answer) -> None:
         """`answer` must have passed `accept_answer`. A site's first answer stands."""
@@ -93,13 +116,13 @@ class PhaseCollection:
         }
 
     def update_estimates(self, now: float) -> None:
-        """Find the pending uploads that cannot finish by the deadline."""
+        """Find the pending uploads that cannot finish by their deadlines."""
         view, settings = self.view, self.view.attempt.settings
         if now < self._paced_at + settings.heartbeat_seconds:
             return
         self._paced_at = now
-        seconds_left = max(0.0, view.attempt.upload_deadline - now)
         for position in self.pending:
+            seconds_left = max(0.0, self.get_upload_deadline(position) - now)
             seconds_needed = estimate_seconds_left(
                 self._presence.get_report(view.context.sample[position]),
                 view.run.digest,

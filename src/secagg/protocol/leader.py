@@ -73,7 +73,7 @@ class Leader:
         self.presence.attempt_opened_at = run.attempt.opened_at if run else None
         self.presence.is_collecting_keys = run is not None and run.run.phase is Phase.KEYS
         self.collection = PhaseCollection(run, self.presence, now) if run else None
-        self.should_flush = self._is_unmasking = self._was_short_at_deadline = False
+        self.should_flush = self._is_unmasking = False
         self._tried_reveal_count = self._answer_count = 0
         self._answered_at = now
         self._stalled_since: float | None = None
@@ -86,7 +86,7 @@ class Leader:
         if view.run and not previous.run and view.state.last_attempt:
             self.presence.await_returning_sites(view.state.last_attempt.opened_at, now)
         if self.collection and view.run and view.run.step == self.collection.view.step:
-            self.collection.update_view(view.run)
+            self.collection.update_view(view.run, now)
         else:
             self._start_phase(now)
 
@@ -160,7 +160,7 @@ class Leader:
         max_seconds = _BUSY_SETUP_SILENCES * view.attempt.settings.silence_seconds
         if now < min(self._answered_at + phase_seconds, collection.started_at + max_seconds):
             return False
-        return not self._has_delayed_site(collection, now, since=now)
+        return not self._has_delayed_site(collection, now)
 
     def _announce_next_sample(self, now: float) -> bytes | None:
         state = self.view.state
@@ -208,7 +208,10 @@ class Leader:
         )
         self._flushing_since = (self._flushing_since or now) if self.should_flush else None
         is_calibration = view.context.descriptor.kind is RunKind.CALIBRATION
-        has_time = seconds_left > 0 or self._may_extend_upload(collection, now)
+        has_time = any(
+            now < collection.get_upload_deadline(position)
+            for position in collection.iterate_awaited(now)
+        )
         is_open = has_time and self._has_awaited_site(collection, now)
         if is_open and not (is_calibration and self._is_calibration_ready(collection, now)):
             return None
@@ -228,19 +231,9 @@ class Leader:
         cutoff_at = (self._flushing_since or now) if exclusions else None
         return transitions.freeze_survivors(self.view.state, view, exclusions, cutoff_at, now)
 
-    def _may_extend_upload(self, collection: PhaseCollection, now: float) -> bool:
-        """Half of the time after the upload deadline may go to a failover, or to avert an abort."""
-        view = collection.view
-        if now >= (view.attempt.upload_deadline + view.attempt.deadline) / 2:
-            return False
-        self._was_short_at_deadline |= bool(view.context.find_survivor_defect(view.committed))
-        return self._was_short_at_deadline or self._has_delayed_site(
-            collection, now, since=view.attempt.opened_at
-        )
-
-    def _has_delayed_site(self, collection: PhaseCollection, now: float, *, since: float) -> bool:
+    def _has_delayed_site(self, collection: PhaseCollection, now: float) -> bool:
         return any(
-            self.presence.was_failing_over(collection.view.context.sample[position], since)
+            self.presence.was_failing_over(collection.view.context.sample[position], now)
             for position in collection.iterate_awaited(now)
         )
 
@@ -308,7 +301,7 @@ class Leader:
         """An abort costs a round, so absent sites get extra time while the window is open."""
         view = collection.view
         is_window_open = view.run.phase in (Phase.CONFIRM, Phase.REVEAL) or (
-            now < view.attempt.upload_deadline
+            now < collection.common_upload_deadline
         )
         if is_window_open:
             if self._has_awaited_site(collection, now):
