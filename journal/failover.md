@@ -50,9 +50,31 @@ The same matrix on 059bab3 passed those three and failed three others, again wit
 fixed. One case was wrong: a partition just after the commit interrupts the next attempt, which it did not exempt. In the third, an 8 s round cut off two sites
 before its fault, after a calibration of 4.1 s at a load average of 17 on 8 cores. That one stands: such a round needs spare cores.
 
+## One upload deadline
+
 `slow_links-pause-follower` failed once on f62f232, on two cores that a second test and a full-size simulation also used. The calibration took 7 s
-of the 54 s window, the paused node's sites lost up to 13 s, and two were left out as `link_too_slow`. Their estimates are compared with
-the upload deadline, not with its extension after a failover. Using the extension would add 3 s, which was about what they lacked; it is not built.
+of the 54 s window, the paused node's sites lost up to 13 s, and two were left out as `link_too_slow`. They lacked about 3 s, the length of the extension.
+
+Two rules defined the deadline. The leader kept the phase open for the extension, but only for sites that it still awaited, and it compared their estimates with
+the unextended deadline. A site with a measured rate was therefore dropped before it could use the extension. The tests of the extension sent no rates, so they passed.
+`PhaseCollection.get_upload_deadline` now serves both decisions. On a simulated clock, with five sites, the deadline at 54 s and its extension at 57 s:
+
+| Case | Before | After |
+| --- | --- | --- |
+| A site fails over and would finish at 56.8 s | `link_too_slow`; told to stop if the phase stays open for another site | Committed |
+| Two uploads are committed, three are required, and the others would finish at 55 to 56.8 s | Abort | All five committed |
+| A site would finish at 56.8 s without a failover of its own link, or at 60 s with one | The phase closes early without it | The same |
+
+- **The deadline is per site.** One deadline for the phase would depend on which sites are awaited, which depends on the deadline. It would also
+  make the round wait for slow sites that the failover did not affect.
+- **Until enough uploads are committed, every estimate uses the extension**, because the leader cannot yet know whether it will need it. The cost: the phase may
+  close half of `silence_seconds` and one heartbeat interval later, if a site would finish only within the extension.
+- **Sites needed no change.** A site never ends an upload by its own clock; `site/deadline_estimate.py` serves only `secagg site check`. The trainer's deadline,
+  upload widths, mirroring and checkpoint flushes still plan for the unextended deadline.
+
+The extension ends when it did before, so the round's time bound is unchanged, and a site that lacks more than the extension is still cut off.
+With seed 1 on two cores, the six `slow_links` cases and 13 other cases with a fault or dropouts during the upload passed in one run. The slow rounds
+took 43 to 48 s, so none needed the extension; the starved run was not reproduced with real processes.
 
 ## Disks and processes
 
