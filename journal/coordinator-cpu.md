@@ -131,4 +131,21 @@ Core-seconds in one full round of 228, on family 25 with every core saturated by
 The target of 150 is missed. On this processor OpenSSL's AES-GCM uses AES-NI without VAES, and AES-GCM,
 sockets, masks, record copies and additions already take about 120 s. Kernel TLS would remove the copies
 and most Python calls, but the measured kernel lacks it. The three supervisors and etcd members use 0.3
-of a core between them (family 26, loaded), probably for their polls and heartbeats. That was not changed.
+of a core between them (family 26, loaded), for their polls and heartbeats.
+
+## Idle supervisors
+
+Three idle supervisors, each with six sleeping children and an etcd member, pinned to two cores of a loaded machine
+(family 26). Cores in total over 15 s, in three alternating runs:
+
+| Variant | Supervisors | etcd |
+| --- | --- | --- |
+| Before | 0.115, 0.107, 0.104 | 0.134, 0.117, 0.114 |
+| A report wakes the comparison of active replicas, instead of a 30 ms poll; etcd's heartbeat at 100 ms | 0.073, 0.076, 0.066 | 0.083, 0.097, 0.085 |
+| `waitid` instead of `/proc` for stopped children; etcd with `GOGC=100` | 0.117, 0.095, 0.079 | 0.140, 0.114, 0.090 |
+| Both changes to the supervisor, and none to etcd (kept) | 0.084, 0.060, 0.050 | 0.139, 0.115, 0.086 |
+
+The unchanged etcd of the first and last rows shows the noise. The gain of `waitid` alone is within it, although py-spy had
+put a fifth of the samples there. Half of the samples are HTTPS requests, mostly the reports, whose rate sets the detection time.
+One run on uvloop gave 0.097 against 0.110, also within the noise. The slower heartbeat saves about 0.03 of a core and was
+rejected: it leaves 5 heartbeats in an election timeout instead of 10.

@@ -59,3 +59,27 @@ Synthetic states, against the limit of 1 MiB for a transaction:
 With every dependency at its minimum, 801 selected tests passed on Python 3.11. With the newest versions, 345 passed on
 3.12.1 and on 3.13.0; one of them exceeded a 120 s limit on an overloaded machine and passed alone. The fault and
 integration suites and the extras were not run in these environments.
+
+## Second audit: etcd's log, the parser bypass and versions
+
+| Assumption | Actual behaviour | Change |
+| --- | --- | --- |
+| A torn log entry ends beyond the file or does not parse. | Segments are preallocated, so its prefix is intact and later sectors are zero. The reader counted it and etcd truncates it, with the commit index that an override had appended. With such a log staged, a real etcd lost an acknowledged write. The disk guard could also take a shorter log for the longest. | etcd's rule: a zero sector and a wrong checksum. CRC-32C in Python is slow, so only frames after the last synced batch are checked. |
+| A snapshot record extends the log. | `ValidSnapshotEntries` ignores one above the commit index. | The same rule. An override still commits it. |
+| A mapped segment keeps its size. | etcd truncates it while peers request the position. A staged truncation raised SIGBUS. | Buffered reads. |
+| Any etcd from 3.4 on works. | By its changelog and pull requests, 3.7 removes the `--experimental-*` flags, and before 3.4.14 `--force-new-cluster` panics after a learner. Two exits count as corrupt data. | Check `etcd --version`. |
+| No client follows redirects. | `ws_connect` does, even to `http://`. | A client middleware refuses them. |
+| Only `timeout_seconds` limits an etcd request. | The session's default of 300 s is below the 600 s for defragmentation. | No session timeout. |
+| safetensors 0.5 suffices. | It lacks `offset_keys`, so the simulator's oracle failed. The first audit ran no simulation at the minimum versions. | Require 0.6.1. |
+
+These held:
+
+- `iterate_body` drains aiohttp's buffer and starts the bypass without an `await` between them.
+- Failed signatures, tags, key exchanges and parsing in `cryptography` 45.0.7 and 51.0.1 leave OpenSSL's error queue empty.
+- The TLS tests pass on all eight available releases of pyOpenSSL from 25.2.0 to 26.5.1, and the transport tests on aiohttp
+  3.14.4 and 3.14.5. The upper bounds still admit future minor releases, which may change private names.
+- `Model` is still more lenient than safetensors, but `secagg init` refuses a file that the library cannot load.
+
+With every dependency at its minimum, about 350 selected tests passed, among them the accuracy tests and one fault case.
+On etcd 3.5.30, the storage and cluster tests, the lost-disk tests and two fault cases passed (117); on 3.4.16, the storage and
+log tests (45). No build of 3.6 was available.
