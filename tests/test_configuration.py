@@ -8,18 +8,9 @@ from secagg.configuration import NodeConfig, read_config
 from secagg.errors import ConfigurationError
 from tests.support.federations import create_small_federation
 
-MISSING_RANGE_CHECK = pytest.mark.xfail(strict=True, reason="NodeConfig accepts any integer")
-
 
 @pytest.mark.parametrize("value", [0, -1])  # NaN and infinity are not valid JSON.
-@pytest.mark.parametrize(
-    "key",
-    [
-        "monitoring.port",
-        pytest.param("listen_ports.site", marks=MISSING_RANGE_CHECK),
-        pytest.param("worker_count", marks=MISSING_RANGE_CHECK),
-    ],
-)
+@pytest.mark.parametrize("key", ["monitoring.port", "listen_ports.site", "worker_count"])
 def test_number_out_of_range_is_refused_with_its_key(tmp_path, key, value):
     create_small_federation(tmp_path / "federation")
     [path] = tmp_path.rglob("node.json")

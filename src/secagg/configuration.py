@@ -15,6 +15,9 @@ from secagg.protocol.wire import FORMAT_VERSION, Document
 
 NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 """Site IDs and node names: safe as a file name, a URL segment and a certificate name."""
+MAX_WORKER_COUNT = 256
+
+Port = Annotated[int, msgspec.Meta(ge=1, le=65_535)]
 
 
 class Config(Document, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -25,15 +28,15 @@ class Config(Document, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
 
 class Ports(Document, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    site: int
+    site: Port
     """Workers, for sites and operators. The only port that must be public."""
-    peer: int
+    peer: Port
     """Workers, for other nodes: blobs, mirrored uploads and unmasking."""
-    core: int
+    core: Port
     """The core process: the round driver and the partial sum."""
-    supervisor: int
-    etcd_client: int
-    etcd_peer: int
+    supervisor: Port
+    etcd_client: Port
+    etcd_peer: Port
 
 
 class NodeAddress(Document, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -50,7 +53,7 @@ class MonitoringAddress(Document, frozen=True, kw_only=True, forbid_unknown_fiel
     """Plain HTTP without authentication, for /metrics, /healthz and /readyz."""
 
     host: Annotated[str, msgspec.Meta(min_length=1)] = "127.0.0.1"
-    port: Annotated[int, msgspec.Meta(ge=1, le=65_535)] = 9843
+    port: Port = 9843
 
 
 class NodeConfig(Config, frozen=True, kw_only=True):
@@ -60,7 +63,7 @@ class NodeConfig(Config, frozen=True, kw_only=True):
     listen_host: str
     listen_ports: Ports
     """Differs from `address.ports` behind port forwarding."""
-    worker_count: int | None = None
+    worker_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_WORKER_COUNT)] | None = None
     """None selects a count from the cores, the sample size and the model size."""
     monitoring: MonitoringAddress | None = None
 

@@ -8,6 +8,7 @@ from typing import Any, get_args
 
 import msgspec
 
+from secagg.configuration import MAX_WORKER_COUNT
 from secagg.errors import ConfigurationError
 from secagg.protocol.parameters import MAX_SAMPLE_SIZE, MIN_SAMPLE_SIZE, ThreatModel
 from secagg.protocol.settings import MAX_METRIC_COUNT, Settings
@@ -83,7 +84,7 @@ _RULES = {
     "max_colluding_sites": _create_number_rule(int, 0, MAX_SAMPLE_SIZE, "auto"),
     "min_organizations": _create_number_rule(int, 1, MAX_SAMPLE_SIZE),
     "threat_model": _Rule("malicious or semi_honest", _parse_threat_model),
-    "worker_count": _create_number_rule(int, 1, 256, "auto"),
+    "worker_count": _create_number_rule(int, 1, MAX_WORKER_COUNT, "auto"),
 }
 
 
