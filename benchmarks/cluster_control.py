@@ -15,12 +15,12 @@ from secagg.administration.client import ClusterClient
 from secagg.errors import UnavailableError
 from secagg.protocol.operations import ChangeSettings, ClusterStatus
 from secagg.protocol.wire import BlobRef
-from secagg.simulation import history as events
-from secagg.simulation.history import Event, History
-from secagg.simulation.local_cluster import LocalCluster
-from secagg.simulation.resource_usage import is_group_stopped, list_group_members
+from secagg.simulation.nodes.local_cluster import LocalCluster
+from secagg.simulation.nodes.resource_usage import is_group_stopped, list_group_members
+from secagg.simulation.records import history as events
+from secagg.simulation.records.history import Event, History
 from secagg.simulation.runner import run_simulation
-from secagg.simulation.scenario import parse_scenario
+from secagg.simulation.workload.scenario import parse_scenario
 from secagg.storage.blobs import BlobStore
 
 TIMEOUT_SECONDS = 150.0

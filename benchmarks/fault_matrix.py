@@ -23,7 +23,7 @@ from pathlib import Path
 from typing import Any
 
 from secagg.protocol.settings import Settings
-from secagg.simulation.scenario import DROPOUT_PHASES, FAULT_PHASES
+from secagg.simulation.workload.scenario import DROPOUT_PHASES, FAULT_PHASES
 
 ACTIONS = ("kill", "pause", "partition", "wipe", "rollback")
 OUTAGE_ACTIONS = ACTIONS[:3]

@@ -26,8 +26,8 @@ from secagg import TrainResult, forecaster
 from secagg.administration.client import ClusterClient
 from secagg.administration.provisioning import create_federation, create_numbered_rows
 from secagg.cli.output import print_table
-from secagg.simulation.local_cluster import LocalCluster
-from secagg.simulation.process_groups import ProcessGroups
+from secagg.simulation.nodes.local_cluster import LocalCluster
+from secagg.simulation.nodes.process_groups import ProcessGroups
 
 OPTIONS_VARIABLE = "FORECASTER_BENCHMARK_OPTIONS"
 ROUND_SECONDS = 600

@@ -32,16 +32,16 @@ from secagg.administration.directories import FederationDirectory
 from secagg.cluster.local_store import open_local_store
 from secagg.cluster.status import read_supervisor_status
 from secagg.configuration import Genesis
-from secagg.coordinator.state_store import read_state
+from secagg.coordinator.leader.state_store import read_state
 from secagg.identity.certificates import load_signing_key
 from secagg.protocol import wire
 from secagg.protocol.descriptor import Descriptor, RunKind
 from secagg.protocol.manifest import Certificate, Evidence, Manifest, Statement
 from secagg.protocol.operations import AttemptRecord, Exclusion
+from secagg.protocol.rounds.state import STATE_KEY, get_attempt_key, get_version_key
 from secagg.protocol.signatures import sign_payload
-from secagg.protocol.state import STATE_KEY, get_attempt_key, get_version_key
 from secagg.protocol.topology import Topology
-from secagg.simulation.local_cluster import LocalCluster
+from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.storage.blobs import BlobStore
 from secagg.storage.store import MAX_OPERATION_COUNT
 

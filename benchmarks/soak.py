@@ -22,7 +22,7 @@ import psutil
 
 from benchmarks.cluster_control import PROCESS_ROLES, ClusterControl, run_script
 from benchmarks.fault_matrix import DROPOUT_MODES, list_report_failures
-from secagg.simulation.scenario import DROPOUT_PHASES
+from secagg.simulation.workload.scenario import DROPOUT_PHASES
 
 REVERSIBLE_ACTIONS = ("pause", "partition")
 ACTIONS = (

@@ -8,7 +8,7 @@ committed before the end of the upload phase, so losing one of three nodes loses
 ## Options
 
 - **Re-upload.** The site sends its upload again to another node. This is the product with
-  `_MIRRORED_FRACTION = float("inf")` in `coordinator/mirroring.py`.
+  `_MIRRORED_FRACTION = float("inf")` in `coordinator/worker/mirroring.py`.
 - **Mirroring.** Once a heartbeat, a node appends the new bytes of a slow upload to a copy on the next node.
   Slow means that a repeat would take more than a tenth of the time left. A site that moves resumes at the
   end of the longest copy.

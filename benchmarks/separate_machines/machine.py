@@ -28,15 +28,15 @@ from secagg.concurrency import get_core_count
 from secagg.errors import SecaggError, UnavailableError
 from secagg.protocol.kernel import get_backend_name
 from secagg.protocol.operations import ChangeSettings
-from secagg.simulation import history as events
 from secagg.simulation.audit import audit_versions
-from secagg.simulation.channel import Channel, EndAttempt, StartSites, StopSites
-from secagg.simulation.local_cluster import LocalCluster
-from secagg.simulation.population import Population
-from secagg.simulation.process_groups import ProcessGroups
-from secagg.simulation.resource_usage import ResourceUsage, measure_groups
-from secagg.simulation.scenario import read_scenario
-from secagg.simulation.synthetic_updates import SyntheticSource
+from secagg.simulation.nodes.local_cluster import LocalCluster
+from secagg.simulation.nodes.process_groups import ProcessGroups
+from secagg.simulation.nodes.resource_usage import ResourceUsage, measure_groups
+from secagg.simulation.records import history as events
+from secagg.simulation.records.channel import Channel, EndAttempt, StartSites, StopSites
+from secagg.simulation.workload.population import Population
+from secagg.simulation.workload.scenario import read_scenario
+from secagg.simulation.workload.synthetic_updates import SyntheticSource
 from secagg.storage.blobs import BlobStore
 
 SAMPLE_SECONDS = 0.2

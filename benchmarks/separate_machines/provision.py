@@ -10,9 +10,9 @@ from secagg.administration.provisioning import RosterRow, create_federation
 from secagg.configuration import Genesis
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.wire import decode
-from secagg.simulation.population import Population, format_site_id
-from secagg.simulation.scenario import read_scenario
-from secagg.simulation.synthetic_updates import SyntheticSource
+from secagg.simulation.workload.population import Population, format_site_id
+from secagg.simulation.workload.scenario import read_scenario
+from secagg.simulation.workload.synthetic_updates import SyntheticSource
 from secagg.storage.blobs import BlobStore
 
 

@@ -14,10 +14,10 @@ import numpy as np
 
 from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.wire import decode, unpack_indexes
-from secagg.simulation import history as events
-from secagg.simulation.checker import Limits, check_history
-from secagg.simulation.report import build_report
-from secagg.simulation.scenario import read_scenario
+from secagg.simulation.records import history as events
+from secagg.simulation.records.checker import Limits, check_history
+from secagg.simulation.records.report import build_report
+from secagg.simulation.workload.scenario import read_scenario
 
 TIME, CPU_SECONDS, RSS_BYTES, BUSY_SECONDS, DISK_BYTES, ANONYMOUS_BYTES = range(6)
 

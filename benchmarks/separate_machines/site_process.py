@@ -4,8 +4,8 @@ import runpy
 import socket
 import sys
 
-from secagg.simulation import site_probe
-from secagg.simulation.site_sockets import SiteSockets
+from secagg.simulation.sites import site_probe
+from secagg.simulation.sites.site_sockets import SiteSockets
 
 
 class SegmentLimitedSockets(SiteSockets):

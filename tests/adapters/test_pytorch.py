@@ -5,7 +5,7 @@ import pytest
 
 from secagg import TrainContext
 from secagg.errors import SecaggError
-from secagg.protocol.model import Model
+from secagg.protocol.vector.model import Model
 from tests.support.commands import run_command
 from tests.support.extras import import_extra
 from tests.support.site_runs import run_sites, run_small_cluster

@@ -15,7 +15,7 @@ from secagg.identity.certificates import load_identity_key
 from secagg.protocol import wire
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_policy, verify_roster
-from secagg.protocol.model import Model
+from secagg.protocol.vector.model import Model
 from secagg.storage.blobs import BlobStore
 from tests.support.federations import create_small_federation
 

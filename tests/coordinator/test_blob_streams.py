@@ -11,7 +11,7 @@ from aiohttp import web
 from secagg.coordinator.blob_stream import BlobStream
 from secagg.coordinator.http import HANDLER_OPTIONS
 from secagg.coordinator.replication import BlobReplicator
-from secagg.coordinator.worker import list_blob_routes
+from secagg.coordinator.worker.main import list_blob_routes
 from secagg.identity.tls import create_client_context
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.wire import create_blob_ref

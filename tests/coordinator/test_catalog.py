@@ -7,7 +7,7 @@ import pytest
 
 from secagg.coordinator.catalog import Catalog
 from secagg.errors import UnavailableError
-from secagg.protocol.state import get_version_key
+from secagg.protocol.rounds.state import get_version_key
 
 
 class RecordingCatalog(Catalog):

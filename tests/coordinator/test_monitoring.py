@@ -11,13 +11,13 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from secagg.configuration import NodeDirectory
-from secagg.coordinator.metrics import AttemptCounters
+from secagg.coordinator.core.metrics import AttemptCounters
 from secagg.errors import ConfigurationError
 from secagg.protocol.operations import AbortReason, AttemptRecord, Exclusion
+from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.settings import Settings
-from secagg.protocol.state import ClusterState
 from secagg.protocol.wire import create_blob_ref, pack_indexes
-from secagg.simulation.local_cluster import LocalCluster
+from secagg.simulation.nodes.local_cluster import LocalCluster
 from tests.support.commands import COMMAND, run_command
 from tests.support.federations import create_small_federation
 from tests.support.replica_group import wait_until

@@ -1,6 +1,6 @@
 import pytest
 
-from secagg.coordinator.repair import iterate_batches
+from secagg.coordinator.core.repair import iterate_batches
 from secagg.protocol.wire import BlobRef
 
 

@@ -8,12 +8,12 @@ from unittest.mock import AsyncMock
 import pytest
 from aiohttp import web
 
-from secagg.coordinator.admission import Admission
 from secagg.coordinator.http import HANDLER_OPTIONS
-from secagg.coordinator.sessions import SessionHub
+from secagg.coordinator.worker.admission import Admission
+from secagg.coordinator.worker.sessions import SessionHub
 from secagg.identity.tls import create_client_context
 from secagg.protocol.messages import Report
-from secagg.protocol.presence import Departure
+from secagg.protocol.rounds.presence import Departure
 from secagg.protocol.wire import encode
 from tests.support.federations import create_small_federation
 from tests.support.tls_servers import serve_tls

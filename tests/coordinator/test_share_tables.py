@@ -1,5 +1,5 @@
-from secagg.coordinator.accumulator import plan_share_table
-from secagg.protocol.state import ShareTableRef
+from secagg.coordinator.core.accumulator import plan_share_table
+from secagg.protocol.rounds.state import ShareTableRef
 from secagg.protocol.wire import BlobRef, encode, list_positions, pack_positions, unpack_flags
 
 

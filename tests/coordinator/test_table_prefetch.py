@@ -2,7 +2,7 @@ import asyncio
 from types import SimpleNamespace
 
 from secagg.concurrency import Notifier
-from secagg.coordinator.repair import prefetch_share_tables
+from secagg.coordinator.core.repair import prefetch_share_tables
 from secagg.errors import UnavailableError
 
 
@@ -10,7 +10,7 @@ def test_each_committed_table_is_fetched_until_it_is_stored():
     async def check():
         requested, stored = [], asyncio.Queue()
 
-        async def load(blob):
+        async def load_blob(blob):
             requested.append(blob)
             if len(requested) == 1:
                 raise UnavailableError("no replica is reachable")
@@ -21,7 +21,9 @@ def test_each_committed_table_is_fetched_until_it_is_stored():
             state=SimpleNamespace(attempt=SimpleNamespace(run=run)), changed=Notifier()
         )
         local = SimpleNamespace(has_blob=lambda blob: blob in requested[1:])
-        services = SimpleNamespace(follower=follower, blobs=SimpleNamespace(local=local, load=load))
+        services = SimpleNamespace(
+            follower=follower, blobs=SimpleNamespace(local=local, load_blob=load_blob)
+        )
         task = asyncio.create_task(prefetch_share_tables(services))
         assert await stored.get() == "keys"
         run.checkpoints.append(SimpleNamespace(self_mask_shares=[SimpleNamespace(blob="self")]))

@@ -3,7 +3,7 @@ import contextlib
 
 import pytest
 
-from secagg.coordinator import transfer_queue
+from secagg.coordinator.worker import transfer_queue
 from secagg.protocol.settings import Settings
 from secagg.transport.errors import ErrorCode, RequestError
 

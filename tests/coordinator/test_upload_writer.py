@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from secagg.coordinator.staging import StagedUpload
-from secagg.coordinator.upload_writer import UploadWriter
+from secagg.coordinator.worker.upload_writer import UploadWriter
 from secagg.protocol.settings import Settings
 
 

@@ -10,7 +10,7 @@ from selenium.webdriver.common.by import By
 from secagg.administration.provisioning import RosterRow
 from secagg.protocol import wire
 from secagg.protocol.manifest import Manifest
-from secagg.simulation.local_cluster import LocalCluster
+from secagg.simulation.nodes.local_cluster import LocalCluster
 from tests.support.browser import open_browser
 from tests.support.commands import COMMAND, run_command
 from tests.support.federations import create_small_federation

@@ -11,7 +11,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from secagg.simulation import history as events
+from secagg.simulation.records import history as events
 from tests.support.fault_scripts import check_script, wait_for_upload_phase
 
 BLOB_WRITERS = ("core", "worker")

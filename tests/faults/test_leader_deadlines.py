@@ -8,11 +8,11 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from secagg.protocol import transitions
-from secagg.protocol.leader import Leader
 from secagg.protocol.messages import Report
 from secagg.protocol.operations import AbortReason, Exclusion
-from secagg.protocol.presence import Departure, Presence
+from secagg.protocol.rounds import transitions
+from secagg.protocol.rounds.leader import Leader
+from secagg.protocol.rounds.presence import Departure, Presence
 from secagg.protocol.settings import Settings
 from tests.protocol.membership_fixtures import get_membership
 from tests.protocol.memory_run import MemoryCoordinator, create_checkpoint
@@ -39,7 +39,7 @@ class Round:
     def advance_to(self, time):
         while self.now < time:
             self.now += STEP_SECONDS
-            self.leader.plan(self.now)
+            self.leader.plan_step(self.now)
 
     def start_keys(self, positions):
         self.leader.collection.started_at = self.now
@@ -47,7 +47,7 @@ class Round:
 
     def send_answers(self, positions):
         for index, answer in self.coordinator.collect_answers(positions).items():
-            self.leader.receive(index, answer)
+            self.leader.receive_message(index, answer)
 
     def start_upload(self, committed_positions):
         self.coordinator.close_keys()
@@ -59,7 +59,7 @@ class Round:
         uploads = coordinator.create_uploads(positions)
         checkpoint = create_checkpoint(coordinator.run, coordinator.blobs, uploads, source)
         coordinator.commit(transitions.commit_checkpoint(coordinator.view, checkpoint))
-        self.leader.adopt(coordinator.view, self.now)
+        self.leader.adopt_view(coordinator.view, self.now)
 
     def run_uploads(self, finish_times, *, failover_at=None):
         """Each site in `finish_times` reports a constant rate until it finishes or is cut off.
@@ -67,7 +67,7 @@ class Round:
         The link "other" is suspected from `failover_at`. Returns the state after the phase.
         """
         leader, digest = self.leader, self.coordinator.run.run.digest
-        while (proposal := leader.plan(self.now)) is None:
+        while (proposal := leader.plan_step(self.now)) is None:
             self.now += STEP_SECONDS
             if failover_at is not None and self.now >= failover_at:
                 leader.presence.suspect_link("other", failover_at)
@@ -75,13 +75,13 @@ class Round:
             for position in uploading.intersection(finish_times):
                 bytes_left = max(0, int((finish_times[position] - self.now) * UPLOAD_RATE))
                 report = Report(run=digest, upload_bytes_left=bytes_left, upload_rate=UPLOAD_RATE)
-                leader.receive(position, report)
+                leader.receive_message(position, report)
                 if bytes_left == 0:
                     self.commit_uploads([position])
         return proposal.state
 
     def find_closing_time(self):
-        while self.leader.plan(self.now) is None:
+        while self.leader.plan_step(self.now) is None:
             self.now += STEP_SECONDS
         return pytest.approx(self.now, abs=2 * STEP_SECONDS)
 

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from benchmarks.cluster_control import run_script
-from secagg.simulation import history as events
+from secagg.simulation.records import history as events
 from tests.support.fault_scripts import check_script, format_scenario
 
 

@@ -7,7 +7,7 @@ import psutil
 import pytest
 
 from benchmarks.cluster_control import PROCESS_ROLES
-from secagg.simulation.resource_usage import list_group_members
+from secagg.simulation.nodes.resource_usage import list_group_members
 from tests.support.fault_scripts import check_script, wait_for_upload_phase
 
 

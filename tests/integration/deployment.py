@@ -18,7 +18,7 @@ from secagg.administration.client import ClusterClient
 from secagg.administration.provisioning import create_federation, create_numbered_rows
 from secagg.protocol.operations import ChangeSettings
 from secagg.protocol.wire import unpack_indexes
-from secagg.simulation.local_cluster import LocalCluster
+from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.site.agent import SiteAgent
 from secagg.site.training import TrainerRunner
 from secagg.storage.blobs import BlobStore

@@ -12,8 +12,8 @@ from secagg.administration.backup import Backup
 from secagg.administration.restore import advance_counters
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.protocol.operations import AbortReason
+from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.settings import Settings
-from secagg.protocol.state import ClusterState
 from secagg.protocol.wire import BlobRef
 from secagg.site.guard import Guard
 from secagg.storage.blobs import BlobStore

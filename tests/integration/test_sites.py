@@ -17,9 +17,9 @@ from safetensors.numpy import load_file, save_file
 from secagg import Site, TrainResult
 from secagg.errors import ConfigurationError
 from secagg.identity.certificates import load_identity_key
-from secagg.protocol import keys
 from secagg.protocol.messages import RevealAnswer, Status
 from secagg.protocol.operations import Exclusion
+from secagg.protocol.sharing import keys
 from secagg.site.guard import Guard
 from tests.integration.base_case import (
     ALL_SITES,

@@ -10,15 +10,15 @@ from fractions import Fraction
 import ml_dtypes
 import numpy as np
 
-from secagg.protocol.decoding import DecodedVersion, decode_calibration
-from secagg.protocol.delta import apply_delta
 from secagg.protocol.descriptor import RunKind
-from secagg.protocol.encoding import Encoding, UploadFormat
 from secagg.protocol.kernel import add_masks
-from secagg.protocol.keys import MaskSeeds
-from secagg.protocol.masking import MaskedUpload
-from secagg.protocol.precision import Scales, measure_largest_values, plan_steps
-from secagg.protocol.summation import PartialSum
+from secagg.protocol.sharing.keys import MaskSeeds
+from secagg.protocol.vector.decoding import DecodedVersion, decode_calibration
+from secagg.protocol.vector.delta import apply_delta
+from secagg.protocol.vector.encoding import Encoding, UploadFormat
+from secagg.protocol.vector.masking import MaskedUpload
+from secagg.protocol.vector.precision import Scales, measure_largest_values, plan_steps
+from secagg.protocol.vector.summation import PartialSum
 from secagg.protocol.wire import encode
 from secagg.site.training import TrainedUpdate, TrainResult
 from tests.protocol.membership_fixtures import create_model, get_membership

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from secagg.protocol.precision import get_max_dropped_bits
+from secagg.protocol.vector.precision import get_max_dropped_bits
 from tests.protocol.aggregation import Aggregation, create_gaussian_results
 
 SITE_COUNT, VALUE_COUNT = 600, 2**16

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from secagg.protocol.descriptor import Descriptor, RunContext, RunKind
 from secagg.protocol.manifest import create_genesis_manifest
 from secagg.protocol.membership import Policy, Roster, RosterEntry, sign_document
-from secagg.protocol.model import Model
+from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import compute_digest, create_blob_ref, encode, pack_indexes
 
 

@@ -2,11 +2,7 @@
 
 import numpy as np
 
-from secagg.protocol import transitions
-from secagg.protocol.decoding import DecodedVersion, decode_calibration
-from secagg.protocol.encoding import Encoding
 from secagg.protocol.kernel import add_masks
-from secagg.protocol.keys import join_seeds
 from secagg.protocol.messages import (
     ConfirmRequest,
     KeysRequest,
@@ -16,19 +12,23 @@ from secagg.protocol.messages import (
     UploadRequest,
 )
 from secagg.protocol.participant import Participant
-from secagg.protocol.precision import Scales, measure_largest_values
-from secagg.protocol.recovery import (
+from secagg.protocol.rounds import transitions
+from secagg.protocol.rounds.requests import accept_answer, build_requests
+from secagg.protocol.rounds.state import Checkpoint, ShareTableRef
+from secagg.protocol.rounds.view import StateView
+from secagg.protocol.settings import Settings
+from secagg.protocol.sharing.keys import join_seeds
+from secagg.protocol.sharing.recovery import (
     derive_pairwise_mask_removal,
     derive_self_mask_removal,
     list_dropped_sites,
     restore_secrets,
 )
-from secagg.protocol.requests import accept_answer, build_requests
-from secagg.protocol.settings import Settings
-from secagg.protocol.shares import encode_share_table
-from secagg.protocol.state import Checkpoint, ShareTableRef
-from secagg.protocol.summation import PartialSum
-from secagg.protocol.view import StateView
+from secagg.protocol.sharing.shares import encode_share_table
+from secagg.protocol.vector.decoding import DecodedVersion, decode_calibration
+from secagg.protocol.vector.encoding import Encoding
+from secagg.protocol.vector.precision import Scales, measure_largest_values
+from secagg.protocol.vector.summation import PartialSum
 from secagg.protocol.wire import (
     compute_digest,
     create_blob_ref,

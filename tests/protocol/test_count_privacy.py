@@ -8,7 +8,7 @@ from fractions import Fraction
 import numpy as np
 import pytest
 
-from secagg.protocol.delta import BLOCK_VALUES, Delta, decompress_block
+from secagg.protocol.vector.delta import BLOCK_VALUES, Delta, decompress_block
 from secagg.protocol.wire import decode
 from secagg.site.training import TrainResult
 from tests.protocol.aggregation import Aggregation, create_gaussian_results

@@ -8,13 +8,13 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from secagg.protocol.decoding import DecodedVersion, DecodingFailure
-from secagg.protocol.delta import BLOCK_VALUES
-from secagg.protocol.masking import BLOCK_WORDS, UpdateChangedError
-from secagg.protocol.model import DTYPE_NAMES
 from secagg.protocol.operations import AbortReason
-from secagg.protocol.precision import get_headroom, get_max_dropped_bits
-from secagg.protocol.summation import PartialSum
+from secagg.protocol.vector.decoding import DecodedVersion, DecodingFailure
+from secagg.protocol.vector.delta import BLOCK_VALUES
+from secagg.protocol.vector.masking import BLOCK_WORDS, UpdateChangedError
+from secagg.protocol.vector.model import DTYPE_NAMES
+from secagg.protocol.vector.precision import get_headroom, get_max_dropped_bits
+from secagg.protocol.vector.summation import PartialSum
 from secagg.site.training import TrainResult
 from tests.protocol.aggregation import Aggregation, create_gaussian_results, read_upload
 

@@ -1,7 +1,7 @@
 import pytest
 
 from secagg.protocol.messages import Report
-from secagg.protocol.pacing import get_prefetch_delay, has_slow_downloads, plan_dropped_bits
+from secagg.protocol.rounds.pacing import get_prefetch_delay, has_slow_downloads, plan_dropped_bits
 from secagg.protocol.settings import Settings
 
 MODEL_BYTES = 80_000_000

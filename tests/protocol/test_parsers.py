@@ -14,15 +14,15 @@ from msgspec.structs import replace
 
 from secagg.errors import ProtocolError
 from secagg.protocol.chain import verify_evidence
-from secagg.protocol.delta import Delta, apply_delta, compress_block, decompress_block
 from secagg.protocol.descriptor import RunContext, RunKind
-from secagg.protocol.encoding import Encoding, UploadFormat
 from secagg.protocol.kernel import CHECKSUM_PRIME
 from secagg.protocol.membership import verify_policy, verify_roster
 from secagg.protocol.messages import NodeMessage, RevealRequest, SiteMessage
-from secagg.protocol.model import Model
-from secagg.protocol.state import ClusterState
-from secagg.protocol.trailer import TrailerFormat
+from secagg.protocol.rounds.state import ClusterState
+from secagg.protocol.vector.delta import Delta, apply_delta, compress_block, decompress_block
+from secagg.protocol.vector.encoding import Encoding, UploadFormat
+from secagg.protocol.vector.model import Model
+from secagg.protocol.vector.trailer import TrailerFormat
 from secagg.protocol.wire import create_blob_ref, decode, encode, pack_indexes
 from secagg.site.training import TrainedUpdate, TrainResult
 from tests.protocol.membership_fixtures import get_membership, seed_urandom

@@ -5,8 +5,6 @@ import pytest
 from msgspec.structs import replace
 
 from secagg.errors import ProtocolError
-from secagg.protocol.encoding import Encoding
-from secagg.protocol.keys import SIGNED_KEYS_BYTES
 from secagg.protocol.manifest import Certificate, Statement
 from secagg.protocol.messages import (
     ConfirmRequest,
@@ -16,10 +14,12 @@ from secagg.protocol.messages import (
     UploadRequest,
 )
 from secagg.protocol.participant import Participant, split_rows
-from secagg.protocol.shamir import SHARE_BYTES
-from secagg.protocol.shares import CIPHERTEXT_BYTES, ShareTable
+from secagg.protocol.rounds.transitions import Proposal
+from secagg.protocol.sharing.keys import SIGNED_KEYS_BYTES
+from secagg.protocol.sharing.shamir import SHARE_BYTES
+from secagg.protocol.sharing.shares import CIPHERTEXT_BYTES, ShareTable
 from secagg.protocol.signatures import sign_payload
-from secagg.protocol.transitions import Proposal
+from secagg.protocol.vector.encoding import Encoding
 from secagg.protocol.wire import compute_digest, decode, encode, pack_positions
 from tests.protocol.membership_fixtures import get_membership, seed_urandom
 from tests.protocol.memory_run import MemoryCoordinator, create_result, create_update, unmask_sum

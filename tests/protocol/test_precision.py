@@ -1,6 +1,6 @@
 import pytest
 
-from secagg.protocol import precision
+from secagg.protocol.vector import precision
 
 
 @pytest.mark.parametrize(("sample_size", "count_fall"), [(4, 5.0), (18, 3.0), (600, 1.5)])

@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from secagg.protocol.shamir import SHARE_BYTES
+from secagg.protocol.sharing.shamir import SHARE_BYTES
 from tests.protocol.membership_fixtures import get_membership, seed_urandom
 from tests.protocol.memory_run import MemoryCoordinator, compute_mean, unmask_sum
 

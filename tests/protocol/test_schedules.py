@@ -6,12 +6,12 @@ import pytest
 from msgspec.structs import replace
 
 from secagg.errors import ProtocolError
-from secagg.protocol import transitions
 from secagg.protocol.descriptor import RunContext
-from secagg.protocol.leader import Leader
 from secagg.protocol.participant import Participant
-from secagg.protocol.state import Phase
-from secagg.protocol.transitions import Proposal
+from secagg.protocol.rounds import transitions
+from secagg.protocol.rounds.leader import Leader
+from secagg.protocol.rounds.state import Phase
+from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.wire import encode
 from tests.protocol.schedules.checker import ViolationError
 from tests.protocol.schedules.simulated_node import Node, Term

@@ -4,8 +4,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from secagg.errors import ConfigurationError, ProtocolError
-from secagg.protocol import shamir
-from secagg.protocol.shamir import SHARE_BYTES, combine_shares, split_secret
+from secagg.protocol.sharing import shamir
+from secagg.protocol.sharing.shamir import SHARE_BYTES, combine_shares, split_secret
 
 SECRET = bytes(range(7, 256, 8))
 

@@ -2,7 +2,7 @@ import random
 
 import pytest
 
-from secagg.protocol.shares import (
+from secagg.protocol.sharing.shares import (
     COMMITMENT_BYTES,
     ENTRY_BYTES,
     encode_share_table,

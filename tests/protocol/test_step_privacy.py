@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from secagg.protocol.encoding import Encoding, UploadFormat
 from secagg.protocol.kernel import CHECKSUM_PRIME, compute_checksum
 from secagg.protocol.operations import AbortReason
+from secagg.protocol.vector.encoding import Encoding, UploadFormat
 from secagg.protocol.wire import encode
 from secagg.site.training import TrainResult
 from tests.protocol.aggregation import Aggregation

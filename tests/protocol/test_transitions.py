@@ -4,15 +4,15 @@ import pytest
 from msgspec.structs import replace
 
 from secagg.errors import ConfigurationError, ProtocolError
-from secagg.protocol import transitions
-from secagg.protocol.commands import apply_command
 from secagg.protocol.membership import sign_document
 from secagg.protocol.messages import Confirmation, RevealAnswer
 from secagg.protocol.operations import AbortReason, AllowRetry, ChangeMembership
-from secagg.protocol.requests import accept_answer
-from secagg.protocol.scheduling import find_retry_conflict
+from secagg.protocol.rounds import transitions
+from secagg.protocol.rounds.commands import apply_command
+from secagg.protocol.rounds.requests import accept_answer
+from secagg.protocol.rounds.scheduling import find_retry_conflict
+from secagg.protocol.rounds.transitions import CheckpointRejectedError
 from secagg.protocol.signatures import sign_payload
-from secagg.protocol.transitions import CheckpointRejectedError
 from tests.protocol.membership_fixtures import derive_signing_key, get_membership
 from tests.protocol.memory_run import MemoryCoordinator, create_checkpoint
 

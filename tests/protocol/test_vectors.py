@@ -19,14 +19,19 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from xxhash import xxh3_128
 
 from secagg.protocol.descriptor import Descriptor, RunContext, RunKind
-from secagg.protocol.encoding import Encoding, UploadFormat
-from secagg.protocol.keys import MaskSeeds, PrivateKey, derive_pairwise_seeds, derive_self_seed
 from secagg.protocol.manifest import Statement
-from secagg.protocol.masking import MaskedUpload
 from secagg.protocol.messages import Withdrawal, WithdrawalReason
 from secagg.protocol.participant import Participant
-from secagg.protocol.shares import ShareKind, create_bundle, get_self_mask_binding
+from secagg.protocol.sharing.keys import (
+    MaskSeeds,
+    PrivateKey,
+    derive_pairwise_seeds,
+    derive_self_seed,
+)
+from secagg.protocol.sharing.shares import ShareKind, create_bundle, get_self_mask_binding
 from secagg.protocol.signatures import sign_payload
+from secagg.protocol.vector.encoding import Encoding, UploadFormat
+from secagg.protocol.vector.masking import MaskedUpload
 from secagg.protocol.wire import encode, pack_indexes
 from secagg.site.training import TrainedUpdate, TrainResult
 from tests.protocol.aggregation import read_upload

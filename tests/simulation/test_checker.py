@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.operations import AbortReason, AttemptRecord
 from secagg.protocol.wire import BlobRef
-from secagg.simulation import history as events
-from secagg.simulation.checker import Limits, check_history
+from secagg.simulation.records import history as events
+from secagg.simulation.records.checker import Limits, check_history
 
 LIMITS = Limits(replica_count=3, min_survivors=3, max_attempt_seconds=60)
 

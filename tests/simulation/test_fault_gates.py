@@ -2,9 +2,9 @@ import asyncio
 
 import pytest
 
-from secagg.simulation.channel import Progress
 from secagg.simulation.fault_gates import PendingFaults, SiteGate
 from secagg.simulation.phase_progress import PhaseProgress
+from secagg.simulation.records.channel import Progress
 
 
 def run_phase(sizes, progress, fault_progress, chunk_size=1):

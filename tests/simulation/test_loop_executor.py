@@ -3,7 +3,7 @@ import threading
 
 import pytest
 
-from secagg.simulation.loop_executor import LoopExecutor
+from secagg.simulation.sites.loop_executor import LoopExecutor
 
 
 def test_jobs_run_in_order_on_the_loop_thread_between_other_callbacks():

@@ -6,11 +6,11 @@ import numpy as np
 import pytest
 from safetensors.numpy import save
 
-from secagg.protocol.model import Model
+from secagg.protocol.vector.model import Model
 from secagg.simulation.audit import summarize_accuracy
-from secagg.simulation.oracle import TensorComparison, compare_with_average
-from secagg.simulation.scenario import parse_scenario
-from secagg.simulation.update_sources import create_update_source
+from secagg.simulation.records.oracle import TensorComparison, compare_with_average
+from secagg.simulation.workload.scenario import parse_scenario
+from secagg.simulation.workload.update_sources import create_update_source
 
 SAMPLE_COUNTS = [1_000, 3_000, 6_000]
 SOURCES = ["synthetic", "forecaster"]

@@ -3,7 +3,7 @@ import socket
 
 import pytest
 
-from secagg.simulation.partition_proxy import PartitionProxy
+from secagg.simulation.nodes.partition_proxy import PartitionProxy
 
 
 @pytest.fixture

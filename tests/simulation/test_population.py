@@ -3,8 +3,8 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from secagg.simulation.population import Population
-from secagg.simulation.scenario import parse_scenario
+from secagg.simulation.workload.population import Population
+from secagg.simulation.workload.scenario import parse_scenario
 
 SAMPLE = list(range(0, 2400, 4))
 

@@ -3,14 +3,14 @@ import subprocess
 import sys
 from pathlib import Path
 
-from secagg.simulation.process_groups import ProcessGroups
-from secagg.simulation.resource_usage import list_group_members, measure_groups
+from secagg.simulation.nodes.process_groups import ProcessGroups
+from secagg.simulation.nodes.resource_usage import list_group_members, measure_groups
 from tests.support.replica_group import wait_until
 
 OWNER_SCRIPT = """
 import signal, time
-from secagg.simulation.process_groups import ProcessGroups, signal_group
-from secagg.simulation.resource_usage import list_group_members
+from secagg.simulation.nodes.process_groups import ProcessGroups, signal_group
+from secagg.simulation.nodes.resource_usage import list_group_members
 groups = ProcessGroups()
 process = groups.start_process(["sh", "-c", "sleep 600 & wait"], groups.temporary_directory / "log")
 while len(list_group_members({process.pid})) < 2:

@@ -7,7 +7,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from secagg.errors import ConfigurationError
-from secagg.simulation.scenario import parse_scenario, read_scenario, round_to_count
+from secagg.simulation.workload.scenario import parse_scenario, read_scenario, round_to_count
 
 MINIMAL = "versions = 2\nfederation = {sites = 10}\nmodel = {parameters = 100}\n"
 SCENARIO_PATHS = sorted((Path(__file__).parents[2] / "scenarios").glob("*.toml"))

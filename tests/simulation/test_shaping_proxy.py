@@ -9,8 +9,8 @@ import time
 import pytest
 import uvloop
 
-from secagg.simulation.scenario import Link
-from secagg.simulation.shaping_proxy import Pacer, ShapingProxy
+from secagg.simulation.sites.shaping_proxy import Pacer, ShapingProxy
+from secagg.simulation.workload.scenario import Link
 
 
 @contextlib.asynccontextmanager

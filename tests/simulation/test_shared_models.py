@@ -5,7 +5,7 @@ from safetensors.numpy import save
 from secagg.errors import ProtocolError
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.wire import create_blob_ref
-from secagg.simulation.shared_models import SharedModels, SimulatedModelCache
+from secagg.simulation.sites.shared_models import SharedModels, SimulatedModelCache
 
 DATA = save({"weight": np.arange(1000, dtype=np.float32)})
 MANIFEST = Manifest(version=0, model=create_blob_ref(0, DATA))

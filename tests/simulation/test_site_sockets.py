@@ -4,7 +4,7 @@ import socket
 
 import pytest
 
-from secagg.simulation.site_sockets import SiteSockets, TrackingLoop
+from secagg.simulation.sites.site_sockets import SiteSockets, TrackingLoop
 
 
 @pytest.mark.parametrize("is_silent", [True, False])

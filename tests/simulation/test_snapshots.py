@@ -1,5 +1,5 @@
 from secagg.configuration import NodeDirectory
-from secagg.simulation.snapshots import copy_node_data, delete_changed_files
+from secagg.simulation.nodes.snapshots import copy_node_data, delete_changed_files
 
 
 def read_files(directory):

@@ -4,10 +4,10 @@ import asyncio
 
 from msgspec.structs import replace
 
-from secagg.protocol import transitions
 from secagg.protocol.membership import sign_document
 from secagg.protocol.messages import KeysRequest, Withdrawal, WithdrawalReason
-from secagg.protocol.requests import build_requests
+from secagg.protocol.rounds import transitions
+from secagg.protocol.rounds.requests import build_requests
 from secagg.protocol.wire import compute_digest, encode
 from tests.protocol.memory_run import store_blob
 from tests.site.mock_coordinator import OTHER_SITES, MockCoordinator

@@ -8,7 +8,6 @@ import os
 import pytest
 from msgspec.structs import replace
 
-from secagg.protocol.delta import Delta
 from secagg.protocol.manifest import Evidence
 from secagg.protocol.messages import (
     ConfirmRequest,
@@ -19,9 +18,10 @@ from secagg.protocol.messages import (
     UploadRequest,
     WithdrawalReason,
 )
-from secagg.protocol.requests import build_requests
-from secagg.protocol.shamir import SHARE_BYTES
-from secagg.protocol.shares import CIPHERTEXT_BYTES, ShareTable
+from secagg.protocol.rounds.requests import build_requests
+from secagg.protocol.sharing.shamir import SHARE_BYTES
+from secagg.protocol.sharing.shares import CIPHERTEXT_BYTES, ShareTable
+from secagg.protocol.vector.delta import Delta
 from secagg.protocol.wire import decode, encode, pack_indexes, pack_positions
 from tests.protocol.membership_fixtures import derive_signing_key
 from tests.protocol.memory_run import MemoryCoordinator, compute_mean, store_blob

@@ -4,7 +4,7 @@ import ml_dtypes
 import numpy as np
 import pytest
 
-from secagg.protocol.model import Segment
+from secagg.protocol.vector.model import Segment
 from secagg.site.training import (
     InvalidResultError,
     TrainContext,

@@ -7,7 +7,7 @@ import pytest
 from aiohttp import web
 
 from secagg.protocol import messages
-from secagg.protocol.requests import build_requests
+from secagg.protocol.rounds.requests import build_requests
 from secagg.protocol.wire import encode
 from secagg.site.model_cache import DiskModelCache
 from secagg.site.versions import VersionTracker

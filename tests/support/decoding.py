@@ -2,8 +2,8 @@
 
 from dataclasses import dataclass
 
-from secagg.protocol.decoding import DecodedVersion, DecodingFailure, plan_decoding
-from secagg.protocol.model import Model
+from secagg.protocol.vector.decoding import DecodedVersion, DecodingFailure, plan_decoding
+from secagg.protocol.vector.model import Model
 
 
 @dataclass(frozen=True)

@@ -6,7 +6,7 @@ import contextlib
 import uvloop
 
 from secagg import Site
-from secagg.simulation.local_cluster import LocalCluster
+from secagg.simulation.nodes.local_cluster import LocalCluster
 from tests.support.federations import create_small_federation
 
 

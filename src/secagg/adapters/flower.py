@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from safetensors.numpy import save_file
 
 from secagg.errors import ConfigurationError
-from secagg.protocol.model import Model
+from secagg.protocol.vector.model import Model
 from secagg.site.training import InvalidResultError, TrainContext, Trainer, TrainResult
 from secagg.storage.blobs import map_file
 

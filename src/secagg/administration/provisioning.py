@@ -36,8 +36,8 @@ from secagg.identity.issuance import CertificateRequest
 from secagg.protocol import wire
 from secagg.protocol.manifest import create_genesis_manifest
 from secagg.protocol.membership import Policy, Roster, RosterEntry, sign_document
-from secagg.protocol.model import DTYPE_NAMES, Model
 from secagg.protocol.settings import Settings
+from secagg.protocol.vector.model import DTYPE_NAMES, Model
 from secagg.storage.blobs import BlobStore
 from secagg.storage.files import write_durably
 

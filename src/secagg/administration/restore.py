@@ -31,13 +31,13 @@ from secagg.cluster.local_store import open_local_store
 from secagg.cluster.membership import format_join_flags
 from secagg.concurrency import retry_until_available
 from secagg.configuration import Genesis, NodeDirectory
-from secagg.coordinator.state_store import read_state
+from secagg.coordinator.leader.state_store import read_state
 from secagg.errors import ConfigurationError, UnavailableError
 from secagg.protocol import wire
 from secagg.protocol.chain import get_survivor_indexes
 from secagg.protocol.descriptor import Descriptor, RunKind
 from secagg.protocol.manifest import Manifest
-from secagg.protocol.state import STATE_KEY, ClusterState, get_roster_key, get_version_key
+from secagg.protocol.rounds.state import STATE_KEY, ClusterState, get_roster_key, get_version_key
 from secagg.storage.blobs import BlobStore
 from secagg.storage.files import sync_directory
 from secagg.storage.store import MAX_OPERATION_COUNT, Store

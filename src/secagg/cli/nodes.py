@@ -50,7 +50,7 @@ def run_coordinator(
     """Run one replica or aggregator until SIGINT or SIGTERM."""
     from secagg.administration.directories import require_node_directory
     from secagg.administration.launcher import validate_node
-    from secagg.coordinator.node import run_node
+    from secagg.coordinator.supervisor.main import run_node
 
     node = require_node_directory(directory)
     configure_logging(node.config.name, log_format=log_format, log_level=log_level)

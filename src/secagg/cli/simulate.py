@@ -12,7 +12,7 @@ import typer
 from secagg.errors import ConfigurationError, SecaggError
 
 if TYPE_CHECKING:
-    from secagg.simulation.history import Event
+    from secagg.simulation.records.history import Event
 
 _MAX_PRINTED_VIOLATION_COUNT = 20
 
@@ -33,7 +33,7 @@ def simulate_scenario(
     """Run a scenario on a real local cluster, inject its faults and check every promise."""
     # Imported here, so that other commands do not load the simulator.
     from secagg.simulation.runner import run_simulation
-    from secagg.simulation.scenario import read_scenario
+    from secagg.simulation.workload.scenario import read_scenario
 
     scenario = read_scenario(scenario_path)
     if report_path and (report_path.is_dir() or not os.access(report_path.parent, os.W_OK)):
@@ -65,7 +65,7 @@ def simulate_scenario(
 
 
 def _print_event(event: "Event") -> None:
-    from secagg.simulation.history import AttemptEnded, FaultInjected
+    from secagg.simulation.records.history import AttemptEnded, FaultInjected
 
     if isinstance(event, FaultInjected):
         replicas = ", ".join(event.replicas)

@@ -7,7 +7,7 @@ from secagg.coordinator.follower import Follower
 from secagg.coordinator.peers import Peers
 from secagg.errors import UnavailableError
 from secagg.protocol.manifest import Manifest
-from secagg.protocol.state import get_roster_key, get_version_key
+from secagg.protocol.rounds.state import get_roster_key, get_version_key
 from secagg.protocol.wire import BlobRef, decode
 from secagg.transport.errors import ErrorCode, RequestError
 

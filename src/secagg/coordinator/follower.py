@@ -32,8 +32,8 @@ from secagg.coordinator.peers import Peers
 from secagg.coordinator.replication import BlobReplicator
 from secagg.errors import UnavailableError
 from secagg.protocol.messages import Endpoint
-from secagg.protocol.state import ClusterState
-from secagg.protocol.view import StateView
+from secagg.protocol.rounds.state import ClusterState
+from secagg.protocol.rounds.view import StateView
 from secagg.protocol.wire import decode, encode
 from secagg.transport.client import translate_network_errors
 from secagg.transport.websocket import Watchdog

@@ -5,7 +5,7 @@ Each process keeps one link to each replica, so a new leader is heard without an
 
 from secagg.configuration import NodeAddress
 from secagg.protocol.messages import SiteMessage
-from secagg.protocol.presence import Departure
+from secagg.protocol.rounds.presence import Departure
 from secagg.protocol.settings import Settings
 from secagg.protocol.wire import Document
 

@@ -12,9 +12,9 @@ from pathlib import Path
 import uvloop
 
 from secagg.configuration import NodeDirectory
-from secagg.coordinator.core import run_core
+from secagg.coordinator.core.main import run_core
 from secagg.coordinator.services import NodeServices
-from secagg.coordinator.worker import run_worker
+from secagg.coordinator.worker.main import run_worker
 from secagg.errors import SecaggError
 from secagg.logs import configure_logging
 

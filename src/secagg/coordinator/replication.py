@@ -14,8 +14,8 @@ from secagg.configuration import NodeAddress
 from secagg.coordinator.blob_stream import BlobStream
 from secagg.coordinator.peers import Peers
 from secagg.errors import ProtocolError, SecaggError, UnavailableError
-from secagg.protocol.state import ClusterState
-from secagg.protocol.view import StateView, list_required_blobs
+from secagg.protocol.rounds.state import ClusterState
+from secagg.protocol.rounds.view import StateView, list_required_blobs
 from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, decode, encode
 from secagg.storage.blobs import BlobStore
 from secagg.transport.client import Body
@@ -50,18 +50,18 @@ class BlobReplicator:
             blobs[blob.digest] = data
         return StateView(state, blobs, self._peers.config.authority_key, previous)
 
-    async def load(self, blob: BlobRef) -> memoryview:
+    async def load_blob(self, blob: BlobRef) -> memoryview:
         """Return verified bytes, after repairing the local copy if it is missing or corrupt."""
         if (task := self._loads.get(blob)) is None:
-            task = self._loads[blob] = asyncio.create_task(self._load(blob))
+            task = self._loads[blob] = asyncio.create_task(self._read_or_fetch_blob(blob))
             task.add_done_callback(lambda _: self._loads.pop(blob))
             task.add_done_callback(_consume_exception)
         return await asyncio.shield(task)
 
     async def load_despite_disk_errors(self, blob: BlobRef) -> memoryview:
-        """Like `load`, but keep the bytes only in memory if the local disk refuses them."""
+        """Like `load_blob`, but keep the bytes only in memory if the local disk refuses them."""
         with contextlib.suppress(UnavailableError, OSError):
-            return await self.load(blob)
+            return await self.load_blob(blob)
         bodies = []
 
         async def fetch(node: NodeAddress) -> None:
@@ -96,7 +96,7 @@ class BlobReplicator:
         name = self._peers.config.name
         return [node for node in self._peers.list_replicas() if node.name != name]
 
-    async def _load(self, blob: BlobRef) -> memoryview:
+    async def _read_or_fetch_blob(self, blob: BlobRef) -> memoryview:
         data = await asyncio.to_thread(self.local.read_blob, blob.attempt, blob.digest)
         if data is None:
             # One process fetches while the others, which need the same blob, wait for the file.

@@ -12,7 +12,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from secagg.protocol.view import RunView
+from secagg.protocol.rounds.view import RunView
 from secagg.transport.errors import ErrorCode, RequestError
 
 # Fractions of the usable disk. A slow or resumed upload cannot afford to wait, so it may use more.

@@ -16,12 +16,12 @@ from secagg.configuration import NodeAddress
 from secagg.coordinator.http import create_response, read_body, send_bytes
 from secagg.coordinator.services import NodeServices
 from secagg.errors import SecaggError
-from secagg.protocol.delta import BLOCK_VALUES
 from secagg.protocol.kernel import add_masks
-from secagg.protocol.keys import MaskSeeds, join_seeds
-from secagg.protocol.model import split_range
-from secagg.protocol.recovery import DroppedSite, derive_pairwise_mask_removal
-from secagg.protocol.trailer import sum_trailer_masks
+from secagg.protocol.sharing.keys import MaskSeeds, join_seeds
+from secagg.protocol.sharing.recovery import DroppedSite, derive_pairwise_mask_removal
+from secagg.protocol.vector.delta import BLOCK_VALUES
+from secagg.protocol.vector.model import split_range
+from secagg.protocol.vector.trailer import sum_trailer_masks
 from secagg.protocol.wire import Document, decode, encode
 
 _MIN_PIECE_WORDS = 2**13

@@ -14,8 +14,8 @@ from secagg.demo.oracle import MAX_RELATIVE_ERROR, OracleMismatchError, verify_a
 from secagg.demo.sites import SiteGroup
 from secagg.errors import SecaggError
 from secagg.protocol.kernel import get_backend_name
-from secagg.simulation.local_cluster import LocalCluster
-from secagg.simulation.process_groups import ProcessGroups
+from secagg.simulation.nodes.local_cluster import LocalCluster
+from secagg.simulation.nodes.process_groups import ProcessGroups
 
 PARAMETER_COUNT = 20_000
 SITE_COUNT = 24

@@ -12,8 +12,8 @@ from secagg.demo.oracle import PlaintextUpdate
 from secagg.forecaster import Model, SiteData, train_model
 from secagg.protocol import messages, wire
 from secagg.protocol.descriptor import Descriptor, RunKind
-from secagg.protocol.model import Model as StoredModel
-from secagg.protocol.update import Update
+from secagg.protocol.vector.model import Model as StoredModel
+from secagg.protocol.vector.update import Update
 from secagg.site.agent import SiteAgent
 from secagg.site.observer import SiteObserver
 from secagg.site.training import TrainContext, TrainerRunner, TrainResult

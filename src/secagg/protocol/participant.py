@@ -13,17 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from secagg.errors import ProtocolError
 from secagg.protocol.chain import SignatureVerifier, validate_statement, verify_certificate
 from secagg.protocol.descriptor import RunContext
-from secagg.protocol.encoding import UploadFormat
-from secagg.protocol.keys import (
-    KEY_BYTES,
-    SIGNED_KEYS_BYTES,
-    MaskSeeds,
-    PrivateKey,
-    derive_pairwise_seeds,
-    derive_self_seed,
-)
 from secagg.protocol.manifest import Statement
-from secagg.protocol.masking import MaskedUpload
 from secagg.protocol.messages import (
     Confirmation,
     ConfirmRequest,
@@ -35,9 +25,16 @@ from secagg.protocol.messages import (
     SharesRequest,
     UploadRequest,
 )
-from secagg.protocol.model import Model
-from secagg.protocol.shamir import SECRET_BYTES, SHARE_BYTES
-from secagg.protocol.shares import (
+from secagg.protocol.sharing.keys import (
+    KEY_BYTES,
+    SIGNED_KEYS_BYTES,
+    MaskSeeds,
+    PrivateKey,
+    derive_pairwise_seeds,
+    derive_self_seed,
+)
+from secagg.protocol.sharing.shamir import SECRET_BYTES, SHARE_BYTES
+from secagg.protocol.sharing.shares import (
     CIPHERTEXT_BYTES,
     ShareKind,
     create_bundle,
@@ -45,7 +42,10 @@ from secagg.protocol.shares import (
     get_self_mask_binding,
 )
 from secagg.protocol.signatures import sign_payload, verify_signature
-from secagg.protocol.update import Update
+from secagg.protocol.vector.encoding import UploadFormat
+from secagg.protocol.vector.masking import MaskedUpload
+from secagg.protocol.vector.model import Model
+from secagg.protocol.vector.update import Update
 from secagg.protocol.wire import compute_digest
 
 

@@ -5,8 +5,8 @@ import numpy as np
 from secagg.protocol.descriptor import RunContext
 from secagg.protocol.settings import Settings
 from secagg.simulation.phase_progress import PhaseProgress
-from secagg.simulation.population import Population
-from secagg.simulation.scenario import DROPOUT_PHASES, DropoutPhase, FaultPhase
+from secagg.simulation.workload.population import Population
+from secagg.simulation.workload.scenario import DROPOUT_PHASES, DropoutPhase, FaultPhase
 
 _LAST_EARLIER_DROPOUT: dict[FaultPhase, DropoutPhase] = {
     "keys": "before_keys",

@@ -14,13 +14,13 @@ from secagg.protocol.chain import get_survivor_indexes
 from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.manifest import Evidence
 from secagg.protocol.wire import BlobRef, decode
-from secagg.simulation import history as events
-from secagg.simulation.channel import Channel, CompareVersion, VersionCompared, start_worker
-from secagg.simulation.history import History
-from secagg.simulation.oracle import TensorComparison
-from secagg.simulation.population import Population
-from secagg.simulation.process_groups import ProcessGroups
-from secagg.simulation.scenario import Scenario
+from secagg.simulation.nodes.process_groups import ProcessGroups
+from secagg.simulation.records import history as events
+from secagg.simulation.records.channel import Channel, CompareVersion, VersionCompared, start_worker
+from secagg.simulation.records.history import History
+from secagg.simulation.records.oracle import TensorComparison
+from secagg.simulation.workload.population import Population
+from secagg.simulation.workload.scenario import Scenario
 from secagg.storage.blobs import BlobStore
 
 _VALUES_PER_WORKER = 3 * 10**8

@@ -19,18 +19,25 @@ from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_roster
 from secagg.protocol.operations import AttemptRecord, ChangeSettings
 from secagg.protocol.wire import compute_digest, decode
-from secagg.simulation import history as events
 from secagg.simulation.attempt_plan import AttemptPlan
-from secagg.simulation.channel import Channel, DisarmPhase, EndAttempt, Message, Permit, Progress
 from secagg.simulation.fault_gates import PendingFaults, SiteGate
 from secagg.simulation.fault_injector import FaultInjector
-from secagg.simulation.history import History
-from secagg.simulation.local_cluster import LocalCluster
-from secagg.simulation.population import Population
-from secagg.simulation.process_groups import ProcessGroups
-from secagg.simulation.resource_usage import measure_groups
-from secagg.simulation.scenario import FaultPhase, Scenario
+from secagg.simulation.nodes.local_cluster import LocalCluster
+from secagg.simulation.nodes.process_groups import ProcessGroups
+from secagg.simulation.nodes.resource_usage import measure_groups
+from secagg.simulation.records import history as events
+from secagg.simulation.records.channel import (
+    Channel,
+    DisarmPhase,
+    EndAttempt,
+    Message,
+    Permit,
+    Progress,
+)
+from secagg.simulation.records.history import History
 from secagg.simulation.site_fleet import SiteFleet
+from secagg.simulation.workload.population import Population
+from secagg.simulation.workload.scenario import FaultPhase, Scenario
 
 _POLL_SECONDS = 0.2
 _MAX_POLLED_SITES_PER_SECOND = 3000

@@ -5,8 +5,8 @@ import contextlib
 from collections import deque
 from collections.abc import Awaitable, Callable
 
-from secagg.simulation.channel import Progress
 from secagg.simulation.phase_progress import PhaseProgress
+from secagg.simulation.records.channel import Progress
 
 _SETTLE_TIMEOUT_SECONDS = 0.25
 _DELIVERY_SECONDS = 0.02

@@ -3,10 +3,10 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 
-from secagg.simulation import history as events
-from secagg.simulation.local_cluster import LocalCluster
-from secagg.simulation.population import Stream, create_generator
-from secagg.simulation.scenario import Scenario
+from secagg.simulation.nodes.local_cluster import LocalCluster
+from secagg.simulation.records import history as events
+from secagg.simulation.workload.population import Stream, create_generator
+from secagg.simulation.workload.scenario import Scenario
 
 _STOPPING_ACTIONS = ("kill", "wipe", "rollback")
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from secagg.simulation.channel import Progress
+from secagg.simulation.records.channel import Progress
 
 
 class PhaseProgress:

@@ -11,15 +11,15 @@ import msgspec
 
 from secagg.administration.provisioning import Federation, RosterRow, create_federation
 from secagg.simulation.audit import audit_versions
-from secagg.simulation.checker import Limits, check_history
 from secagg.simulation.director import Director, Script
-from secagg.simulation.history import Event, History
-from secagg.simulation.local_cluster import LocalCluster
-from secagg.simulation.population import Population, format_site_id
-from secagg.simulation.process_groups import ProcessGroups
-from secagg.simulation.report import build_report
-from secagg.simulation.scenario import Scenario
-from secagg.simulation.update_sources import create_update_source
+from secagg.simulation.nodes.local_cluster import LocalCluster
+from secagg.simulation.nodes.process_groups import ProcessGroups
+from secagg.simulation.records.checker import Limits, check_history
+from secagg.simulation.records.history import Event, History
+from secagg.simulation.records.report import build_report
+from secagg.simulation.workload.population import Population, format_site_id
+from secagg.simulation.workload.scenario import Scenario
+from secagg.simulation.workload.update_sources import create_update_source
 
 _LOG_TAIL_LINE_COUNT = 20
 

@@ -7,7 +7,8 @@ from collections.abc import Callable
 from secagg.administration.provisioning import Federation
 from secagg.concurrency import get_core_count
 from secagg.errors import SecaggError
-from secagg.simulation.channel import (
+from secagg.simulation.nodes.process_groups import ProcessGroups
+from secagg.simulation.records.channel import (
     Channel,
     Message,
     ProxiesStarted,
@@ -17,8 +18,7 @@ from secagg.simulation.channel import (
     StopSites,
     start_worker,
 )
-from secagg.simulation.process_groups import ProcessGroups
-from secagg.simulation.scenario import Scenario
+from secagg.simulation.workload.scenario import Scenario
 
 _MAX_SITES_PER_PROCESS = 3000
 _HOSTS_PER_PROXY = 3

@@ -10,8 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from secagg.logs import configure_logging
-from secagg.protocol.model import Model
-from secagg.simulation.channel import (
+from secagg.protocol.vector.model import Model
+from secagg.simulation.records.channel import (
     Channel,
     CompareVersion,
     ProxiesStarted,
@@ -19,12 +19,12 @@ from secagg.simulation.channel import (
     StartSites,
     VersionCompared,
 )
-from secagg.simulation.oracle import compare_with_average
-from secagg.simulation.population import Population
-from secagg.simulation.shaping_proxy import ShapingProxy
-from secagg.simulation.site_host import SiteHost
-from secagg.simulation.site_sockets import TrackingLoop
-from secagg.simulation.update_sources import create_update_source
+from secagg.simulation.records.oracle import compare_with_average
+from secagg.simulation.sites.shaping_proxy import ShapingProxy
+from secagg.simulation.sites.site_host import SiteHost
+from secagg.simulation.sites.site_sockets import TrackingLoop
+from secagg.simulation.workload.population import Population
+from secagg.simulation.workload.update_sources import create_update_source
 from secagg.storage.blobs import map_file
 
 _SITE_THREAD_COUNT = 3

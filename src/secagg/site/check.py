@@ -20,8 +20,8 @@ from secagg.identity.tls import create_client_context
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_policy
 from secagg.protocol.messages import Endpoint
-from secagg.protocol.model import Model
 from secagg.protocol.operations import ClusterStatus
+from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import decode
 from secagg.site.deadline_estimate import DeadlineEstimate
 from secagg.site.guard import read_guard_state

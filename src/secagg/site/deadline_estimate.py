@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from secagg.protocol.messages import Report
-from secagg.protocol.pacing import PREFETCH_FRACTION, get_transfer_seconds, plan_dropped_bits
+from secagg.protocol.rounds.pacing import PREFETCH_FRACTION, get_transfer_seconds, plan_dropped_bits
 from secagg.protocol.settings import Settings
 
 _SAFE_WINDOW_FRACTION = 0.9

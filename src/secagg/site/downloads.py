@@ -10,7 +10,7 @@ from secagg.concurrency import run_in_thread_to_completion
 from secagg.errors import ProtocolError
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.messages import Endpoint
-from secagg.protocol.pacing import (
+from secagg.protocol.rounds.pacing import (
     MIN_PACED_BYTES,
     MIN_QUEUED_BYTES,
     PREFETCH_FRACTION,

@@ -7,8 +7,8 @@ from collections.abc import Callable
 from secagg.configuration import ClientDirectory
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.messages import MAX_PROBE_BYTES, Endpoint
-from secagg.protocol.model import Model
-from secagg.protocol.pacing import MIN_PACED_BYTES
+from secagg.protocol.rounds.pacing import MIN_PACED_BYTES
+from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import compute_digest, verify_digest
 from secagg.site.model_cache import list_model_files
 from secagg.site.uplink import MIN_PROBE_BYTES, subtract_latency, time_probe

@@ -5,9 +5,9 @@ from pathlib import Path
 from typing import NamedTuple, Protocol
 
 from secagg.errors import ProtocolError
-from secagg.protocol.delta import apply_delta
 from secagg.protocol.manifest import Manifest
-from secagg.protocol.model import Model
+from secagg.protocol.vector.delta import apply_delta
+from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import BlobRef, compute_digest, verify_digest
 from secagg.storage.blobs import map_file
 

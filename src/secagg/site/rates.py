@@ -2,7 +2,7 @@
 
 import time
 
-from secagg.protocol.pacing import MIN_PACED_BYTES
+from secagg.protocol.rounds.pacing import MIN_PACED_BYTES
 
 _MIN_PARTIAL_SECONDS = 1.0
 _MAX_BUFFERED_BYTES = 8 * 2**20

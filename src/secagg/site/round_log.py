@@ -7,8 +7,8 @@ import time
 from secagg.errors import ProtocolError
 from secagg.protocol.descriptor import Descriptor, RunKind
 from secagg.protocol.messages import KeysRequest, NodeMessage, Status, UploadState
-from secagg.protocol.model import Model
-from secagg.protocol.update import Update
+from secagg.protocol.vector.model import Model
+from secagg.protocol.vector.update import Update
 from secagg.protocol.wire import compute_digest, decode
 from secagg.site.observer import SiteObserver
 from secagg.site.training import TrainContext, UpdateProducer

@@ -25,8 +25,8 @@ from secagg.protocol.messages import (
     Withdrawal,
     WithdrawalReason,
 )
-from secagg.protocol.pacing import get_transfer_seconds
 from secagg.protocol.participant import Participant
+from secagg.protocol.rounds.pacing import get_transfer_seconds
 from secagg.protocol.wire import compute_digest, decode
 from secagg.site.audit import AuditLog
 from secagg.site.connection import Connection

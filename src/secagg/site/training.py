@@ -13,8 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from secagg.errors import SecaggError
-from secagg.protocol.model import DTYPE_NAMES, Model, Segment, Tensor, split_range
-from secagg.protocol.update import MAX_SAMPLE_COUNT, Update
+from secagg.protocol.vector.model import DTYPE_NAMES, Model, Segment, Tensor, split_range
+from secagg.protocol.vector.update import MAX_SAMPLE_COUNT, Update
 
 _TILE_VALUES = 2**16
 

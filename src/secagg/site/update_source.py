@@ -6,8 +6,8 @@ import time
 
 from secagg.errors import SecaggError
 from secagg.protocol.manifest import Manifest
-from secagg.protocol.model import Model
-from secagg.protocol.update import Update
+from secagg.protocol.vector.model import Model
+from secagg.protocol.vector.update import Update
 from secagg.site.connection import Connection
 from secagg.site.downloads import Downloader
 from secagg.site.model_cache import ModelCache

@@ -9,7 +9,7 @@ from typing import NoReturn
 from secagg.concurrency import wait_for_event, wait_until_cancelled
 from secagg.errors import ProtocolError
 from secagg.protocol.messages import MAX_PROBE_BYTES, Endpoint
-from secagg.protocol.pacing import MIN_PACED_BYTES
+from secagg.protocol.rounds.pacing import MIN_PACED_BYTES
 from secagg.site.connection import Connection
 from secagg.site.observer import SiteObserver
 from secagg.site.rates import RateMeter

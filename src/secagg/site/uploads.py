@@ -6,8 +6,8 @@ from collections.abc import AsyncIterator
 from typing import NoReturn
 
 from secagg.errors import ProtocolError, UnavailableError
-from secagg.protocol.masking import MaskedUpload
 from secagg.protocol.messages import Endpoint, UploadProgress
+from secagg.protocol.vector.masking import MaskedUpload
 from secagg.protocol.wire import BytesLike, decode
 from secagg.site.connection import Connection
 from secagg.site.observer import SiteObserver

@@ -10,8 +10,8 @@ from blake3 import blake3
 from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.manifest import Evidence, Manifest
 from secagg.protocol.operations import AbortReason
-from secagg.protocol.shamir import SHARE_BYTES
-from secagg.protocol.state import get_attempt_key
+from secagg.protocol.rounds.state import get_attempt_key
+from secagg.protocol.sharing.shamir import SHARE_BYTES
 from secagg.protocol.wire import decode
 from tests.protocol.memory_run import compute_mean
 

@@ -2,14 +2,14 @@
 
 import random
 
-from secagg.protocol import transitions
-from secagg.protocol.commands import apply_command
-from secagg.protocol.leader import Leader, UnmaskJob
 from secagg.protocol.operations import AbortReason, AllowRetry
-from secagg.protocol.presence import Departure
-from secagg.protocol.requests import accept_answer, build_requests
-from secagg.protocol.state import Phase
-from secagg.protocol.transitions import CheckpointRejectedError
+from secagg.protocol.rounds import transitions
+from secagg.protocol.rounds.commands import apply_command
+from secagg.protocol.rounds.leader import Leader, UnmaskJob
+from secagg.protocol.rounds.presence import Departure
+from secagg.protocol.rounds.requests import accept_answer, build_requests
+from secagg.protocol.rounds.state import Phase
+from secagg.protocol.rounds.transitions import CheckpointRejectedError
 from tests.protocol.memory_run import create_checkpoint, propose_outcome, unmask_sum
 
 _SILENCE_SECONDS = 1.2
@@ -182,7 +182,7 @@ class Term:
         self.links[node.name] = (now, site_indexes)
 
     def receive_answer(self, site_index, answer):
-        self.leader.receive(site_index, answer)
+        self.leader.receive_message(site_index, answer)
         self._advance()
 
     def receive_checkpoint(self, node, checkpoint):
@@ -208,7 +208,7 @@ class Term:
         is_blocked = state.revealed_sets and not state.attempt
         if is_blocked and state.last_attempt.abort_reason is AbortReason.RETRY_RULE:
             return self._commit(apply_command(leader.view, AllowRetry()))
-        step = leader.plan(world.now)
+        step = leader.plan_step(world.now)
         if isinstance(step, UnmaskJob):
             world.schedule(world.draw_delay(), self.node, self._finish_unmasking, step)
         elif step is not None:
@@ -236,6 +236,6 @@ class Term:
             self.node.term, self.node.leader_seen_at = None, self.world.now
             return
         self.is_committing, self.revision = False, revision
-        self.leader.adopt(view, self.world.now)
+        self.leader.adopt_view(view, self.world.now)
         self.broadcast_state()
         self._advance()

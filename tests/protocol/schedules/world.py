@@ -13,11 +13,11 @@ import sys
 from collections import Counter
 from unittest import mock
 
-from secagg.protocol import transitions
+from secagg.protocol.rounds import transitions
+from secagg.protocol.rounds.state import ClusterState
+from secagg.protocol.rounds.view import StateView
 from secagg.protocol.settings import Settings
-from secagg.protocol.shamir import split_secret
-from secagg.protocol.state import ClusterState
-from secagg.protocol.view import StateView
+from secagg.protocol.sharing.shamir import split_secret
 from secagg.protocol.wire import decode, encode
 from tests.protocol.membership_fixtures import get_membership, seed_urandom
 from tests.protocol.memory_run import create_initial_state
@@ -72,7 +72,7 @@ class World:
         self.nodes[0].claim_leadership()
         with (
             seed_urandom(self.seed),
-            mock.patch("secagg.protocol.shares.split_secret", record_shares),
+            mock.patch("secagg.protocol.sharing.shares.split_secret", record_shares),
         ):
             self._run_until(1, _FAULT_SECONDS)
             self.is_faulty = False

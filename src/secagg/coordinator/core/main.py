@@ -1,0 +1,38 @@
+"""The core process: the running sum and pruning; on a replica also repair and the round driver."""
+
+from aiohttp import web
+
+from secagg.cluster.local_store import open_local_store
+from secagg.concurrency import run_until_first_returns
+from secagg.coordinator.core.accumulator import Accumulator
+from secagg.coordinator.core.metrics import CoreMetrics
+from secagg.coordinator.core.pruning import BlobPruner
+from secagg.coordinator.core.repair import BlobRepairer, prefetch_share_tables
+from secagg.coordinator.http import serve_forever
+from secagg.coordinator.leader.leadership import Leadership
+from secagg.coordinator.services import NodeServices
+
+
+async def run_core(services: NodeServices) -> None:
+    config, accumulator = services.config, Accumulator(services)
+    routes = [web.post("/v1/staged", accumulator.handle_wake_up)]
+    metrics = CoreMetrics(services)
+    routes.append(web.get("/v1/metrics", metrics.send_metrics))
+    leadership = (
+        Leadership(services, open_local_store(services.directory)) if config.is_replica else None
+    )
+    server = serve_forever(
+        routes + (leadership.list_routes() if leadership else []),
+        config.listen_host,
+        config.listen_ports.core,
+        services.peer_credentials,
+    )
+    await run_until_first_returns(
+        server,
+        *services.list_loops(),
+        accumulator.run(),
+        metrics.run(),
+        BlobPruner(services).run(),
+        BlobRepairer(services).run() if config.is_replica else prefetch_share_tables(services),
+        *([leadership.run()] if leadership else []),
+    )

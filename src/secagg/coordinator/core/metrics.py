@@ -1,0 +1,155 @@
+"""The core process's Prometheus metrics, derived from the committed states that it follows.
+
+Nothing here runs on the upload or commit path, and no label identifies a site or an organization.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator
+from typing import NoReturn
+
+from aiohttp import web
+from prometheus_client import CollectorRegistry, Counter, Histogram, generate_latest
+from prometheus_client.core import Metric
+from prometheus_client.metrics import disable_created_metrics
+
+from secagg.coordinator.gauges import MetricList, create_gauge, create_labelled_gauge
+from secagg.coordinator.services import NodeServices
+from secagg.errors import SecaggError
+from secagg.protocol.operations import AbortReason, AttemptRecord, ClusterStatus, Exclusion
+from secagg.protocol.rounds.state import ClusterState, Phase
+from secagg.protocol.wire import decode, unpack_indexes
+
+STATUS_TIMEOUT_SECONDS = 1.0
+SITE_STATES = ("connected", "downloading", "training", "uploading", "committed", *Exclusion)
+_ROUND_BUCKETS = (1, 2.5, 5, 10, 30, 60, 120, 240, 360, 480, 600, 1200, 3600, 14400, 86400)
+_PUBLISH_BUCKETS = (0.1, 0.25, 0.5, 1, 2.5, 5, 10, 20, 30, 60, 120)
+
+disable_created_metrics()  # type: ignore[no-untyped-call]
+
+
+class AttemptCounters:
+    """Counts the attempts that end after the first observed state."""
+
+    def __init__(self) -> None:
+        self.registry = registry = CollectorRegistry()
+        self._attempts = Counter(
+            "secagg_attempts", "Ended attempts by outcome.", ["outcome"], registry=registry
+        )
+        self._cut_offs = Counter(
+            "secagg_cut_offs", "Sampled sites left out, by reason.", ["reason"], registry=registry
+        )
+        self._round_duration = Histogram(
+            "secagg_round_duration_seconds",
+            "Time from the opening of an attempt to its version.",
+            buckets=_ROUND_BUCKETS,
+            registry=registry,
+        )
+        self._publish_duration = Histogram(
+            "secagg_publish_duration_seconds",
+            "Time from the end of the upload phase to the version.",
+            buckets=_PUBLISH_BUCKETS,
+            registry=registry,
+        )
+        # A series must exist at 0, or `increase` misses its first event.
+        for outcome in ("published", *AbortReason):
+            self._attempts.labels(outcome)
+        for reason in Exclusion:
+            self._cut_offs.labels(reason)
+        self._counted_attempt: int | None = None
+        self._upload_end_by_attempt: dict[int, float] = {}
+
+    def observe_state(self, state: ClusterState) -> None:
+        record = state.last_attempt
+        if record and self._counted_attempt is not None and record.attempt > self._counted_attempt:
+            self._count_attempt(record)
+        self._counted_attempt = record.attempt if record else 0
+        if (attempt := state.attempt) and attempt.run.phase is Phase.CONFIRM:
+            self._upload_end_by_attempt = {attempt.number: attempt.run.phase_started_at}
+
+    def _count_attempt(self, record: AttemptRecord) -> None:
+        self._attempts.labels(record.abort_reason or "published").inc()
+        for reason, packed_indexes in record.exclusions.items():
+            self._cut_offs.labels(reason).inc(len(unpack_indexes(packed_indexes)))
+        if record.version is not None:
+            self._round_duration.observe(record.ended_at - record.opened_at)
+            if (upload_end := self._upload_end_by_attempt.get(record.attempt)) is not None:
+                self._publish_duration.observe(record.ended_at - upload_end)
+
+
+class CoreMetrics:
+    def __init__(self, services: NodeServices) -> None:
+        self._services, self._follower = services, services.follower
+        self._counters = AttemptCounters()
+
+    async def run(self) -> NoReturn:
+        while True:
+            if self._follower.state is not None:
+                self._counters.observe_state(self._follower.state)
+            await self._follower.changed.wait()
+
+    async def send_metrics(self, request: web.Request) -> web.Response:
+        status = await self._fetch_leader_status()
+        gauges = MetricList(*self._list_node_gauges(), *_list_status_gauges(status))
+        return web.Response(body=generate_latest(gauges) + generate_latest(self._counters.registry))
+
+    async def _fetch_leader_status(self) -> ClusterStatus | None:
+        with contextlib.suppress(SecaggError, TimeoutError):
+            async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
+                endpoint = self._follower.get_leader_endpoint()
+                body = await self._services.peers.client.request(endpoint, "GET", "/v1/status")
+                return decode(body, ClusterStatus)
+        return None
+
+    def _list_node_gauges(self) -> Iterator[Metric]:
+        is_leader = self._services.peers.leader_name == self._services.config.name
+        yield create_gauge("has_leader", "1 if a leader is reachable.", self._follower.has_leader)
+        yield create_gauge("is_leader", "1 if this node is the leader.", is_leader)
+        if self._follower.state is not None:
+            yield from _list_state_gauges(self._follower.state)
+
+
+def _list_state_gauges(state: ClusterState) -> Iterator[Metric]:
+    head, attempt, settings = state.head_manifest, state.attempt, state.settings
+    for name, description, value in (
+        ("epoch", "Increases with every election.", state.epoch),
+        ("head_version", "The newest version that this node knows.", head.version),
+        ("head_published_timestamp_seconds", "When it was published.", head.published_at),
+        ("head_survivors", "Sites in its average.", head.survivor_count),
+        ("head_error_bound", "Worst-case absolute error of its values.", head.error_bound),
+        ("consecutive_aborts", "Aborted attempts since that version.", state.abort_count),
+        ("round_limit_seconds", "The setting round_seconds.", settings.round_seconds),
+        ("paused", "1 if training is paused.", settings.paused),
+    ):
+        yield create_gauge(name, description, value)
+    yield create_labelled_gauge(
+        "training_metric", "Training metrics of the newest version.", "name", head.metrics
+    )
+    phase = attempt.run.phase if attempt else "idle"
+    yield create_labelled_gauge(
+        "phase", "1 for the current phase.", "phase", {p: p == phase for p in ("idle", *Phase)}
+    )
+    if attempt:
+        yield create_gauge(
+            "attempt_deadline_timestamp_seconds", "Deadline of the open attempt.", attempt.deadline
+        )
+
+
+def _list_status_gauges(status: ClusterStatus | None) -> Iterator[Metric]:
+    if status is None:
+        return
+    counts = status.attempt.site_counts if status.attempt else {}
+    yield create_labelled_gauge(
+        "sampled_sites",
+        "Sites of the open attempt by state.",
+        "state",
+        dict.fromkeys(SITE_STATES, 0) | counts,
+    )
+    yield create_gauge(
+        "connected_sites", "Sites connected to any node.", status.connected_site_count
+    )
+    yield create_gauge(
+        "connected_replicas",
+        "Replicas that follow the leader, itself included.",
+        sum(node.is_replica and node.is_connected for node in status.nodes),
+    )

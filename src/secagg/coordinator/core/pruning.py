@@ -1,0 +1,99 @@
+"""Deletion of the blobs and staged uploads that this node no longer needs.
+
+Deletion relies only on facts that no later state can undo: a committed state shows that an attempt
+has ended, the version chain shows which of its blobs a version names, and a committed checkpoint
+supersedes the previous one of its source. A replica never deletes a version.
+"""
+
+import asyncio
+import functools
+from collections import deque
+from typing import NoReturn
+
+from secagg.concurrency import repeat_forever, retry_until_available, run_until_first_raises
+from secagg.coordinator.services import NodeServices
+from secagg.protocol.descriptor import RunKind, get_sequence_number
+from secagg.protocol.rounds.state import ClusterState
+from secagg.protocol.wire import BlobRef
+
+_RECENT_VERSION_COUNT = 3
+"""Pruned again, in case a transfer finished late. An aggregator keeps only these versions."""
+_SWEEP_INTERVAL_SECONDS = 30.0
+
+
+def _get_ended_attempt(state: ClusterState) -> int:
+    return state.attempt_count - (state.attempt is not None)
+
+
+class BlobPruner:
+    def __init__(self, services: NodeServices) -> None:
+        self._services, self._follower = services, services.follower
+        self._local = services.blobs.local
+        self._pruned_version = 0
+        self._pruned_attempt = -1
+
+    async def run(self) -> NoReturn:
+        await self._follower.changed.wait_until(lambda: self._follower.view)
+        loops = [repeat_forever(self._prune_ended_attempts, 0.2), self._delete_superseded_sums()]
+        if self._services.config.is_replica:
+            loops.append(self._sweep_forever())
+        await run_until_first_raises(*loops)
+
+    async def _sweep_forever(self) -> NoReturn:
+        """Prune twice more, for transfers that a pause or a partition has delayed."""
+        versions = deque([self._follower.get_loaded_state().head_manifest.version] * 2, maxlen=2)
+        while True:
+            await asyncio.sleep(_SWEEP_INTERVAL_SECONDS)
+            state = self._follower.get_loaded_state()
+            await retry_until_available(functools.partial(self._prune, state, versions[0]), 5.0)
+            versions.append(state.head_manifest.version)
+
+    async def _prune_ended_attempts(self) -> None:
+        await self._follower.changed.wait_until(
+            lambda: _get_ended_attempt(self._follower.get_loaded_state()) > self._pruned_attempt
+        )
+        state, is_replica = self._follower.get_loaded_state(), self._services.config.is_replica
+        head_version = state.head_manifest.version
+        await self._prune(state, self._pruned_version if is_replica else head_version)
+        self._pruned_version, self._pruned_attempt = head_version, _get_ended_attempt(state)
+
+    async def _prune(self, state: ClusterState, first_version: int) -> None:
+        ended_attempt, is_replica = _get_ended_attempt(state), self._services.config.is_replica
+        start = max(0, first_version - _RECENT_VERSION_COUNT)
+        kept: dict[int, list[bytes]] = {}
+        async for page in self._services.catalog.iterate_manifest_pages(
+            start, state.head_manifest.version
+        ):
+            for manifest in page:
+                kept[manifest.model.attempt] = [blob.digest for blob in manifest.blobs]
+        first_attempt = max(state.first_prunable_attempt, min(kept) if is_replica else 1)
+
+        def prune() -> None:
+            is_full_pass = self._pruned_attempt < 0 or not is_replica
+            attempts = (
+                self._local.list_attempts()
+                if is_full_pass
+                else range(first_attempt, ended_attempt + 1)
+            )
+            for attempt in attempts:
+                if first_attempt <= attempt <= ended_attempt:
+                    self._local.prune_attempt(attempt, kept.get(attempt, ()))
+            last_sequence_number = get_sequence_number(ended_attempt, RunKind.MAIN)
+            self._services.staging.delete_runs_before(last_sequence_number + 1)
+
+        await asyncio.to_thread(prune)
+
+    async def _delete_superseded_sums(self) -> NoReturn:
+        known: dict[str, BlobRef] = {}
+        while True:
+            attempt = self._follower.get_loaded_state().attempt
+            checkpoints = attempt.run.checkpoints if attempt else ()
+            current = {checkpoint.source: checkpoint.partial_sum for checkpoint in checkpoints}
+            superseded = [
+                blob for source, blob in known.items() if current.get(source, blob) != blob
+            ]
+            known = current
+            for blob in superseded:
+                await asyncio.to_thread(self._local.delete_blob, blob)
+            if not superseded:
+                await self._follower.changed.wait()

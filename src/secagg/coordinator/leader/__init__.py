@@ -1,0 +1,1 @@
+"""The part of a replica's core that takes the lead, runs the round and publishes."""

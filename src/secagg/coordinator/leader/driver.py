@@ -1,0 +1,214 @@
+"""Runs the round state machine on the leader: replicate blobs, commit, and only then broadcast."""
+
+import asyncio
+import logging
+import random
+from collections import deque
+from collections.abc import Callable
+from typing import NoReturn
+
+from secagg.concurrency import retry_until_available, wait_for_event
+from secagg.coordinator.leader.fault_gate import pass_gate
+from secagg.coordinator.leader.links import LinkHub
+from secagg.coordinator.leader.publication import Publication
+from secagg.coordinator.leader.state_store import StateRecord, commit_proposal
+from secagg.coordinator.link_messages import CheckpointResult, Hints
+from secagg.coordinator.services import NodeServices
+from secagg.errors import SecaggError, UnavailableError
+from secagg.protocol.operations import OperatorCommand
+from secagg.protocol.rounds.commands import apply_command
+from secagg.protocol.rounds.leader import Leader, UnmaskJob
+from secagg.protocol.rounds.state import Checkpoint, ClusterState, Phase
+from secagg.protocol.rounds.transitions import CheckpointRejectedError, Proposal, commit_checkpoint
+from secagg.protocol.rounds.view import StateView
+from secagg.storage.store import Store
+
+logger = logging.getLogger(__name__)
+
+_PLAN_INTERVAL_SECONDS = 0.05
+_SUSPECT_TICK_COUNT = 2
+_MIN_THREADED_SAMPLE_SIZE = 1000
+Change = Callable[[StateView], Proposal | None]
+
+
+class Driver:
+    """One task makes every commit, so each proposal derives from the latest committed state."""
+
+    def __init__(
+        self,
+        services: NodeServices,
+        store: Store,
+        hub: LinkHub,
+        record: StateRecord,
+        view: StateView,
+    ) -> None:
+        self._services, self._store, self._hub = services, store, hub
+        self._get_time = services.follower.clock.get_time
+        self._revision = record.revision
+        self.leader = Leader(view, random.Random(), self._get_time())
+        self._changes: deque[tuple[Change, asyncio.Future[None]]] = deque()
+        self._publication: Publication | None = None
+        self._has_stopped = False
+
+    async def execute_command(self, command: OperatorCommand) -> None:
+        await self._submit(lambda view: apply_command(view, command))
+        logger.info("executed operator command %s", type(command).__name__)
+
+    async def commit_checkpoint(self, checkpoint: Checkpoint) -> CheckpointResult:
+        try:
+            await self._submit(lambda view: commit_checkpoint(view, checkpoint))
+        except CheckpointRejectedError as error:
+            if not error.duplicates:
+                # A deposed leader may not know the run. Its refusal must not stop the sender.
+                raise UnavailableError("the run does not accept checkpoints") from None
+            return CheckpointResult(tuple(error.duplicates))
+        return CheckpointResult()
+
+    async def _submit(self, change: Change) -> None:
+        if self._has_stopped:
+            raise UnavailableError("this replica is no longer the leader")
+        future = asyncio.get_running_loop().create_future()
+        self._changes.append((change, future))
+        self._hub.should_wake_driver.set()
+        await future
+
+    async def run(self) -> NoReturn:
+        try:
+            while True:
+                self._hub.should_wake_driver.clear()
+                self._process_link_events()
+                has_changed = await self._apply_next_change() or await self._plan_step()
+                self._broadcast_hints()
+                if not has_changed:
+                    await wait_for_event(self._hub.should_wake_driver, _PLAN_INTERVAL_SECONDS)
+        finally:
+            self._has_stopped = True
+            if self._publication is not None:
+                self._publication.cancel()
+            for _, future in self._changes:
+                if not future.done():
+                    future.set_exception(UnavailableError("this replica is no longer the leader"))
+
+    def _process_link_events(self) -> None:
+        hub, presence, now = self._hub, self.leader.presence, self._get_time()
+        max_silent_seconds = _SUSPECT_TICK_COUNT * self._services.follower.tick_seconds
+        for link in (*hub.closed_links, *hub.links):
+            events, link.events = link.events, []
+            for event in events:
+                if event.message is not None:
+                    self.leader.receive_message(event.index, event.message)
+                elif event.departure is not None:
+                    logger.debug("site index=%d departed: %s", event.index, event.departure)
+                    presence.disconnect_site(link.name, event.index, event.departure, now)
+                else:
+                    presence.connect_site(link.name, event.index, now)
+            if now - link.last_received_at > max_silent_seconds or link in hub.closed_links:
+                presence.suspect_link(link.name, link.last_received_at)
+        while hub.closed_links:
+            presence.disconnect_link(hub.closed_links.pop().name, now)
+
+    async def _apply_next_change(self) -> bool:
+        if not self._changes:
+            return False
+        change, future = self._changes[0]
+        failure = None
+        try:
+            proposal = change(self.leader.view)
+            await self._replicate_blobs(proposal)
+        except SecaggError as error:
+            failure, proposal = error, None
+        if proposal is not None:
+            await self._commit(proposal)
+        self._changes.popleft()
+        if not future.done():
+            future.set_exception(failure) if failure else future.set_result(None)
+        return True
+
+    async def _plan_step(self) -> bool:
+        step = await self._run_planner()
+        publication = self._get_publication()
+        if isinstance(step, UnmaskJob) and publication is not None:
+            publication.start(step)
+        elif step is None and publication is not None and (outcome := publication.take_outcome()):
+            step = outcome(self.leader, self._get_time())
+        if not isinstance(step, Proposal):
+            return False
+        try:
+            await self._replicate_blobs(step)
+        except UnavailableError as error:
+            logger.warning("cannot close the phase yet: %s", error)
+            return False
+        previous = self.leader.view
+        await self._commit(step)
+        _log_transition(previous.state, self.leader.view)
+        if previous.run is not None and step.state.head != previous.state.head:
+            await pass_gate(previous.run, "published")
+        return True
+
+    async def _run_planner(self) -> Proposal | UnmaskJob | None:
+        """Building a large share table on the event loop would stop the leader's heartbeats."""
+        run = self.leader.view.run
+        if run and run.run.phase is Phase.SHARES and run.context.size >= _MIN_THREADED_SAMPLE_SIZE:
+            # Only this task modifies the leader, and it waits for the thread.
+            return await asyncio.to_thread(self.leader.plan_step, self._get_time())
+        return self.leader.plan_step(self._get_time())
+
+    def _get_publication(self) -> Publication | None:
+        """A publication lasts from the freeze of the survivor set to the end of its run."""
+        run = self.leader.view.run
+        statement = run.run.statement if run else None
+        if self._publication is not None and self._publication.statement != statement:
+            self._publication.cancel()
+            self._publication = None
+        if self._publication is None and run is not None and statement is not None:
+            self._publication = Publication(
+                self._services, run, statement, self._hub.should_wake_driver.set
+            )
+        return self._publication
+
+    async def _replicate_blobs(self, proposal: Proposal | None) -> None:
+        for blob, data in proposal.blobs if proposal else ():
+            await self._services.blobs.store_on_majority(blob, data, copy_to_all=True)
+
+    async def _commit(self, proposal: Proposal) -> None:
+        record = await commit_proposal(self._store, self._revision, proposal, self._get_time())
+        self._revision = record.revision
+        self._hub.set_state(record.encoded)
+        view = await retry_until_available(
+            lambda: self._services.blobs.load_view(record.state, self.leader.view), 0.1
+        )
+        self.leader.adopt_view(view, self._get_time())
+
+    def _broadcast_hints(self) -> None:
+        collection = self.leader.collection
+        self._hub.set_hints(
+            Hints(
+                run=collection.view.run.digest if collection else b"",
+                should_flush=self.leader.should_flush,
+                cut_off=frozenset(collection.cut_off if collection else ()),
+                nodes=self._hub.list_nodes(),
+            )
+        )
+
+
+def _log_transition(previous: ClusterState, view: StateView) -> None:
+    record = view.state.last_attempt
+    if view.run is not None:
+        descriptor = view.run.context.descriptor
+        logger.info(
+            "attempt %d: %s run is in phase %s",
+            descriptor.attempt,
+            descriptor.kind,
+            view.run.run.phase,
+            extra={"attempt": descriptor.attempt, "phase": view.run.run.phase},
+        )
+    elif record is not None and record != previous.last_attempt:
+        extra = {"attempt": record.attempt, "version": record.version}
+        if record.version is None:
+            logger.warning(
+                "attempt %d aborted: %s", record.attempt, record.abort_message, extra=extra
+            )
+        else:
+            message = "attempt %d published version %d with %d of %d sites"
+            counts = (record.survivor_count, record.sampled_count)
+            logger.info(message, record.attempt, record.version, *counts, extra=extra)

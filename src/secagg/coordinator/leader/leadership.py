@@ -1,0 +1,167 @@
+"""Election. A replica that hears no leader claims the next epoch with a compare-and-swap.
+
+No lease or clock is involved: the claim changes the revision that every commit of the previous
+leader compares, so that leader can never write again.
+"""
+
+import asyncio
+import contextlib
+import logging
+from typing import NoReturn
+
+from aiohttp import web
+
+from secagg.concurrency import repeat_forever, run_until_first_raises, run_until_first_returns
+from secagg.configuration import Genesis
+from secagg.coordinator.catalog import MAX_PAGE_SIZE
+from secagg.coordinator.http import MAX_COMMAND_BYTES, create_response, parse_integer, read_body
+from secagg.coordinator.leader.driver import Driver
+from secagg.coordinator.leader.links import LinkHub
+from secagg.coordinator.leader.state_store import (
+    StateRecord,
+    SupersededError,
+    commit_proposal,
+    read_state,
+)
+from secagg.coordinator.leader.status import build_status
+from secagg.coordinator.link_messages import LINK_PATH, MAX_MISSED_TICKS
+from secagg.coordinator.services import NodeServices
+from secagg.errors import UnavailableError
+from secagg.protocol.operations import OperatorCommand
+from secagg.protocol.rounds.state import Checkpoint
+from secagg.protocol.rounds.transitions import claim_leadership, create_initial_state
+from secagg.protocol.wire import decode
+from secagg.storage.store import Store
+from secagg.transport.websocket import Watchdog
+
+logger = logging.getLogger(__name__)
+
+
+class Leadership:
+    def __init__(self, services: NodeServices, store: Store) -> None:
+        self._services, self._store, self._follower = services, store, services.follower
+        self._hub = LinkHub(self._follower.clock)
+        self._driver: Driver | None = None
+        self._suspected_epoch = 0
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get(LINK_PATH, self._hub.handle_link),
+            web.get("/v1/records", self.send_records),
+            web.get("/v1/status", self.send_status),
+            web.post("/v1/commands", self.execute_command),
+            web.post("/v1/checkpoints", self.commit_checkpoint),
+        ]
+
+    async def send_records(self, request: web.Request) -> web.Response:
+        limit = parse_integer(request, "limit", maximum=MAX_PAGE_SIZE)
+        records = await self._store.list_range(
+            request.query["start"], request.query["end"], limit=limit, linearizable=False
+        )
+        return create_response([record.value for record in records])
+
+    def _get_driver(self) -> Driver:
+        if self._driver is None:
+            raise UnavailableError("this replica is not the leader")
+        return self._driver
+
+    async def send_status(self, request: web.Request) -> web.Response:
+        leader, now = self._get_driver().leader, self._follower.clock.get_time()
+        return create_response(build_status(leader, self._hub, self._services.config, now))
+
+    async def execute_command(self, request: web.Request) -> web.Response:
+        command = decode(await read_body(request, MAX_COMMAND_BYTES), OperatorCommand)
+        await self._get_driver().execute_command(command)
+        return create_response(None)
+
+    async def commit_checkpoint(self, request: web.Request) -> web.Response:
+        checkpoint = decode(await read_body(request, MAX_COMMAND_BYTES), Checkpoint)
+        return create_response(await self._get_driver().commit_checkpoint(checkpoint))
+
+    async def run(self) -> NoReturn:
+        await run_until_first_raises(
+            self._tick_forever(),
+            self._announce_followed_epoch(),
+            repeat_forever(self._claim_and_lead, 0.02),
+        )
+
+    async def _tick_forever(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(self._follower.tick_seconds)
+            self._hub.tick()
+
+    async def _announce_followed_epoch(self) -> NoReturn:
+        while True:
+            self._hub.set_followed_epoch(self._follower.epoch if self._follower.has_leader else 0)
+            await self._follower.changed.wait()
+
+    async def _claim_and_lead(self) -> None:
+        follower, name = self._follower, self._services.config.name
+        await follower.changed.wait_until(lambda: not follower.has_leader)
+        # The stored state lets this node's workers serve published versions without a quorum.
+        if follower.state is None and (stale := await read_state(self._store, linearizable=False)):
+            self._hub.set_state(stale.encoded)
+        record = await read_state(self._store) or await self._create_state()
+        if record is None or follower.has_leader:
+            return
+        state = record.state
+        if follower.is_followed_by_majority(state.leader, state.epoch):
+            return  # Only this replica's link failed. A claim would make the two alternate.
+        if state.leader not in ("", name) and state.epoch > max(
+            follower.epoch, self._suspected_epoch
+        ):
+            # No message has arrived from that leader yet, so it gets one full timeout.
+            timeout_seconds = MAX_MISSED_TICKS * follower.tick_seconds
+            if not await follower.changed.wait_until(lambda: follower.has_leader, timeout_seconds):
+                self._suspected_epoch = state.epoch
+            return
+        follower.clock.advance_to(state.updated_at)
+        try:
+            await run_until_first_returns(self._lead(record), self._watch_quorum())
+        except (SupersededError, UnavailableError) as error:
+            logger.log(logging.INFO if self._driver else logging.DEBUG, "not leading: %s", error)
+        finally:
+            self._driver = None
+            self._hub.set_epoch(0)
+
+    async def _create_state(self) -> StateRecord | None:
+        genesis = decode(self._services.directory.genesis_path.read_bytes(), Genesis)
+        proposal = create_initial_state(
+            genesis.manifest, genesis.signed_policy, genesis.signed_roster, genesis.settings
+        )
+        with contextlib.suppress(SupersededError):
+            return await commit_proposal(self._store, 0, proposal, self._follower.clock.get_time())
+        return None
+
+    async def _lead(self, record: StateRecord) -> None:
+        proposal = claim_leadership(record.state, self._services.config.name)
+        now = self._follower.clock.get_time()
+        record = await commit_proposal(self._store, record.revision, proposal, now)
+        logger.info("leading in epoch %d", record.state.epoch)
+        self._hub.set_state(record.encoded)
+        self._hub.set_epoch(record.state.epoch)
+        view = await self._services.blobs.load_view(record.state, self._follower.view)
+        self._driver = Driver(self._services, self._store, self._hub, record, view)
+        await self._driver.run()
+
+    async def _watch_quorum(self) -> None:
+        """Step down when cut off or superseded, so that sites move to the real leader."""
+        watchdog = Watchdog("the consensus store")
+
+        async def read_epoch() -> None:
+            epoch = self._driver.leader.view.state.epoch if self._driver else None
+            record = await read_state(self._store)
+            watchdog.reset()
+            if record is not None and epoch is not None and record.state.epoch > epoch:
+                raise SupersededError(f"{record.state.leader} leads in epoch {record.state.epoch}")
+
+        def get_max_missed_ticks() -> int:
+            # A saturated machine or network delays reads by seconds; a long round can wait.
+            state = self._follower.state
+            silence_seconds = state.current_settings.silence_seconds if state else 0.0
+            return max(2 * MAX_MISSED_TICKS, int(silence_seconds / self._follower.tick_seconds))
+
+        await run_until_first_returns(
+            repeat_forever(read_epoch, 2 * self._follower.tick_seconds),
+            watchdog.run(lambda: self._follower.tick_seconds, get_max_missed_ticks),
+        )

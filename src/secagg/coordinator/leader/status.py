@@ -1,0 +1,50 @@
+"""The leader's report for `secagg status`."""
+
+from secagg.configuration import NodeConfig
+from secagg.coordinator.leader.links import LinkHub
+from secagg.protocol.operations import AttemptStatus, ClusterStatus, NodeStatus
+from secagg.protocol.rounds.leader import Leader
+
+
+def build_status(leader: Leader, hub: LinkHub, config: NodeConfig, now: float) -> ClusterStatus:
+    state, attempt_status = leader.view.state, None
+    if leader.collection is not None:
+        run = leader.collection.view
+        attempt_status = AttemptStatus(
+            attempt=run.attempt.number,
+            run_kind=run.context.descriptor.kind,
+            phase=run.run.phase,
+            opened_at=run.attempt.opened_at,
+            upload_deadline=run.attempt.upload_deadline,
+            deadline=run.attempt.deadline,
+            site_counts=leader.collection.count_site_states(now),
+        )
+    replica_names = {replica.name for replica in config.replicas}
+    connected_names = {node.name for node in hub.list_nodes()}
+    nodes = tuple(
+        NodeStatus(
+            name=name,
+            is_replica=name in replica_names,
+            is_connected=name in connected_names,
+            site_count=sum(
+                leader.presence.count_sites(link.name)
+                for link in hub.links
+                if link.hello.address.name == name
+            ),
+        )
+        for name in sorted(replica_names | connected_names)
+    )
+    return ClusterStatus(
+        time=now,
+        leader=state.leader,
+        epoch=state.epoch,
+        head_version=state.head_manifest.version,
+        settings=state.settings,
+        signed_policy=state.signed_policy,
+        roster_digest=state.roster.digest,
+        connected_site_count=len(leader.presence.connected),
+        nodes=nodes,
+        attempt=attempt_status,
+        waiting_reason=None if attempt_status else leader.scheduler.waiting_reason,
+        last_attempt=state.last_attempt,
+    )

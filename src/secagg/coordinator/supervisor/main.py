@@ -1,0 +1,59 @@
+"""A node is a supervisor, one core process and several workers.
+
+The core sums uploads and, on a replica, stands for leader. Workers serve sites and peers.
+"""
+
+import asyncio
+import gc
+import math
+import os
+import sys
+
+from secagg.cluster.supervisor import run_supervisor
+from secagg.concurrency import get_core_count, run_until_first_returns
+from secagg.configuration import Genesis, NodeDirectory
+from secagg.coordinator.garbage_collection import collect_garbage_forever
+from secagg.coordinator.supervisor.monitoring import serve_monitoring
+from secagg.protocol.manifest import Manifest
+from secagg.protocol.membership import verify_policy
+from secagg.protocol.wire import decode
+
+_ROUND_BYTES_PER_WORKER = 256 * 2**20
+_SAMPLED_SITES_PER_WORKER = 200
+
+
+def select_worker_count(directory: NodeDirectory) -> int:
+    config = directory.config
+    if config.worker_count is not None:
+        return config.worker_count
+    sharing_count = max(1, sum(item.host == config.address.host for item in config.replicas))
+    available_count = min(16, math.ceil(get_core_count() / (3 * sharing_count - 2)))
+    if not directory.genesis_path.exists():
+        return available_count
+    genesis = decode(directory.genesis_path.read_bytes(), Genesis)
+    sample_size = verify_policy(config.authority_key, genesis.signed_policy).sample_size
+    round_bytes = sample_size * decode(genesis.manifest, Manifest).model.size
+    load = max(round_bytes / _ROUND_BYTES_PER_WORKER, sample_size / _SAMPLED_SITES_PER_WORKER)
+    return min(available_count, math.ceil(load))
+
+
+def run_node(directory: NodeDirectory) -> None:
+    """Run until SIGINT or SIGTERM."""
+    command = [sys.executable, "-P", "-m", "secagg.coordinator.process"]
+    path = str(directory.path.resolve())
+    child_commands = {"core": [*command, "core", path]}
+    for index in range(select_worker_count(directory)):
+        child_commands[f"worker-{index}"] = [*command, "worker", path]
+    # Neither process uses BLAS, whose idle threads would cost start-up time and memory.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    # By default glibc returns each freed transfer buffer to the kernel, and faults it in again.
+    os.environ.setdefault("MALLOC_MMAP_THRESHOLD_", str(4 * 2**20))
+    os.environ.setdefault("MALLOC_TRIM_THRESHOLD_", str(16 * 2**20))
+    # Each pool thread would keep free memory in an arena of its own. The GIL already serializes
+    # nearly all allocations.
+    os.environ.setdefault("MALLOC_ARENA_MAX", "1")
+    gc.freeze()  # A collection then skips the objects of the imported modules.
+    loops = [run_supervisor(directory, child_commands), collect_garbage_forever()]
+    if address := directory.config.monitoring:
+        loops.append(serve_monitoring(directory, address))
+    asyncio.run(run_until_first_returns(*loops))

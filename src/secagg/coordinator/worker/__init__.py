@@ -1,0 +1,1 @@
+"""A worker process: sites' connections, uploads and downloads."""

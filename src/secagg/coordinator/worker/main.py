@@ -1,0 +1,96 @@
+"""A worker process: it terminates TLS for sites on the site port and for nodes on the peer port."""
+
+import asyncio
+
+from aiohttp import web
+
+from secagg.concurrency import run_until_first_returns
+from secagg.coordinator.http import (
+    create_response,
+    get_content_length,
+    parse_digest,
+    parse_integer,
+    read_body,
+    send_bytes,
+    serve_forever,
+)
+from secagg.coordinator.replication import BlobReplicator
+from secagg.coordinator.services import NodeServices
+from secagg.coordinator.unmasking import list_unmasking_routes
+from secagg.coordinator.worker.admission import Admission
+from secagg.coordinator.worker.mirroring import Mirroring
+from secagg.coordinator.worker.queries import QueryHandlers
+from secagg.coordinator.worker.sessions import SessionHub
+from secagg.coordinator.worker.uploads import UploadHandlers
+from secagg.identity.server_tls import ServerCredentials
+from secagg.protocol.wire import BlobRef, decode
+from secagg.transport.errors import ErrorCode, RequestError
+
+
+def list_blob_routes(blobs: BlobReplicator) -> list[web.RouteDef]:
+    async def send_blob(request: web.Request) -> web.StreamResponse:
+        attempt, digest = parse_integer(request, "attempt"), parse_digest(request, "digest")
+        data = await asyncio.to_thread(blobs.local.read_blob, attempt, digest)
+        if data is None:
+            raise RequestError(ErrorCode.NOT_FOUND, f"this node has no blob {digest.hex()}")
+        return await send_bytes(request, data)
+
+    async def receive_blob(request: web.Request) -> web.Response:
+        attempt, digest = parse_integer(request, "attempt"), parse_digest(request, "digest")
+        blob = BlobRef(attempt, digest, get_content_length(request, 2**62))
+        # Holding the lock keeps the other processes from fetching what is already arriving.
+        async with blobs.local.lock_blob(blob):
+            await blobs.receive_blob(attempt, digest, request.content)
+        return web.Response()
+
+    async def receive_stream(request: web.Request) -> web.Response:
+        attempt = parse_integer(request, "attempt")
+        return create_response(await blobs.receive_blob(attempt, None, request.content))
+
+    async def send_batch(request: web.Request) -> web.Response:
+        batch = decode(await read_body(request, 2**20), list[BlobRef])
+        return create_response(await asyncio.to_thread(blobs.local.read_unverified_blobs, batch))
+
+    path = "/v1/blobs/{attempt}/{digest}"
+    return [
+        web.get(path, send_blob),
+        web.put(path, receive_blob),
+        web.post("/v1/blobs/{attempt}", receive_stream),
+        web.post("/v1/blobs", send_batch),
+    ]
+
+
+async def run_worker(services: NodeServices) -> None:
+    config = services.config
+    admission, mirroring = Admission(services.follower), Mirroring(services)
+    hub = SessionHub(services.follower, admission)
+    peer_server = serve_forever(
+        [
+            web.get("/v1/ready", hub.confirm_readiness),
+            *list_blob_routes(services.blobs),
+            *mirroring.list_routes(),
+            *list_unmasking_routes(services),
+        ],
+        config.listen_host,
+        config.listen_ports.peer,
+        services.peer_credentials,
+    )
+    site_server = serve_forever(
+        [
+            web.get("/v1/session", hub.handle_session),
+            *UploadHandlers(services, admission, mirroring).list_routes(),
+            *QueryHandlers(services).list_routes(),
+        ],
+        config.listen_host,
+        config.listen_ports.site,
+        ServerCredentials(services.directory, services.directory.client_ca_path),
+        middlewares=[admission.create_middleware()],
+        create_protocol=admission.create_protocol,
+    )
+    await run_until_first_returns(
+        peer_server,
+        site_server,
+        *services.list_loops(),
+        hub.push_changes_forever(),
+        hub.expire_sessions_forever(),
+    )

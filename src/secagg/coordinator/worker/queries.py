@@ -1,0 +1,144 @@
+"""Reads on the site port, and the operator requests that a worker passes to the leader."""
+
+import asyncio
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from secagg.coordinator.catalog import MAX_PAGE_SIZE
+from secagg.coordinator.http import (
+    MAX_COMMAND_BYTES,
+    create_response,
+    parse_digest,
+    parse_integer,
+    read_body,
+    send_bytes,
+)
+from secagg.coordinator.services import NodeServices
+from secagg.coordinator.worker.admission import get_connection
+from secagg.coordinator.worker.transfer_queue import TransferQueue, is_slow_transfer
+from secagg.errors import UnavailableError
+from secagg.protocol.manifest import Manifest
+from secagg.protocol.operations import AttemptRecord
+from secagg.protocol.rounds.state import get_attempt_key
+from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, decode
+from secagg.transport.errors import ErrorCode, RequestError
+
+MAX_EVIDENCE_PAGE_SIZE = 100
+_MIN_QUERY_BYTES = 64 * 1024
+"""What a query with a smaller response counts as."""
+
+
+def _pace_queries(handler: Handler) -> Handler:
+    """Bound the work that one site causes in a core process, which also drives the round."""
+
+    async def handle_query(request: web.Request) -> web.StreamResponse:
+        connection = get_connection(request)
+        if connection.identity.role == "operator":
+            return await handler(request)
+        await connection.quota.wait_for_query_budget()
+        connection.quota.charge_query(_MIN_QUERY_BYTES)
+        response = await handler(request)
+        connection.quota.charge_query(max(0, (response.content_length or 0) - _MIN_QUERY_BYTES))
+        return response
+
+    return handle_query
+
+
+class QueryHandlers:
+    def __init__(self, services: NodeServices) -> None:
+        self._services, self._catalog = services, services.catalog
+        self._download_queue = TransferQueue(window_fraction=0.4)
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/v1/head", self.send_head),
+            web.get("/v1/versions", _pace_queries(self.send_manifests)),
+            web.get("/v1/versions/{version}/{part:model|delta|evidence}", self.send_version_part),
+            web.get("/v1/evidence", _pace_queries(self.send_evidence_page)),
+            web.get("/v1/rosters/{digest}", self.send_roster),
+            web.get("/v1/attempts", _pace_queries(self.send_attempts)),
+            web.get("/v1/status", _pace_queries(self.send_status)),
+            web.post("/v1/commands", self.forward_command),
+        ]
+
+    async def send_head(self, request: web.Request) -> web.Response:
+        if (state := self._services.follower.state) is None:
+            raise UnavailableError("this node has no state yet")
+        return create_response(state.head)
+
+    async def _list_manifests(self, request: web.Request, max_limit: int) -> list[bytes]:
+        start = parse_integer(request, "start", default=0)
+        limit = parse_integer(request, "limit", default=max_limit, maximum=max_limit)
+        return await self._catalog.list_manifests(start, limit) if limit else []
+
+    async def send_manifests(self, request: web.Request) -> web.Response:
+        return create_response(await self._list_manifests(request, MAX_PAGE_SIZE))
+
+    async def send_version_part(self, request: web.Request) -> web.StreamResponse:
+        manifest = await self._catalog.get_manifest(parse_integer(request, "version"))
+        blob = _get_part(manifest, request.match_info["part"])
+        data = await self._services.blobs.load_blob(blob)
+        await self._wait_for_turn(request, manifest)
+        with self._download_queue.track_transfer() as transfer:
+            return await send_bytes(request, data, transfer.add_bytes)
+
+    async def _wait_for_turn(self, request: web.Request, manifest: Manifest) -> None:
+        """Only a client that states its `rate` is prepared to wait."""
+        follower = self._services.follower
+        if "rate" not in request.query or (state := follower.state) is None:
+            return
+        settings = state.current_settings
+        age_seconds = follower.clock.get_time() - state.attempt.opened_at if state.attempt else 0.0
+        if not is_slow_transfer(manifest.model.size, parse_integer(request, "rate"), settings):
+            await self._download_queue.wait_for_turn(settings, age_seconds)
+
+    async def send_evidence_page(self, request: web.Request) -> web.Response:
+        manifests = await self._list_manifests(request, MAX_EVIDENCE_PAGE_SIZE)
+        blobs = [_get_part(decode(manifest, Manifest), "evidence") for manifest in manifests]
+        # A thread switch and a mapping for each small blob would cost more than the reads.
+        contents = await asyncio.to_thread(self._services.blobs.local.read_unverified_blobs, blobs)
+        by_blob: dict[BlobRef, BytesLike] = dict(zip(blobs, contents, strict=True))
+        damaged = [blob for blob, data in by_blob.items() if compute_digest(data) != blob.digest]
+        repaired = await asyncio.gather(*map(self._services.blobs.load_blob, damaged))
+        by_blob.update(zip(damaged, repaired, strict=True))
+        return create_response([by_blob[blob] for blob in blobs])
+
+    async def send_roster(self, request: web.Request) -> web.StreamResponse:
+        blob = await self._catalog.get_roster_blob(parse_digest(request, "digest"))
+        return await send_bytes(request, await self._services.blobs.load_blob(blob))
+
+    async def send_attempts(self, request: web.Request) -> web.Response:
+        start = parse_integer(request, "start", default=0)
+        limit = parse_integer(request, "limit", default=MAX_PAGE_SIZE, maximum=MAX_PAGE_SIZE)
+        records = await self._catalog.list_records(
+            get_attempt_key(start), get_attempt_key(10**12 - 1), max(limit, 1)
+        )
+        return create_response([decode(record, AttemptRecord) for record in records[:limit]])
+
+    async def send_status(self, request: web.Request) -> web.Response:
+        return await self._forward(request, None, 5.0)
+
+    async def forward_command(self, request: web.Request) -> web.Response:
+        if get_connection(request).identity.role != "operator":
+            raise RequestError(ErrorCode.FORBIDDEN, "only an operator can send commands")
+        return await self._forward(request, await read_body(request, MAX_COMMAND_BYTES), 30.0)
+
+    async def _forward(
+        self, request: web.Request, body: bytes | None, timeout_seconds: float
+    ) -> web.Response:
+        answer = await self._services.peers.client.request(
+            self._services.follower.get_leader_endpoint(),
+            request.method,
+            request.path,
+            body=body,
+            timeout_seconds=timeout_seconds,
+        )
+        return web.Response(body=answer)
+
+
+def _get_part(manifest: Manifest, part: str) -> BlobRef:
+    blob = {"model": manifest.model, "delta": manifest.delta, "evidence": manifest.evidence}[part]
+    if blob is None:
+        raise RequestError(ErrorCode.NOT_FOUND, f"version {manifest.version} has no {part}")
+    return blob

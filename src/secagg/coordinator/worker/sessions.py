@@ -1,0 +1,265 @@
+"""The control connections of sites in one worker: requests go out, answers go to the leader."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Iterable
+from typing import NoReturn, cast
+
+import numpy as np
+from aiohttp import WSCloseCode, WSMsgType, web
+
+from secagg.coordinator.follower import Follower
+from secagg.coordinator.link_messages import Hints, SiteEvent
+from secagg.coordinator.worker.admission import Admission, find_site_index, get_connection
+from secagg.errors import SecaggError, UnavailableError
+from secagg.protocol.messages import (
+    Endpoints,
+    MemberKeys,
+    NodeMessage,
+    Report,
+    SiteMessage,
+    Status,
+    UploadState,
+)
+from secagg.protocol.rounds.presence import Departure
+from secagg.protocol.rounds.requests import accept_answer, build_requests
+from secagg.protocol.rounds.state import Phase
+from secagg.protocol.rounds.view import StateView
+from secagg.protocol.wire import decode, encode
+from secagg.transport.tls_server import TlsTransport
+from secagg.transport.websocket import Watchdog
+
+logger = logging.getLogger(__name__)
+
+MAX_SITE_MESSAGE_BYTES = 4 * 2**20
+_IDLE_HEARTBEAT_FACTOR = 5
+_MAX_MISSED_HEARTBEATS = 5
+_REPLY_DELAY_FRACTION = 0.04
+"""Of the heartbeat interval. Replies in a batch cost less than one after each wake-up."""
+
+
+class _Session:
+    def __init__(self, request: web.Request, websocket: web.WebSocketResponse, index: int) -> None:
+        self.connection, self.websocket, self.index = get_connection(request), websocket, index
+        self.transport = cast(TlsTransport, request.transport)
+        self.watchdog = Watchdog(self.connection.identity.name)
+        self.should_send = asyncio.Event()
+        self.departure: Departure | None = None
+        self.report: Report | None = None
+        self.is_active = True
+        # What this connection has carried.
+        self.status: Status | None = None
+        self.endpoints: Endpoints | None = None
+        self.step: tuple[bytes, Phase] | None = None
+        self.member_keys_run = b""
+
+    def abort(self, departure: Departure = Departure.BROKEN) -> None:
+        self.departure = departure
+        self.transport.abort()
+
+    def classify_departure(self) -> Departure:
+        if self.departure is not None:
+            return self.departure
+        # A site also abandons a handshake, without a close frame, when another node answers first.
+        is_killed = self.transport.has_received_eof and self.report is not None
+        return Departure.CLOSED if is_killed else Departure.BROKEN
+
+
+class SessionHub:
+    def __init__(self, follower: Follower, admission: Admission) -> None:
+        self._follower, self._admission = follower, admission
+        self._sessions: dict[int, _Session] = {}
+        self._endpoints = Endpoints(())
+        self._unanswered: set[_Session] = set()
+        follower.on_attached = self._introduce_sites
+
+    async def confirm_readiness(self, request: web.Request) -> web.Response:
+        if not self._follower.is_ready:
+            raise UnavailableError("this node does not reach a leader")
+        return web.Response()
+
+    async def handle_session(self, request: web.Request) -> web.StreamResponse:
+        await self._follower.wait_for_first_leader()
+        await self.confirm_readiness(request)
+        index = self._admission.get_site_index(request)
+        # `autoclose` would replace the site's close code with 1006 if the reply cannot be sent.
+        websocket = web.WebSocketResponse(
+            max_msg_size=MAX_SITE_MESSAGE_BYTES, compress=False, timeout=0.1, autoclose=False
+        )
+        await websocket.prepare(request)
+        if (previous := self._sessions.get(index)) is not None:
+            previous.abort()
+        session = self._sessions[index] = _Session(request, websocket, index)
+        self._follower.send_event(SiteEvent(index))
+        sender = asyncio.create_task(self._send_messages(session))
+        try:
+            while (frame := await websocket.receive()).type is WSMsgType.BINARY:
+                session.watchdog.reset()
+                session.connection.quota.consume_token()
+                self._receive_message(session, decode(frame.data, SiteMessage))
+            if frame.type is WSMsgType.CLOSE:
+                has_stopped = frame.data == WSCloseCode.GOING_AWAY
+                session.departure = Departure.STOPPED if has_stopped else Departure.BROKEN
+        except SecaggError as error:
+            logger.warning("closing session of %s: %s", session.connection.identity.name, error)
+            session.departure = Departure.STOPPED
+            await websocket.close(
+                code=WSCloseCode.POLICY_VIOLATION, message=str(error).encode()[:120]
+            )
+        finally:
+            sender.cancel()
+            if self._sessions.get(index) is session:
+                del self._sessions[index]
+                self._follower.send_event(SiteEvent(index, departure=session.classify_departure()))
+        return websocket
+
+    def _receive_message(self, session: _Session, message: SiteMessage) -> None:
+        if isinstance(message, Report):
+            previous, session.report = session.report, message
+            if session.is_active and message != previous:
+                event = SiteEvent(session.index, message)
+                self._follower.send_event(event, is_urgent=message.upload_bytes_left == 0)
+            self._schedule_reply(session)
+            return
+        run = self._follower.view.run if self._follower.view else None
+        position = run.context.position_by_index.get(session.index) if run else None
+        if run and position is not None and accept_answer(run, position, message):
+            self._follower.send_event(SiteEvent(session.index, message))
+
+    def _schedule_reply(self, session: _Session) -> None:
+        if not self._unanswered:
+            view = self._follower.view
+            heartbeat_seconds = view.state.current_settings.heartbeat_seconds if view else 0.0
+            delay_seconds = _REPLY_DELAY_FRACTION * heartbeat_seconds
+            asyncio.get_running_loop().call_later(delay_seconds, self._release_replies)
+        session.status = None
+        self._unanswered.add(session)
+
+    def _release_replies(self) -> None:
+        while self._unanswered:
+            self._unanswered.pop().should_send.set()
+
+    def _introduce_sites(self) -> None:
+        for session in self._sessions.values():
+            self._follower.send_event(SiteEvent(session.index))
+            if session.report is not None:
+                self._follower.send_event(SiteEvent(session.index, session.report))
+            if session.step is not None:
+                session.step = None
+                session.should_send.set()
+
+    async def _send_messages(self, session: _Session) -> None:
+        with contextlib.suppress(ConnectionError):
+            while True:
+                session.should_send.clear()
+                if (view := self._follower.view) is not None:
+                    for message in self._collect_messages(session, view):
+                        await session.websocket.send_bytes(encode(message))
+                await session.should_send.wait()
+
+    def _collect_messages(self, session: _Session, view: StateView) -> list[NodeMessage]:
+        run, state = view.run, view.state
+        position = run.context.position_by_index.get(session.index) if run else None
+        is_in_next_sample = session.index in view.next_sample
+        # Until a sample is announced, any site may be needed at a moment's notice.
+        is_active = position is not None or is_in_next_sample or not (run or view.next_sample)
+        if is_active != session.is_active:
+            session.is_active = is_active
+            session.watchdog.reset()
+        settings = state.current_settings
+        status = Status(
+            head_version=state.head_manifest.version,
+            head_digest=state.head_digest,
+            round_seconds=settings.round_seconds,
+            heartbeat_seconds=settings.heartbeat_seconds
+            * (1 if is_active else _IDLE_HEARTBEAT_FACTOR),
+            run=run.run.digest if run and position is not None else None,
+            upload_state=self._get_upload_state(view, position),
+            is_in_next_sample=is_in_next_sample,
+            model_bytes=state.head_manifest.model.size,
+        )
+        messages: list[NodeMessage] = []
+        if status != session.status:
+            messages.append(status)
+        if self._endpoints is not session.endpoints and self._endpoints.endpoints:
+            messages.append(self._endpoints)
+        session.status, session.endpoints = status, self._endpoints
+        if run and position is not None and session.step != run.step:
+            session.step = run.step
+            requests = build_requests(
+                run,
+                position,
+                self._follower.clock.get_time(),
+                has_member_keys=session.member_keys_run == run.run.digest,
+            )
+            if any(isinstance(request, MemberKeys) for request in requests):
+                session.member_keys_run = run.run.digest
+            messages += requests
+        return messages
+
+    def _get_upload_state(self, view: StateView, position: int | None) -> UploadState:
+        run, hints = view.run, self._follower.hints
+        if run is None or position is None:
+            return UploadState.PENDING
+        if run.committed[position]:
+            return UploadState.COMMITTED
+        is_cut_off = hints.run == run.run.digest and position in hints.cut_off
+        is_excluded = is_cut_off or position in run.run.exclusions
+        return UploadState.CLOSED if is_excluded else UploadState.PENDING
+
+    async def push_changes_forever(self) -> NoReturn:
+        follower, view, hints = self._follower, None, Hints()
+        while True:
+            if follower.view is view and follower.hints is hints:
+                await follower.changed.wait()
+                continue
+            previous_view, previous_hints = view, hints
+            view, hints = follower.view, follower.hints
+            if hints.nodes != previous_hints.nodes:
+                # Sites learn of this with their next status.
+                self._endpoints = Endpoints(tuple(node.endpoint for node in hints.nodes))
+            if view is None:
+                continue
+            if previous_view is not None and view.roster is not previous_view.roster:
+                for session in self._sessions.values():
+                    if find_site_index(view.roster, session.connection.identity) is None:
+                        session.abort(Departure.STOPPED)
+            cut_off = hints.cut_off - previous_hints.cut_off
+            for index in self._list_affected_sites(previous_view, view, cut_off):
+                if (affected := self._sessions.get(index)) is not None:
+                    affected.should_send.set()
+
+    def _list_affected_sites(
+        self, previous: StateView | None, view: StateView, cut_off: Iterable[int]
+    ) -> Iterable[int]:
+        old_run, run = previous.run if previous else None, view.run
+        sample = run.context.sample if run else []
+        if (
+            previous is None
+            or (old_run is None) != (run is None)
+            or previous.state.head != view.state.head
+        ):
+            return [*sample, *self._sessions]
+        announced = view.next_sample ^ previous.next_sample
+        if old_run is None or run is None:
+            return announced
+        if old_run.step != run.step:
+            return [*sample, *old_run.context.sample, *announced]
+        positions = [*np.flatnonzero(run.committed != old_run.committed).tolist(), *cut_off]
+        return [sample[position] for position in positions if position < len(sample)]
+
+    async def expire_sessions_forever(self) -> NoReturn:
+        while True:
+            view = self._follower.view
+            await asyncio.sleep(view.state.current_settings.heartbeat_seconds if view else 0.5)
+            is_ready = self._follower.is_ready
+            for session in self._sessions.values():
+                factor = 1 if session.is_active else _IDLE_HEARTBEAT_FACTOR
+                try:
+                    session.watchdog.tick(_MAX_MISSED_HEARTBEATS * factor)
+                except UnavailableError:
+                    session.abort(Departure.SILENT)
+                if not is_ready:
+                    # The site then tries a node that does reach the leader.
+                    session.abort(Departure.LINK_LOST)

@@ -1,0 +1,1 @@
+"""The coordinator's state record and the state machine of a round."""

@@ -1,0 +1,160 @@
+"""The answers that the leader has collected in the current phase, and whom it still awaits.
+
+All of it is volatile: a new leader starts empty, and sites repeat their answers.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from secagg.protocol.messages import Answer, Withdrawal
+from secagg.protocol.operations import Exclusion
+from secagg.protocol.rounds.pacing import estimate_seconds_left
+from secagg.protocol.rounds.presence import Presence
+from secagg.protocol.rounds.requests import PHASE_BY_ANSWER_TYPE
+from secagg.protocol.rounds.state import Phase
+from secagg.protocol.rounds.view import RunView
+from secagg.protocol.wire import list_positions
+
+# Ratios of a site's estimated time to the time left. Above the first the leader stops waiting for
+# the site, and may change its mind; above the second it also tells the site to stop sending.
+_LATE_RATIO = 1.05
+_CUT_OFF_RATIO = 1.5
+
+
+class PhaseCollection:
+    def __init__(self, view: RunView, presence: Presence, now: float) -> None:
+        self.view, self._presence = view, presence
+        self.started_at = now
+        self.answers: dict[int, Answer] = {}
+        self.cut_off: set[int] = set()
+        self.pending = set(self._list_expected_positions())
+        self._withdrawals: dict[int, Exclusion] = {}
+        self._late_since: dict[int, float] = {}
+        self._paced_at = float("-inf")
+        self._extended_deadline = (view.attempt.upload_deadline + view.attempt.deadline) / 2
+        self.common_upload_deadline = self._select_common_upload_deadline()
+        """The result of `get_upload_deadline` for every site that no failover has delayed."""
+
+    def _list_expected_positions(self) -> list[int]:
+        view = self.view
+        match view.run.phase:
+            case Phase.KEYS:
+                return list(range(view.context.size))
+            case Phase.SHARES:
+                return list_positions(view.key_holders)
+            case Phase.UPLOAD:
+                return list_positions(view.participants & ~view.committed)
+            case Phase.CONFIRM | Phase.REVEAL:
+                return [
+                    position for position in view.context.committee if view.key_holders[position]
+                ]
+
+    def _select_common_upload_deadline(self) -> float:
+        view = self.view
+        if view.run.phase is Phase.UPLOAD and view.context.find_survivor_defect(view.committed):
+            return self._extended_deadline
+        return view.attempt.upload_deadline
+
+    def get_upload_deadline(self, position: int) -> float:
+        """Return until when the site is awaited, and by when its estimate must let it finish.
+
+        Half of the time after `Attempt.upload_deadline` goes to a site that a failover may have
+        delayed in this attempt, and to every site if closing at that deadline would abort it.
+        """
+        view = self.view
+        if self._presence.was_failing_over(view.context.sample[position], view.attempt.opened_at):
+            return self._extended_deadline
+        return self.common_upload_deadline
+
+    def update_view(self, view: RunView, now: float) -> None:
+        """Adopt a later state of the same phase."""
+        self.view = view
+        if view.run.phase is Phase.UPLOAD:
+            self.pending.difference_update(list_positions(view.committed))
+            # An extension that has begun outlasts the commit that averts the abort.
+            if now < view.attempt.upload_deadline:
+                self.common_upload_deadline = self._select_common_upload_deadline()
+
+    def add_answer(self, position: int, answer: Answer) -> None:
+        """`answer` must have passed `accept_answer`. A site's first answer stands."""
+        if answer.run != self.view.run.digest or position not in self.pending:
+            return
+        if isinstance(answer, Withdrawal):
+            exclusion = Exclusion(answer.reason.value)
+            if exclusion is not Exclusion.TRAINING_FAILED or self.view.run.phase is Phase.UPLOAD:
+                self._withdrawals[position] = exclusion
+        elif PHASE_BY_ANSWER_TYPE[type(answer)] is self.view.run.phase:
+            self.answers[position] = answer
+            self.pending.remove(position)
+
+    def iterate_awaited(self, now: float) -> Iterator[int]:
+        return (position for position in self.pending if self.get_exclusion(position, now) is None)
+
+    def get_exclusion(self, position: int, now: float) -> Exclusion | None:
+        """Return why the leader does not wait for a pending site, or None if it does."""
+        if position in self._withdrawals:
+            return self._withdrawals[position]
+        attempt, index = self.view.attempt, self.view.context.sample[position]
+        is_upload = self.view.run.phase is Phase.UPLOAD
+        may_be_congested = is_upload and self._presence.has_lost_connection_since(
+            index, now - attempt.settings.congestion_seconds
+        )
+        if not (may_be_congested or self._presence.is_awaited(index, now)):
+            has_left = self._presence.has_departed_since(index, attempt.opened_at)
+            is_known = has_left or self.view.run.phase is not Phase.KEYS
+            return Exclusion.DISCONNECTED if is_known else Exclusion.NOT_CONNECTED
+        # An estimate must persist, because one stall distorts a rate that is measured briefly.
+        late_seconds = now - self._late_since.get(position, now)
+        if position in self.cut_off or late_seconds >= attempt.settings.silence_seconds / 2:
+            return Exclusion.LINK_TOO_SLOW
+        return None
+
+    def list_exclusions(self, now: float) -> dict[int, Exclusion]:
+        return {
+            position: self.get_exclusion(position, now) or Exclusion.MISSED_DEADLINE
+            for position in self.pending
+        }
+
+    def update_estimates(self, now: float) -> None:
+        """Find the pending uploads that cannot finish by their deadlines."""
+        view, settings = self.view, self.view.attempt.settings
+        if now < self._paced_at + settings.heartbeat_seconds:
+            return
+        self._paced_at = now
+        for position in self.pending:
+            seconds_left = max(0.0, self.get_upload_deadline(position) - now)
+            seconds_needed = estimate_seconds_left(
+                self._presence.get_report(view.context.sample[position]),
+                view.run.digest,
+                view.context.descriptor.base_version,
+                view.upload_format.get_upload_size(position),
+            )
+            if seconds_needed <= _LATE_RATIO * seconds_left:
+                self._late_since.pop(position, None)
+                continue
+            late_seconds = now - self._late_since.setdefault(position, now)
+            is_certain = late_seconds >= 2 * settings.silence_seconds
+            if is_certain and seconds_needed > _CUT_OFF_RATIO * seconds_left:
+                self.cut_off.add(position)
+
+    def has_sent_upload(self, position: int) -> bool:
+        report = self._presence.get_report(self.view.context.sample[position])
+        return report.run == self.view.run.digest and report.upload_bytes_left == 0
+
+    def count_site_states(self, now: float) -> dict[str, int]:
+        return dict(Counter(self._get_state(item, now) for item in range(self.view.context.size)))
+
+    def _get_state(self, position: int, now: float) -> str:
+        view = self.view
+        if view.committed[position]:
+            return "committed"
+        if position in view.run.exclusions:
+            return view.run.exclusions[position].value
+        if position in self.pending and (exclusion := self.get_exclusion(position, now)):
+            return exclusion.value
+        report = self._presence.get_report(view.context.sample[position])
+        if report.run != view.run.digest:
+            return "connected"
+        if report.upload_bytes_left is not None:
+            return "uploading"
+        return "downloading" if report.download_bytes_left else "training"

@@ -1,0 +1,148 @@
+"""When the next attempt opens, and with which sample."""
+
+import random
+from collections import Counter
+from collections.abc import Collection, Iterable
+
+from secagg.protocol.rounds.pacing import get_prefetch_delay
+from secagg.protocol.rounds.presence import Presence
+from secagg.protocol.rounds.state import ClusterState
+from secagg.protocol.rounds.view import StateView
+from secagg.protocol.wire import unpack_indexes
+
+_MIN_ARRIVAL_GRACE_SECONDS = 5.0
+_FIRST_RETRY_SECONDS = 0.25
+
+
+def draw_sample(
+    view: StateView, generator: random.Random, connected: Collection[int], kept: Iterable[int] = ()
+) -> list[int] | None:
+    """Take `kept`, then connected sites, then the others, each uniformly, under the cap.
+
+    Returns None if the roster cannot fill a sample.
+    """
+    sites, policy = view.roster.sites, view.policy
+    sample: set[int] = set()
+    counts: Counter[str] = Counter()
+    for group in (kept, connected, range(len(sites))):
+        candidates = sorted(group)
+        generator.shuffle(candidates)
+        for index in candidates:
+            if index in sample or index >= len(sites) or sites[index].is_revoked:
+                continue
+            if counts[sites[index].organization] < policy.max_sites_per_organization:
+                counts[sites[index].organization] += 1
+                sample.add(index)
+                if len(sample) == policy.sample_size:
+                    return sorted(sample)
+    return None
+
+
+def get_opening_time(state: ClusterState) -> float:
+    if state.last_attempt is None or state.slot_at is None:
+        return 0.0
+    if state.abort_count:
+        backoff_seconds = _FIRST_RETRY_SECONDS * 2.0 ** min(state.abort_count - 1, 20)
+        return state.last_attempt.ended_at + min(backoff_seconds, state.settings.round_seconds)
+    return 0.0 if state.settings.back_to_back else state.slot_at + state.settings.round_seconds
+
+
+class Scheduler:
+    def __init__(self, presence: Presence, generator: random.Random) -> None:
+        self.waiting_reason: str | None = None
+        self._presence, self._generator = presence, generator
+        self._due_since: float | None = None
+
+    def select_sample(self, view: StateView, now: float) -> list[int] | None:
+        """Return the sample if an attempt should open now; otherwise set `waiting_reason`."""
+        outcome = self._find_waiting_reason(view, now)
+        if outcome is not None:
+            self.waiting_reason, self._due_since = outcome, None
+            return None
+        if self._due_since is None:
+            self._due_since = now
+        result = self._draw_when_ready(view, now - self._due_since, now)
+        if isinstance(result, str):
+            self.waiting_reason = result
+            return None
+        self.waiting_reason = self._due_since = None
+        return result
+
+    def _find_waiting_reason(self, view: StateView, now: float) -> str | None:
+        state, settings = view.state, view.state.settings
+        if settings.paused:
+            return "training is paused; run `secagg resume`"
+        if (
+            settings.max_versions is not None
+            and state.head_manifest.version >= settings.max_versions
+        ):
+            return f"max_versions={settings.max_versions} is reached"
+        if now < (opening_time := get_opening_time(state)):
+            return f"the next attempt opens in {opening_time - now:.0f} s"
+        if (connected_count := len(self._presence.connected)) < view.policy.min_survivors:
+            return (
+                f"{connected_count} sites are connected, "
+                f"expected at least min_survivors={view.policy.min_survivors}"
+            )
+        return None
+
+    def _draw_when_ready(self, view: StateView, due_seconds: float, now: float) -> list[int] | str:
+        connected, policy = self._presence.connected, view.policy
+        silence_seconds = view.state.settings.silence_seconds
+        kept: Collection[int] = view.next_sample
+        present = [index for index in kept if index in connected]
+        if not kept:
+            grace_seconds = max(silence_seconds, _MIN_ARRIVAL_GRACE_SECONDS)
+            is_arriving = (
+                due_seconds < grace_seconds or now < self._presence.last_arrival_at + grace_seconds
+            )
+            enrolled_count = sum(not site.is_revoked for site in view.roster.sites)
+            if len(connected) < enrolled_count and is_arriving and due_seconds < 8 * grace_seconds:
+                return f"{len(connected)} of {enrolled_count} sites are connected; waiting for more"
+        elif 2 * len(present) < policy.sample_size + policy.min_survivors:
+            # Substitutes have not prefetched, so they replace absent sites only as a last resort.
+            if len(connected) > len(present) and due_seconds < silence_seconds:
+                return f"{len(present)} of {len(kept)} announced sites are connected"
+            kept = present
+        if self._is_prefetch_incomplete(view, present, now):
+            return "announced sites on slow links are still fetching the model"
+        sample = draw_sample(view, self._generator, connected, kept)
+        if sample is None:
+            return f"the roster cannot fill sample_size={policy.sample_size}; enroll more sites"
+        live_sites = [view.roster.sites[index] for index in sample if index in connected]
+        organization_count = len({site.organization for site in live_sites})
+        if len(live_sites) < policy.min_survivors or organization_count < policy.min_organizations:
+            return (
+                f"a sample holds {len(live_sites)} connected sites of {organization_count} "
+                f"organizations, expected at least min_survivors={policy.min_survivors} and "
+                f"min_organizations={policy.min_organizations}"
+            )
+        return sample
+
+    def _is_prefetch_incomplete(self, view: StateView, announced: list[int], now: float) -> bool:
+        """After a short round, wait for prefetches, at most until the cadence would open."""
+        state, head = view.state, view.state.head_manifest
+        if state.last_attempt is None:
+            return False
+        max_delay = state.last_attempt.opened_at + state.settings.round_seconds - now
+        delays = (
+            get_prefetch_delay(
+                self._presence.get_report(index),
+                state.settings,
+                head_version=head.version,
+                delta_size=head.delta.size if head.delta else 0,
+                vector_size=view.head_model.parameter_count * state.settings.modulus_bits // 8,
+            )
+            for index in announced
+        )
+        return any(0 < delay < max_delay for delay in delays)
+
+
+def find_retry_conflict(view: StateView, survivor_indexes: Collection[int]) -> list[str]:
+    """Return the site IDs that a subtraction from an already revealed sum would isolate."""
+    for packed_set in view.state.revealed_sets:
+        difference = set(unpack_indexes(packed_set)).symmetric_difference(survivor_indexes)
+        sites = [view.roster.sites[index] for index in sorted(difference)]
+        if 0 < len({site.organization for site in sites}) < view.policy.min_organizations:
+            return [site.site_id for site in sites]
+    return []

@@ -1,0 +1,132 @@
+"""The replicated state of a cluster: one small record that names blobs by digest.
+
+Every change is a compare-and-swap of this record, so that two leaders cannot both succeed.
+"""
+
+from enum import StrEnum
+from functools import cached_property
+
+from secagg.protocol.manifest import Certificate, Manifest, Statement
+from secagg.protocol.operations import AttemptRecord, Exclusion
+from secagg.protocol.settings import Settings
+from secagg.protocol.vector.precision import Scales
+from secagg.protocol.wire import BlobRef, Document, compute_digest, decode
+
+
+class Phase(StrEnum):
+    KEYS = "keys"
+    SHARES = "shares"
+    UPLOAD = "upload"
+    CONFIRM = "confirm"
+    REVEAL = "reveal"
+    """Lasts until the version is published, because revealed shares are never stored."""
+
+
+class ShareTableRef(Document, frozen=True):
+    senders: bytes
+    blob: BlobRef
+
+
+class Checkpoint(Document, frozen=True, kw_only=True):
+    """One node's sum of the uploads of `members`, stored on a majority of replicas."""
+
+    source: str
+    """Unique to one running sum. A checkpoint supersedes the previous one of its source."""
+    sequence_number: int
+    run: bytes
+    members: bytes
+    partial_sum: BlobRef
+    self_mask_shares: tuple[ShareTableRef, ...]
+
+
+class Run(Document, frozen=True, kw_only=True):
+    descriptor: bytes
+    phase: Phase = Phase.KEYS
+    phase_started_at: float
+    key_holders: bytes = b""
+    key_table: BlobRef | None = None
+    mask_key_shares: ShareTableRef | None = None
+    """Its senders are the participant list."""
+    encoding: bytes = b""
+    checkpoints: tuple[Checkpoint, ...] = ()
+    """No two have a member in common. Their union is the survivor set."""
+    statement: Statement | None = None
+    certificate: Certificate | None = None
+    exclusions: dict[int, Exclusion] = {}  # noqa: RUF012 - msgspec copies the default
+    upload_cutoff_at: float | None = None
+
+    @cached_property
+    def digest(self) -> bytes:
+        return compute_digest(self.descriptor)
+
+
+class Attempt(Document, frozen=True, kw_only=True):
+    """Keeps the settings and the membership that were current when it opened."""
+
+    number: int
+    opened_at: float
+    settings: Settings
+    signed_policy: bytes
+    roster: BlobRef
+    run: Run
+
+    @property
+    def upload_deadline(self) -> float:
+        return self.opened_at + self.settings.upload_window_seconds
+
+    @property
+    def deadline(self) -> float:
+        return self.opened_at + self.settings.round_seconds
+
+
+class ClusterState(Document, frozen=True, kw_only=True):
+    epoch: int = 0
+    leader: str = ""
+    sequence_number: int = 0
+    """Increases with every commit."""
+    updated_at: float = 0.0
+    head: bytes
+    """The encoded manifest of the newest version."""
+    signed_policy: bytes
+    roster: BlobRef
+    settings: Settings
+    attempt: Attempt | None = None
+    last_attempt: AttemptRecord | None = None
+    attempt_count: int = 0
+    first_prunable_attempt: int = 1
+    """Raised by a restore. Blobs of earlier attempts may be the last copies of lost versions."""
+    abort_count: int = 0
+    """Consecutive aborts since the last version."""
+    slot_at: float | None = None
+    """The cadence slot in which the last attempt opened."""
+    next_sample: bytes | None = None
+    scales: Scales | None = None
+    revealed_sets: tuple[bytes, ...] = ()
+    """Roster indexes of each survivor set whose sum on the head version may be known."""
+
+    @cached_property
+    def head_manifest(self) -> Manifest:
+        return decode(self.head, Manifest)
+
+    @cached_property
+    def head_digest(self) -> bytes:
+        return compute_digest(self.head)
+
+    @property
+    def current_settings(self) -> Settings:
+        return self.attempt.settings if self.attempt else self.settings
+
+
+STATE_KEY = "secagg/state"
+
+
+def get_version_key(version: int) -> str:
+    return f"secagg/versions/{version:012d}"
+
+
+def get_attempt_key(attempt: int) -> str:
+    return f"secagg/attempts/{attempt:012d}"
+
+
+def get_roster_key(digest: bytes) -> str:
+    return f"secagg/rosters/{digest.hex()}"

@@ -1,0 +1,342 @@
+"""Every change that an election or a round makes to the cluster state, as a pure function.
+
+The caller stores `Proposal.blobs` on a majority of replicas, then commits the proposal with a
+compare-and-swap against the state that it was derived from, and only then tells any site.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from secagg.errors import ProtocolError, SecaggError
+from secagg.protocol.descriptor import Descriptor, RunKind
+from secagg.protocol.manifest import Certificate, Evidence, Manifest, Statement
+from secagg.protocol.messages import KeysAnswer
+from secagg.protocol.operations import AbortReason, AttemptRecord, Exclusion
+from secagg.protocol.rounds.state import (
+    Attempt,
+    Checkpoint,
+    ClusterState,
+    Phase,
+    Run,
+    ShareTableRef,
+    get_attempt_key,
+    get_roster_key,
+    get_version_key,
+)
+from secagg.protocol.rounds.view import RunView, StateView
+from secagg.protocol.settings import Settings
+from secagg.protocol.sharing.keys import SIGNED_KEYS_BYTES
+from secagg.protocol.sharing.shares import encode_share_table
+from secagg.protocol.vector.precision import Scales
+from secagg.protocol.wire import (
+    BlobRef,
+    BytesLike,
+    compute_digest,
+    create_blob_ref,
+    encode,
+    list_positions,
+    pack_flags,
+    pack_indexes,
+    pack_positions,
+)
+
+RETAINED_ATTEMPT_COUNT = 1000
+MAX_REVEALED_SET_COUNT = 16
+Exclusions = Mapping[int, Exclusion]
+
+
+@dataclass(frozen=True)
+class Proposal:
+    state: ClusterState
+    blobs: Sequence[tuple[BlobRef, BytesLike]] = ()
+    records: Mapping[str, bytes] = field(default_factory=dict)
+    """Created in the same transaction; each key must be absent."""
+    deleted_keys: Sequence[str] = ()
+
+
+class CheckpointRejectedError(SecaggError):
+    """`duplicates` are the members that another checkpoint holds; empty if the run is closed."""
+
+    def __init__(self, duplicates: Sequence[int] = ()) -> None:
+        super().__init__(f"checkpoint rejected: duplicate_count={len(duplicates)}")
+        self.duplicates = duplicates
+
+
+def create_initial_state(
+    manifest: bytes, signed_policy: bytes, signed_roster: bytes, settings: Settings
+) -> Proposal:
+    roster = create_blob_ref(0, signed_roster)
+    state = ClusterState(
+        head=manifest, signed_policy=signed_policy, roster=roster, settings=settings
+    )
+    return Proposal(
+        state, records={get_version_key(0): manifest, get_roster_key(roster.digest): encode(roster)}
+    )
+
+
+def claim_leadership(state: ClusterState, name: str) -> Proposal:
+    return Proposal(replace(state, leader=name, epoch=state.epoch + 1))
+
+
+def stamp_state(state: ClusterState, now: float) -> ClusterState:
+    return replace(
+        state, sequence_number=state.sequence_number + 1, updated_at=max(now, state.updated_at)
+    )
+
+
+def open_attempt(
+    state: ClusterState, federation_id: str, sample: list[int], now: float
+) -> Proposal:
+    descriptor = Descriptor(
+        federation_id=federation_id,
+        policy_digest=compute_digest(state.signed_policy),
+        roster_digest=state.roster.digest,
+        attempt=state.attempt_count + 1,
+        kind=RunKind.MAIN if state.scales else RunKind.CALIBRATION,
+        base_version=state.head_manifest.version,
+        base_digest=state.head_digest,
+        sample=pack_indexes(sample),
+    )
+    attempt = Attempt(
+        number=descriptor.attempt,
+        opened_at=now,
+        settings=state.settings,
+        signed_policy=state.signed_policy,
+        roster=state.roster,
+        run=Run(descriptor=encode(descriptor), phase_started_at=now),
+    )
+    slot_at, period = state.slot_at, state.settings.round_seconds
+    if slot_at is None or state.settings.back_to_back:
+        slot_at = now
+    slot_at += period * math.floor((now - slot_at) / period + 1e-6)
+    return Proposal(
+        replace(
+            state, attempt=attempt, attempt_count=attempt.number, slot_at=slot_at, next_sample=None
+        )
+    )
+
+
+def _update_run(state: ClusterState, view: RunView, **changes: object) -> ClusterState:
+    return replace(state, attempt=replace(view.attempt, run=replace(view.run, **changes)))
+
+
+def close_keys(
+    state: ClusterState,
+    view: RunView,
+    answers: Mapping[int, KeysAnswer],
+    exclusions: Exclusions,
+    next_sample: bytes | None,
+    now: float,
+) -> Proposal:
+    rows = [bytes(SIGNED_KEYS_BYTES)] * view.context.size
+    for position, answer in answers.items():
+        rows[position] = answer.mask_key + answer.share_key + answer.signature
+    table = b"".join(rows)
+    blob = create_blob_ref(view.attempt.number, table)
+    state = _update_run(
+        replace(state, next_sample=next_sample),
+        view,
+        phase=Phase.SHARES,
+        phase_started_at=now,
+        key_holders=pack_positions(answers, view.context.size),
+        key_table=blob,
+        exclusions=dict(exclusions),
+    )
+    return Proposal(state, [(blob, table)])
+
+
+def close_shares(
+    state: ClusterState,
+    view: RunView,
+    bundles: Mapping[int, bytes],
+    exclusions: Exclusions,
+    encoding: bytes,
+    now: float,
+) -> Proposal:
+    table = encode_share_table([bundles[position] for position in sorted(bundles)])
+    blob = create_blob_ref(view.attempt.number, table)
+    state = _update_run(
+        state,
+        view,
+        phase=Phase.UPLOAD,
+        phase_started_at=now,
+        mask_key_shares=ShareTableRef(pack_positions(bundles, view.context.size), blob),
+        encoding=encoding,
+        exclusions={**view.run.exclusions, **exclusions},
+    )
+    return Proposal(state, [(blob, table)])
+
+
+def commit_checkpoint(view: StateView, checkpoint: Checkpoint) -> Proposal | None:
+    """Return None if `checkpoint` is already committed, so that a retry is harmless."""
+    run_view = view.run
+    if run_view is None or run_view.run.digest != checkpoint.run:
+        raise CheckpointRejectedError
+    checkpoints = run_view.run.checkpoints
+    if any(
+        item.source == checkpoint.source and item.sequence_number >= checkpoint.sequence_number
+        for item in checkpoints
+    ):
+        return None
+    members = run_view.context.unpack(checkpoint.members)
+    if run_view.run.phase is not Phase.UPLOAD or (members & ~run_view.participants).any():
+        raise CheckpointRejectedError
+    others = [item for item in checkpoints if item.source != checkpoint.source]
+    for item in checkpoints:
+        is_superseded = item.source == checkpoint.source
+        if is_superseded and (run_view.context.unpack(item.members) & ~members).any():
+            raise ProtocolError(f"checkpoint of source={item.source} omits a committed upload")
+    duplicates = [
+        position
+        for item in others
+        for position in list_positions(members & run_view.context.unpack(item.members))
+    ]
+    if duplicates:
+        raise CheckpointRejectedError(duplicates)
+    return Proposal(_update_run(view.state, run_view, checkpoints=(*others, checkpoint)))
+
+
+def freeze_survivors(
+    state: ClusterState, view: RunView, exclusions: Exclusions, cutoff_at: float | None, now: float
+) -> Proposal:
+    statement = Statement(
+        view.run.digest,
+        view.participant_bitmap,
+        view.upload_format.encoding_digest,
+        pack_flags(view.committed),
+    )
+    return Proposal(
+        _update_run(
+            state,
+            view,
+            phase=Phase.CONFIRM,
+            phase_started_at=now,
+            statement=statement,
+            exclusions={**view.run.exclusions, **exclusions},
+            upload_cutoff_at=cutoff_at,
+        )
+    )
+
+
+def certify_survivors(
+    state: ClusterState, view: RunView, signatures: Mapping[int, bytes], now: float
+) -> Proposal:
+    """`signatures` are by member index."""
+    signers = sorted(signatures)[: view.context.parameters.threshold]
+    certificate = Certificate(
+        pack_positions(signers, len(view.context.committee)),
+        b"".join(signatures[signer] for signer in signers),
+    )
+    return Proposal(
+        _update_run(state, view, phase=Phase.REVEAL, phase_started_at=now, certificate=certificate)
+    )
+
+
+def start_main_run(state: ClusterState, view: RunView, scales: Scales, now: float) -> Proposal:
+    descriptor = encode(replace(view.context.descriptor, kind=RunKind.MAIN))
+    attempt = replace(view.attempt, run=Run(descriptor=descriptor, phase_started_at=now))
+    return Proposal(replace(state, attempt=attempt, scales=scales))
+
+
+def encode_evidence(view: RunView) -> bytes:
+    run = view.run
+    if run.statement is None or run.certificate is None:
+        raise LookupError(f"no certificate exists in phase {run.phase}")
+    return encode(
+        Evidence(run.descriptor, view.attempt.signed_policy, run.statement, run.certificate)
+    )
+
+
+def publish_version(
+    state: ClusterState,
+    view: RunView,
+    blobs: tuple[BlobRef, BlobRef, BlobRef],
+    *,
+    error_bound: float,
+    metrics: dict[str, float],
+    scales: Scales,
+    now: float,
+) -> Proposal:
+    """`blobs` are the model, the delta and the evidence, already stored on a majority."""
+    if now >= view.attempt.deadline:
+        return abort_for_deadline(state, view, now)
+    manifest = Manifest(
+        version=state.head_manifest.version + 1,
+        previous_digest=state.head_digest,
+        model=blobs[0],
+        delta=blobs[1],
+        evidence=blobs[2],
+        survivor_count=int(view.committed.sum()),
+        error_bound=error_bound,
+        metrics=metrics,
+        published_at=now,
+    )
+    head = encode(manifest)
+    state = replace(state, head=head, scales=scales, revealed_sets=(), abort_count=0)
+    record = replace(_create_record(view, {}, now), version=manifest.version)
+    return _end_attempt(state, record, {get_version_key(manifest.version): head})
+
+
+def abort_attempt(
+    state: ClusterState,
+    view: RunView,
+    reason: AbortReason,
+    message: str,
+    now: float,
+    *,
+    exclusions: Exclusions | None = None,
+    scales: Scales | None = None,
+) -> Proposal:
+    revealed_sets = state.revealed_sets
+    if view.run.phase is Phase.REVEAL and view.context.descriptor.kind is RunKind.MAIN:
+        revealed = pack_indexes(
+            view.context.sample[item] for item in list_positions(view.committed)
+        )
+        if revealed not in revealed_sets:
+            revealed_sets = (*revealed_sets, revealed)[-MAX_REVEALED_SET_COUNT:]
+    state = replace(
+        state,
+        revealed_sets=revealed_sets,
+        scales=scales or state.scales,
+        abort_count=state.abort_count + 1,
+    )
+    record = _create_record(view, exclusions or {}, now)
+    return _end_attempt(state, replace(record, abort_reason=reason, abort_message=message), {})
+
+
+def abort_for_deadline(state: ClusterState, view: RunView, now: float) -> Proposal:
+    message = (
+        f"round_seconds={view.attempt.settings.round_seconds:g} passed in phase {view.run.phase}; "
+        "check that a majority of replicas is up, or raise round_seconds"
+    )
+    return abort_attempt(state, view, AbortReason.DEADLINE_PASSED, message, now)
+
+
+def _create_record(view: RunView, exclusions: Exclusions, now: float) -> AttemptRecord:
+    indexes_by_reason: dict[Exclusion, list[int]] = {}
+    for position, reason in sorted({**view.run.exclusions, **exclusions}.items()):
+        indexes_by_reason.setdefault(reason, []).append(view.context.sample[position])
+    return AttemptRecord(
+        attempt=view.attempt.number,
+        base_version=view.context.descriptor.base_version,
+        opened_at=view.attempt.opened_at,
+        upload_cutoff_at=view.run.upload_cutoff_at,
+        ended_at=now,
+        sampled_count=view.context.size,
+        survivor_count=int(view.committed.sum()),
+        exclusions={reason: pack_indexes(items) for reason, items in indexes_by_reason.items()},
+        modulus_bits=view.attempt.settings.modulus_bits,
+        mask_degree=view.context.parameters.degree,
+    )
+
+
+def _end_attempt(state: ClusterState, record: AttemptRecord, records: dict[str, bytes]) -> Proposal:
+    expired_attempt = record.attempt - RETAINED_ATTEMPT_COUNT
+    return Proposal(
+        replace(state, attempt=None, last_attempt=record),
+        records={**records, get_attempt_key(record.attempt): encode(record)},
+        deleted_keys=[get_attempt_key(expired_attempt)] if expired_attempt > 0 else [],
+    )

@@ -1,0 +1,137 @@
+"""A committed state together with the parsed blobs that it names."""
+
+from collections.abc import Mapping
+from functools import cached_property, lru_cache
+
+import numpy as np
+
+from secagg.protocol.descriptor import RunContext
+from secagg.protocol.membership import Roster, verify_policy, verify_roster
+from secagg.protocol.rounds.state import Attempt, ClusterState, Phase, Run, ShareTableRef
+from secagg.protocol.sharing.shares import RevealTables, ShareTable
+from secagg.protocol.vector.encoding import UploadFormat
+from secagg.protocol.vector.model import Model
+from secagg.protocol.wire import BlobRef, BytesLike, Flags, unpack_indexes
+
+Blobs = Mapping[bytes, BytesLike]
+"""Verified blob contents by digest."""
+
+_verify_policy = lru_cache(maxsize=4)(verify_policy)
+
+
+def list_share_tables(run: Run) -> list[BlobRef]:
+    tables = [run.mask_key_shares] if run.mask_key_shares else []
+    tables += (table for item in run.checkpoints for table in item.self_mask_shares)
+    return [table.blob for table in tables]
+
+
+def list_required_blobs(state: ClusterState) -> list[BlobRef]:
+    blobs = [state.roster, state.head_manifest.model]
+    if state.attempt is not None:
+        run = state.attempt.run
+        blobs.append(state.attempt.roster)
+        if run.key_table is not None:
+            blobs.append(run.key_table)
+        if run.phase is Phase.REVEAL:
+            blobs += list_share_tables(run)
+    return blobs
+
+
+class RunView:
+    def __init__(self, attempt: Attempt, context: RunContext, base_model: Model, blobs: Blobs):
+        self.attempt, self.run, self.context = attempt, attempt.run, context
+        self.base_model = base_model
+        self._blobs = blobs
+
+    @property
+    def step(self) -> tuple[bytes, Phase]:
+        """Identifies one phase of one run."""
+        return self.run.digest, self.run.phase
+
+    @property
+    def key_table(self) -> memoryview:
+        """One row for each position; zeros for a site that posted no keys."""
+        return memoryview(self._blobs[self.run.key_table.digest] if self.run.key_table else b"")
+
+    @property
+    def participant_bitmap(self) -> bytes:
+        return self.run.mask_key_shares.senders if self.run.mask_key_shares else b""
+
+    @cached_property
+    def key_holders(self) -> Flags:
+        return self._unpack_optional(self.run.key_holders)
+
+    @cached_property
+    def participants(self) -> Flags:
+        return self._unpack_optional(self.participant_bitmap)
+
+    @cached_property
+    def committed(self) -> Flags:
+        committed = self._unpack_optional(b"")
+        for checkpoint in self.run.checkpoints:
+            committed |= self.context.unpack(checkpoint.members)
+        return committed
+
+    @cached_property
+    def upload_format(self) -> UploadFormat:
+        """Available from the upload phase on."""
+        return UploadFormat(self.context, self.run.encoding, self.base_model)
+
+    @cached_property
+    def reveal_tables(self) -> RevealTables:
+        """Available in the reveal phase."""
+        if self.run.mask_key_shares is None:
+            raise LookupError(f"no share table exists in phase {self.run.phase}")
+        tables = [table for item in self.run.checkpoints for table in item.self_mask_shares]
+        return RevealTables(
+            self.context.size,
+            self._load_table(self.run.mask_key_shares),
+            [self._load_table(table) for table in tables],
+        )
+
+    def _load_table(self, table: ShareTableRef) -> ShareTable:
+        return ShareTable(
+            self._blobs[table.blob.digest], self.context.list_positions(table.senders)
+        )
+
+    def _unpack_optional(self, bitmap: bytes) -> Flags:
+        return (
+            self.context.unpack(bitmap) if bitmap else np.zeros(self.context.size, dtype=np.bool_)
+        )
+
+
+class StateView:
+    """`blobs` holds at least `list_required_blobs(state)`. `previous` only saves parsing."""
+
+    def __init__(
+        self, state: ClusterState, blobs: Blobs, authority_key: bytes, previous: "StateView | None"
+    ) -> None:
+        self.state, self.blobs, self.authority_key = state, blobs, authority_key
+        self._rosters: dict[bytes, Roster] = {}
+        self.policy = _verify_policy(authority_key, state.signed_policy)
+        self.roster = self._load_roster(state.roster, previous)
+        self.head_model: Model = (
+            previous.head_model
+            if previous and previous.state.head == state.head
+            else Model(blobs[state.head_manifest.model.digest])
+        )
+        self.next_sample = frozenset(unpack_indexes(state.next_sample or b""))
+        self.run: RunView | None = None
+        if (attempt := state.attempt) is not None:
+            if previous and previous.run and previous.run.run.digest == attempt.run.digest:
+                context = previous.run.context
+            else:
+                context = RunContext(
+                    attempt.run.descriptor,
+                    _verify_policy(authority_key, attempt.signed_policy),
+                    self._load_roster(attempt.roster, previous),
+                )
+            self.run = RunView(attempt, context, self.head_model, blobs)
+
+    def _load_roster(self, blob: BlobRef, previous: "StateView | None") -> Roster:
+        if blob.digest not in self._rosters:
+            known = previous._rosters.get(blob.digest) if previous else None
+            self._rosters[blob.digest] = known or verify_roster(
+                self.authority_key, bytes(self.blobs[blob.digest])
+            )
+        return self._rosters[blob.digest]

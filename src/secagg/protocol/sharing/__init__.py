@@ -1,0 +1,1 @@
+"""Run keys, their secret shares, and their recovery after a dropout."""

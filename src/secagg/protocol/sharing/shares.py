@@ -1,0 +1,158 @@
+"""Encrypted Shamir shares: one sender's bundle, and the table that holds many bundles.
+
+A bundle is a commitment to the secret, then one entry for each member index: the ciphertext and a
+short digest of the share. The digest lets the coordinator skip a wrong revealed share.
+
+Invariant: a share's key is derived from (run, kind, sender, recipient), and a site encrypts one
+bundle of each kind per run. Each key therefore encrypts one message, and the nonce can be zero.
+"""
+
+import struct
+from collections.abc import Mapping, Sequence
+from enum import StrEnum
+
+import numpy as np
+from blake3 import blake3
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from numpy.typing import NDArray
+
+from secagg.protocol.descriptor import RunContext
+from secagg.protocol.sharing.keys import PrivateKey, derive_key
+from secagg.protocol.sharing.shamir import SHARE_BYTES, split_secret
+from secagg.protocol.wire import BytesLike, compute_digest
+
+COMMITMENT_BYTES = 32
+CIPHERTEXT_BYTES = SHARE_BYTES + 16
+SHARE_DIGEST_BYTES = 8
+ENTRY_BYTES = CIPHERTEXT_BYTES + SHARE_DIGEST_BYTES
+_NONCE = bytes(12)
+_TRANSPOSE_BLOCK_ROWS = 32
+
+
+class ShareKind(StrEnum):
+    MASK_KEY = "mask-key-share"
+    SELF_MASK = "self-mask-share"
+
+
+def get_bundle_size(committee_size: int) -> int:
+    return COMMITMENT_BYTES + committee_size * ENTRY_BYTES
+
+
+def compute_commitment(kind: ShareKind, secret: bytes) -> bytes:
+    if kind is ShareKind.MASK_KEY:
+        return PrivateKey(secret).public_key
+    return compute_digest(b"secagg/1/self-mask-commitment\0" + secret)
+
+
+def compute_share_digest(share: bytes) -> bytes:
+    return blake3(b"secagg/1/share-digest\0" + share).digest(SHARE_DIGEST_BYTES)
+
+
+def get_self_mask_binding(participants: bytes, encoding_digest: bytes) -> bytes:
+    """Self-mask shares open only for members that were shown the sender's list and encoding."""
+    return compute_digest(participants) + encoding_digest
+
+
+def _create_cipher(
+    shared_secret: bytes, run: bytes, kind: ShareKind, sender: int, recipient: int, binding: bytes
+) -> tuple[AESGCM, bytes]:
+    associated_data = run + kind.encode() + struct.pack("<2I", sender, recipient) + binding
+    return AESGCM(derive_key(shared_secret, run, kind, sender, recipient)), associated_data
+
+
+def create_bundle(
+    context: RunContext,
+    kind: ShareKind,
+    sender: int,
+    secret: bytes,
+    shared_secrets: Mapping[int, bytes],
+    binding: bytes = b"",
+) -> bytes:
+    """Share `secret`. A member whose position is not in `shared_secrets` gets an entry of zeros."""
+    shares = split_secret(secret, context.parameters.threshold, len(context.committee))
+    parts = [compute_commitment(kind, secret)]
+    for recipient, share in zip(context.committee, shares, strict=True):
+        if recipient not in shared_secrets:
+            parts.append(bytes(ENTRY_BYTES))
+            continue
+        cipher, associated_data = _create_cipher(
+            shared_secrets[recipient], context.digest, kind, sender, recipient, binding
+        )
+        parts += (cipher.encrypt(_NONCE, share, associated_data), compute_share_digest(share))
+    return b"".join(parts)
+
+
+def decrypt_share(
+    ciphertext: bytes,
+    shared_secret: bytes,
+    run: bytes,
+    kind: ShareKind,
+    sender: int,
+    recipient: int,
+    binding: bytes,
+) -> bytes:
+    """Return the share, or zeros: one sender's bad entry must not block the other shares."""
+    cipher, associated_data = _create_cipher(shared_secret, run, kind, sender, recipient, binding)
+    try:
+        return cipher.decrypt(_NONCE, ciphertext, associated_data)
+    except InvalidTag:
+        return bytes(SHARE_BYTES)
+
+
+def encode_share_table(bundles: Sequence[BytesLike]) -> memoryview:
+    """Transpose bundles, so that the entries of one member are contiguous.
+
+    The table has 233 MB at 6,000 sites, so it is written once, in blocks that fit in the cache.
+    """
+    table = np.empty(len(bundles) * len(bundles[0]), dtype=np.uint8)
+    split = len(bundles) * COMMITMENT_BYTES
+    commitments = table[:split].reshape(len(bundles), COMMITMENT_BYTES)
+    entries = table[split:].view(f"V{ENTRY_BYTES}").reshape(-1, len(bundles))
+    for start in range(0, len(bundles), _TRANSPOSE_BLOCK_ROWS):
+        block = bundles[start : start + _TRANSPOSE_BLOCK_ROWS]
+        rows = np.frombuffer(b"".join(block), dtype=np.uint8).reshape(len(block), -1)
+        commitments[start : start + len(block)] = rows[:, :COMMITMENT_BYTES]
+        entries[:, start : start + len(block)] = rows[:, COMMITMENT_BYTES:].view(entries.dtype).T
+    return table.data
+
+
+class ShareTable:
+    """A view of `encode_share_table`'s output. `senders` are the positions of its bundles."""
+
+    def __init__(self, data: BytesLike, senders: Sequence[int]) -> None:
+        self.senders = np.array(senders, dtype=np.intp)
+        array = np.frombuffer(data, dtype=np.uint8)
+        split = len(senders) * COMMITMENT_BYTES
+        self.commitments = array[:split].reshape(len(senders), COMMITMENT_BYTES)
+        self.entries = array[split:].reshape(-1, len(senders), ENTRY_BYTES)
+
+
+class RevealTables:
+    """For each participant, the one bundle whose shares the committee reveals."""
+
+    def __init__(
+        self, size: int, key_table: ShareTable, self_mask_tables: Sequence[ShareTable]
+    ) -> None:
+        self._size = size
+        self._participants = key_table.senders
+        # Later tables overwrite earlier ones, so a survivor's row is its self-mask bundle.
+        self._tables = [key_table, *self_mask_tables]
+
+    def get_commitments(self) -> NDArray[np.uint8]:
+        return self._merge_rows([table.commitments for table in self._tables])
+
+    def get_ciphertexts(self, member_index: int) -> bytes:
+        return self._get_entries(member_index)[:, :CIPHERTEXT_BYTES].tobytes()
+
+    def get_share_digests(self, member_index: int) -> NDArray[np.uint8]:
+        return self._get_entries(member_index)[:, CIPHERTEXT_BYTES:]
+
+    def _get_entries(self, member_index: int) -> NDArray[np.uint8]:
+        return self._merge_rows([table.entries[member_index] for table in self._tables])
+
+    def _merge_rows(self, rows_by_table: Sequence[NDArray[np.uint8]]) -> NDArray[np.uint8]:
+        merged = np.empty((self._size, rows_by_table[0].shape[1]), dtype=np.uint8)
+        for table, rows in zip(self._tables, rows_by_table, strict=True):
+            merged[table.senders] = rows
+        return merged[self._participants]

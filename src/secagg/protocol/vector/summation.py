@@ -1,0 +1,56 @@
+"""The running sum of masked uploads."""
+
+from collections.abc import Callable, Iterable
+from typing import Any
+
+import numpy as np
+
+from secagg.protocol.kernel import add_packed
+from secagg.protocol.vector.encoding import UploadFormat
+from secagg.protocol.vector.model import split_range
+
+BlockMapper = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
+"""`map`, or `Executor.map`: blocks are independent, and the kernel releases the GIL."""
+
+BLOCK_WORDS = 2**18
+
+
+class PartialSum:
+    """`data` is the stored form: the vector as 32-bit words, then the trailer."""
+
+    def __init__(self, upload_format: UploadFormat) -> None:
+        self._format = upload_format
+        self._vector_size = 4 * upload_format.word_count
+        array = np.zeros(self._vector_size + upload_format.trailer.size, dtype=np.uint8)
+        self.data = array.data
+        self.words = array[: self._vector_size].view(np.uint32)
+
+    @property
+    def trailer(self) -> int:
+        return int.from_bytes(self.data[self._vector_size :], "little")
+
+    def add_upload(self, position: int, upload: memoryview, *, subtract: bool = False) -> None:
+        """One thread adds faster than any link delivers, in a third of a thread pool's CPU time."""
+        vector, trailer, _ = self._format.split_upload(position, upload)
+        width = self._format.get_width(position)
+        shift = self._format.encoding.dropped_bits[position]
+        add_packed(self.words, vector, width, shift, subtract=subtract)
+        self._add_trailer(trailer, -1 if subtract else 1)
+
+    def add_partial_sums(
+        self, partial_sums: Iterable[memoryview], map_blocks: BlockMapper = map
+    ) -> None:
+        parts = list(partial_sums)
+
+        def add_block(block: tuple[int, int]) -> None:
+            start, stop = block
+            for data in parts:
+                add_packed(self.words[start:stop], data[4 * start : 4 * stop], 32, 0)
+
+        list(map_blocks(add_block, split_range(len(self.words), BLOCK_WORDS)))
+        for data in parts:
+            self._add_trailer(data[self._vector_size :], 1)
+
+    def _add_trailer(self, trailer: memoryview, sign: int) -> None:
+        total = self.trailer + sign * int.from_bytes(trailer, "little")
+        self.data[self._vector_size :] = self._format.trailer.to_bytes(total)

@@ -1,0 +1,1 @@
+"""Coordinator nodes as local processes that can be killed, paused and partitioned."""

@@ -1,0 +1,133 @@
+"""TCP port forwarding between nodes, with partitions that behave as a black hole.
+
+Across a partition no byte, FIN or RST is delivered. Established connections continue after the
+partition heals, as they do when TCP retransmits. The proxy runs on its own thread.
+"""
+
+import asyncio
+import contextlib
+import functools
+import socket
+import threading
+from collections.abc import Callable, Collection, Coroutine, Mapping
+from typing import Any
+
+import uvloop
+
+from secagg.administration.ports import LOOPBACK_HOST
+from secagg.concurrency import Notifier
+from secagg.simulation.nodes.socket_owner import SocketOwners
+
+_BUFFER_BYTES = 256 * 1024
+_POLL_SECONDS = 0.05
+
+Route = frozenset[str | None]
+"""The names of both ends. None is a source that exited before it was identified."""
+
+
+class PartitionProxy:
+    def __init__(self, get_node_names: Callable[[], Mapping[int, str]]) -> None:
+        """`get_node_names` returns the name of each running node by its process group ID."""
+        self._owners = SocketOwners(get_node_names)
+        self._isolated_names: frozenset[str] = frozenset()
+        self._cut_routes: set[Route] = set()
+        self._changed = Notifier()
+        self._servers: list[asyncio.Server] = []
+        self._connection_tasks: set[asyncio.Task[None]] = set()
+        self._loop = uvloop.new_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
+        self._thread.start()
+
+    def forward_port(self, node_name: str, listener: socket.socket, target_port: int) -> None:
+        """Take ownership of `listener`, and forward its connections to the node."""
+
+        async def start_server() -> None:
+            accept = functools.partial(self._accept_connection, node_name, target_port)
+            self._servers.append(
+                await asyncio.start_server(accept, sock=listener, backlog=1024, limit=_BUFFER_BYTES)
+            )
+
+        self._run_on_loop(start_server())
+
+    def set_isolated_nodes(self, node_names: Collection[str]) -> None:
+        """Cut each of `node_names` off from every other node, and heal all other paths."""
+        self._isolated_names = frozenset(node_names)
+        self._loop.call_soon_threadsafe(self._changed.notify)
+
+    def cut_route(self, first_name: str, second_name: str) -> None:
+        self._cut_routes.add(frozenset((first_name, second_name)))
+
+    def close(self) -> None:
+        async def cancel_connections() -> None:
+            for server in self._servers:
+                server.close()
+            for task in self._connection_tasks:
+                task.cancel()
+            await asyncio.gather(*self._connection_tasks, return_exceptions=True)
+
+        self._run_on_loop(cancel_connections())
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+        self._loop.close()
+
+    def _run_on_loop(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
+
+    def _is_open(self, route: Route) -> bool:
+        if route in self._cut_routes:
+            return False
+        if None in route:
+            return not self._isolated_names
+        return len(route) == 1 or route.isdisjoint(self._isolated_names)
+
+    def _accept_connection(
+        self, name: str, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        task = asyncio.create_task(self._serve_connection(name, port, reader, writer))
+        self._connection_tasks.add(task)
+        task.add_done_callback(self._connection_tasks.discard)
+
+    async def _serve_connection(
+        self, name: str, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            addresses = map(writer.get_extra_info, ("peername", "sockname"))
+            route = frozenset((name, await self._owners.find_owner(*addresses)))
+            early_data = b""
+            while not self._is_open(route):
+                with contextlib.suppress(TimeoutError):
+                    data = await asyncio.wait_for(reader.read(_BUFFER_BYTES), _POLL_SECONDS)
+                    if not data:
+                        return  # The client gave up, as it would after unanswered SYNs.
+                    early_data += data
+            node_reader, node_writer = await asyncio.open_connection(
+                LOOPBACK_HOST, port, limit=_BUFFER_BYTES
+            )
+            with contextlib.closing(node_writer):
+                node_writer.write(early_data)
+                await asyncio.gather(
+                    self._copy_stream(route, reader, node_writer),
+                    self._copy_stream(route, node_reader, writer),
+                )
+
+    async def _copy_stream(
+        self, route: Route, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        async def wait_for_route() -> None:
+            while not self._is_open(route):
+                await self._changed.wait()
+
+        try:
+            while True:
+                data = await reader.read(_BUFFER_BYTES)
+                await wait_for_route()
+                if writer.is_closing():
+                    return
+                if not data:
+                    writer.write_eof()
+                    return
+                writer.write(data)
+                await writer.drain()
+        except OSError:
+            await wait_for_route()
+            writer.close()

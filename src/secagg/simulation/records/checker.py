@@ -1,0 +1,220 @@
+"""Checks of the promises P1 to P6 over a recorded history. Each violation is one line of text."""
+
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from secagg.protocol.operations import AbortReason
+from secagg.simulation.records import history as events
+from secagg.simulation.records.history import History
+
+ACCURACY_FLOOR = 1e-4
+RECOVERY_SECONDS = 10.0
+"""Time after the end of a fault in which its replicas may not be able to vote yet."""
+_ABORTS_INDEPENDENT_OF_FAULTS = (AbortReason.RETRY_RULE, AbortReason.UPDATE_SCALE_CHANGED)
+
+Interval = tuple[float, float]
+
+
+@dataclass(frozen=True)
+class Limits:
+    replica_count: int
+    min_survivors: int
+    max_attempt_seconds: float
+
+    @property
+    def majority_size(self) -> int:
+        return self.replica_count // 2 + 1
+
+
+def check_history(history: History, limits: Limits) -> list[str]:
+    checks = (
+        ("P1", _check_chain(history)),
+        ("P1", _check_durability(history, limits)),
+        ("P2", _check_averages(history)),
+        ("P3", _check_shares(history)),
+        ("P4", _check_outcomes(history, limits)),
+        ("P5", _check_read_order(history)),
+        ("P6", _check_fault_tolerance(history, limits)),
+        ("run", (event.message for event in history.list_events(events.RunFailed))),
+    )
+    return list(dict.fromkeys(f"{name}: {text}" for name, texts in checks for text in texts))
+
+
+def _check_chain(history: History) -> Iterator[str]:
+    digests: dict[int, set[bytes]] = defaultdict(set)
+    for read in history.list_events(events.VersionRead):
+        digests[read.version].add(read.manifest_digest)
+    for seen in history.list_events(events.ManifestSeen):
+        digests[seen.manifest.version].add(seen.manifest_digest)
+    published = [record.version for record in history.list_records() if record.version]
+    highest_version = max([0, *digests, *published])
+    for chain in history.list_events(events.ChainListed):
+        for version, digest in enumerate(chain.manifest_digests):
+            digests[version].add(digest)
+        if len(chain.manifest_digests) <= highest_version:
+            yield f"version {highest_version} was published and later disappeared"
+    for version in range(1, highest_version + 1):
+        if version not in digests and version not in published:
+            yield f"version gap: version {version} is missing below version {highest_version}"
+        if len(digests.get(version, ())) > 1 or published.count(version) > 1:
+            yield f"version {version} changed after it was published"
+    for version, manifest in history.get_manifests().items():
+        if version - 1 in digests and manifest.previous_digest not in digests[version - 1]:
+            yield f"version {version} does not link to version {version - 1}"
+    for lost in history.list_events(events.BlobLost):
+        yield f"no replica holds blob {lost.digest.hex()} of version {lost.version}"
+
+
+def _check_durability(history: History, limits: Limits) -> Iterator[str]:
+    holders: dict[tuple[int, bytes], set[str]] = defaultdict(set)
+    observed_attempts = set()
+    for event in history.events:
+        if isinstance(event, events.PublicationObserved):
+            observed_attempts.add(event.attempt)
+        elif isinstance(event, events.BlobsListed) and event.attempt not in observed_attempts:
+            for digest in event.digests:
+                holders[event.attempt, digest].add(event.replica)
+    for version, manifest in history.get_manifests().items():
+        for blob in manifest.blobs:
+            replicas = holders[blob.attempt, blob.digest]
+            if blob.attempt in observed_attempts and len(replicas) < limits.majority_size:
+                yield (
+                    f"version {version} was published when blob {blob.digest.hex()} was on "
+                    f"replicas={sorted(replicas)}, expected at least {limits.majority_size}"
+                )
+
+
+def _check_averages(history: History) -> Iterator[str]:
+    manifests = history.get_manifests()
+    uploads = {(event.run, event.site) for event in history.list_events(events.UploadStarted)}
+    for audit in history.list_events(events.VersionAudited):
+        if absent := [site for site in audit.survivors if (audit.run, site) not in uploads]:
+            yield f"version {audit.version} lists sites={absent}, which never uploaded"
+        if len(set(audit.survivors)) != manifests[audit.version].survivor_count:
+            yield (
+                f"version {audit.version} counts {manifests[audit.version].survivor_count} sites, "
+                f"but lists {len(set(audit.survivors))} distinct survivors"
+            )
+    for accuracy in history.list_events(events.AccuracyMeasured):
+        error_bound = manifests[accuracy.version].error_bound
+        if not accuracy.max_excess_error <= error_bound:
+            yield (
+                f"version {accuracy.version} differs from the average of its survivors by "
+                f"{accuracy.max_abs_error:.3g}, expected at most error_bound={error_bound:.3g}"
+            )
+    yield from _check_accuracy_floor(history)
+    for record in history.list_records():
+        if record.abort_reason is AbortReason.CHECKSUM_MISMATCH:
+            yield f"attempt {record.attempt} summed honest uploads to a wrong checksum"
+
+
+def _check_accuracy_floor(history: History) -> Iterator[str]:
+    """The floor is promised only for the default modulus."""
+    versions = {record.version for record in history.list_records() if record.modulus_bits == 32}
+    for accuracy in history.list_events(events.AccuracyMeasured):
+        if accuracy.version in versions and not accuracy.max_relative_error <= ACCURACY_FLOOR:
+            yield (
+                f"version {accuracy.version} has max_relative_error="
+                f"{accuracy.max_relative_error:.3g}, expected at most {ACCURACY_FLOOR}"
+            )
+
+
+def _check_shares(history: History) -> Iterator[str]:
+    self_mask_bits: dict[bytes, int] = defaultdict(int)
+    mask_key_bits: dict[bytes, int] = defaultdict(int)
+    for reveal in history.list_events(events.SharesRevealed):
+        survivors = int.from_bytes(reveal.survivors, "little")
+        self_mask_bits[reveal.run] |= survivors
+        mask_key_bits[reveal.run] |= int.from_bytes(reveal.participants, "little") & ~survivors
+    for run, bits in self_mask_bits.items():
+        if exposed := bits & mask_key_bits[run]:
+            positions = [index for index in range(exposed.bit_length()) if exposed >> index & 1]
+            yield f"both share kinds of positions={positions} were revealed in run {run.hex()}"
+    digests: dict[tuple[bytes, int], bytes] = {}
+    for upload in history.list_events(events.UploadReceived):
+        first_digest = digests.setdefault((upload.run, upload.site), upload.upload_digest)
+        if first_digest != upload.upload_digest:
+            yield f"site {upload.site} sent two vectors under the masks of run {upload.run.hex()}"
+
+
+def _check_outcomes(history: History, limits: Limits) -> Iterator[str]:
+    audits = {audit.attempt: audit for audit in history.list_events(events.VersionAudited)}
+    for audit in audits.values():
+        if len(audit.survivors) < limits.min_survivors:
+            yield (
+                f"version {audit.version} has survivor_count={len(audit.survivors)}, "
+                f"expected at least min_survivors={limits.min_survivors}"
+            )
+    fault_intervals = _list_fault_intervals(history, 1, RECOVERY_SECONDS)
+    for record in history.list_records():
+        if record.version is None and record.attempt in audits:
+            yield f"attempt {record.attempt} aborted, but its version was published"
+        seconds = record.ended_at - record.opened_at
+        is_disturbed = _overlaps_any((record.opened_at, record.ended_at), fault_intervals)
+        if seconds > limits.max_attempt_seconds and (record.version or not is_disturbed):
+            yield f"attempt {record.attempt} ended after {seconds:.1f} s, past its deadline"
+    read_times = history.get_first_read_times()
+    for start, stop in _list_fault_intervals(history, limits.majority_size, 0.0):
+        for version, manifest in history.get_manifests().items():
+            if start < manifest.published_at and read_times.get(version, math.inf) < stop:
+                yield f"version {version} was published without a majority of replicas"
+
+
+def _check_read_order(history: History) -> Iterator[str]:
+    highest_versions: dict[int, int] = {}
+    for read in history.list_events(events.VersionRead):
+        highest = highest_versions.get(read.site, 0)
+        if read.version < highest:
+            yield f"site {read.site} read version {read.version} after version {highest}"
+        highest_versions[read.site] = max(highest, read.version)
+
+
+def _check_fault_tolerance(history: History, limits: Limits) -> Iterator[str]:
+    audits = {audit.run: audit for audit in history.list_events(events.VersionAudited)}
+    survivor_sets = {run: set(audit.survivors) for run, audit in audits.items()}
+    for upload in history.list_events(events.UploadCommitted):
+        if upload.run in audits and upload.site not in survivor_sets[upload.run]:
+            version = audits[upload.run].version
+            yield f"version {version} lost the committed upload of site {upload.site}"
+    plans = history.list_events(events.AttemptPlanned)
+    infeasible_attempts = {plan.attempt for plan in plans if not plan.is_feasible}
+    fault_intervals = _list_fault_intervals(history, 1, 0.0)
+    outages = _list_fault_intervals(history, limits.majority_size, RECOVERY_SECONDS)
+    for record in history.list_records():
+        interval = (record.opened_at, record.ended_at)
+        if (
+            record.abort_reason not in (None, *_ABORTS_INDEPENDENT_OF_FAULTS)
+            and record.attempt not in infeasible_attempts
+            and _overlaps_any(interval, fault_intervals)
+            and not _overlaps_any(interval, outages)
+        ):
+            yield (
+                f"attempt {record.attempt} aborted with {record.abort_reason} "
+                "although only a minority of replicas had failed"
+            )
+
+
+def _list_fault_intervals(
+    history: History, min_replica_count: int, recovery_seconds: float
+) -> list[Interval]:
+    """Return the maximal intervals in which at least `min_replica_count` replicas were faulty."""
+    end_times = {event.fault_index: event.time for event in history.list_events(events.FaultEnded)}
+    faults = [
+        (fault.time, end_times.get(fault.fault_index, math.inf) + recovery_seconds, fault.replicas)
+        for fault in history.list_events(events.FaultInjected)
+    ]
+    times = sorted({moment for start, stop, _ in faults for moment in (start, stop)})
+    intervals: list[Interval] = []
+    for moment, next_moment in itertools.pairwise(times):
+        faulty = {name for start, stop, names in faults if start <= moment < stop for name in names}
+        if len(faulty) >= min_replica_count:
+            is_continuation = bool(intervals) and intervals[-1][1] == moment
+            intervals.append((intervals.pop()[0] if is_continuation else moment, next_moment))
+    return intervals
+
+
+def _overlaps_any(interval: Interval, others: list[Interval]) -> bool:
+    return any(start <= interval[1] and interval[0] <= stop for start, stop in others)

@@ -1,0 +1,197 @@
+"""The recorded history of a simulation: what sites sent and read, and what replicas stored.
+
+Times are Unix seconds of one machine. `site` is a roster index and `run` a descriptor digest.
+Events of one site are in order. No event holds a key, a share or an update.
+"""
+
+import time
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import Any, TypeVar
+
+import msgspec
+
+from secagg.protocol.manifest import Manifest
+from secagg.protocol.operations import AttemptRecord
+from secagg.simulation.workload.scenario import FaultPhase
+
+
+class Event(msgspec.Struct, frozen=True, tag=True, kw_only=True):
+    time: float = msgspec.field(default_factory=time.time)
+
+
+class RunStarted(Event, frozen=True):
+    """The first site of a process received this descriptor."""
+
+    descriptor: bytes
+
+
+class PhaseStarted(Event, frozen=True):
+    attempt: int
+    phase: FaultPhase
+
+
+class SiteVanished(Event, frozen=True):
+    attempt: int
+    site: int
+
+
+class UploadStarted(Event, frozen=True):
+    run: bytes
+    site: int
+
+
+class UploadEnding(Event, frozen=True):
+    """The site is about to send its last chunk. The commit can overtake `UploadReceived`."""
+
+    run: bytes
+    site: int
+
+
+class UploadReceived(Event, frozen=True):
+    run: bytes
+    site: int
+    upload_digest: bytes
+
+
+class UploadCommitted(Event, frozen=True):
+    run: bytes
+    site: int
+
+
+class SharesRevealed(Event, frozen=True):
+    """`site` sent self-mask shares of `survivors`, and mask key shares of other `participants`."""
+
+    run: bytes
+    site: int
+    participants: bytes
+    survivors: bytes
+
+
+class VersionRead(Event, frozen=True):
+    site: int
+    version: int
+    manifest_digest: bytes
+
+
+class ManifestSeen(Event, frozen=True):
+    manifest_digest: bytes
+    manifest: Manifest
+
+
+class BytesTransferred(Event, frozen=True):
+    """Payload bytes that `site` spent on `attempt`, its prefetch included."""
+
+    attempt: int
+    site: int
+    downloaded_bytes: int
+    uploaded_bytes: int
+
+
+class RunFailed(Event, frozen=True):
+    """A failure outside P1 to P6, such as a crashed process or a fault that was not injected."""
+
+    message: str
+
+
+class AttemptPlanned(Event, frozen=True):
+    """`is_feasible` says whether the dropouts and links alone allow the attempt to publish."""
+
+    attempt: int
+    sample: tuple[int, ...]
+    is_feasible: bool
+
+
+class AttemptEnded(Event, frozen=True):
+    record: AttemptRecord
+
+
+class BlobsListed(Event, frozen=True):
+    """The digests of the blobs of `attempt` on the disk of `replica`."""
+
+    attempt: int
+    replica: str
+    digests: frozenset[bytes]
+
+
+class PublicationObserved(Event, frozen=True):
+    """The first sign that `attempt` published. Later listings do not count towards P1."""
+
+    attempt: int
+
+
+class FaultInjected(Event, frozen=True):
+    fault_index: int
+    replicas: tuple[str, ...]
+    progress: float
+
+
+class FaultEnded(Event, frozen=True):
+    fault_index: int
+
+
+class ChainListed(Event, frozen=True):
+    """The manifest digests that the cluster served after the run, from version 0."""
+
+    manifest_digests: tuple[bytes, ...]
+
+
+class VersionAudited(Event, frozen=True):
+    """The certified survivor set of a published version."""
+
+    version: int
+    attempt: int
+    run: bytes
+    survivors: tuple[int, ...]
+
+
+class BlobLost(Event, frozen=True):
+    """After the run, no replica held an intact copy of a blob of `version`."""
+
+    version: int
+    digest: bytes
+
+
+class AccuracyMeasured(Event, frozen=True):
+    version: int
+    max_abs_error: float
+    max_excess_error: float
+    """The largest error beyond one unit in the last place of its tensor's largest value."""
+    max_relative_error: float
+
+
+class UsageSampled(Event, frozen=True):
+    coordinator_cpu_seconds: float
+    coordinator_rss_bytes: int
+    site_cpu_seconds: float
+    coordinator_anonymous_bytes: int
+
+
+EventT = TypeVar("EventT", bound=Event)
+
+
+class History:
+    def __init__(self, events: Iterable[Event] = ()) -> None:
+        self.events: list[Event] = []
+        self._events_by_type: dict[type[Event], list[Any]] = defaultdict(list)
+        for event in events:
+            self.append_event(event)
+
+    def append_event(self, event: Event) -> None:
+        self.events.append(event)
+        self._events_by_type[type(event)].append(event)
+
+    def list_events(self, event_type: type[EventT]) -> list[EventT]:
+        return self._events_by_type[event_type]
+
+    def list_records(self) -> list[AttemptRecord]:
+        return [event.record for event in self.list_events(AttemptEnded)]
+
+    def get_manifests(self) -> dict[int, Manifest]:
+        return {event.manifest.version: event.manifest for event in self.list_events(ManifestSeen)}
+
+    def get_first_read_times(self) -> dict[int, float]:
+        times: dict[int, float] = {}
+        for read in self.list_events(VersionRead):
+            times[read.version] = min(read.time, times.get(read.version, read.time))
+        return times

@@ -1,0 +1,1 @@
+"""Many sites in one process, and their shaped links."""

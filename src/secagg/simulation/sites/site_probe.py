@@ -1,0 +1,208 @@
+"""The observer of a simulated site: it records history, waits at faults and applies dropouts."""
+
+import asyncio
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from secagg.concurrency import wait_until_cancelled
+from secagg.protocol import messages
+from secagg.protocol.manifest import Manifest, Statement
+from secagg.simulation.records import history as events
+from secagg.simulation.records.channel import Progress
+from secagg.simulation.sites.site_sockets import SiteSockets
+from secagg.simulation.workload.scenario import Dropout, DropoutPhase, FaultPhase, Link
+from secagg.site.observer import SiteObserver
+from secagg.transport.client import CHUNK_BYTES
+
+_PERMITS_PER_UPLOAD = 100
+_PHASE_BY_REQUEST: dict[type, FaultPhase] = {
+    messages.KeysRequest: "keys",
+    messages.SharesRequest: "shares",
+    messages.UploadRequest: "upload",
+    messages.ConfirmRequest: "confirm",
+    messages.RevealRequest: "reveal",
+}
+_PHASE_BY_ANSWER: dict[type, FaultPhase] = {
+    messages.KeysAnswer: "keys",
+    messages.SharesAnswer: "shares",
+    messages.Confirmation: "confirm",
+    messages.RevealAnswer: "reveal",
+}
+
+
+@dataclass
+class RunPlan:
+    """A calibration run has no dropouts and no armed phases."""
+
+    run: bytes
+    attempt: int
+    base_version: int
+    is_main: bool
+    committee: frozenset[int] = frozenset()
+    pending_dropouts: dict[int, Dropout] = field(default_factory=dict)
+    armed_phases: set[FaultPhase] = field(default_factory=set)
+    started_phases: set[FaultPhase] = field(default_factory=set)
+
+
+class Host(Protocol):
+    ended_attempt: int
+
+    def get_plan(self, descriptor: bytes) -> RunPlan: ...
+    def record_event(self, event: events.Event | Progress) -> None: ...
+    def record_connection(self, site: int) -> None: ...
+    def record_manifest(self, manifest: Manifest, manifest_digest: bytes) -> None: ...
+    async def request_permit(self, progress: Progress) -> None: ...
+
+
+class SiteProbe(SiteObserver):
+    """Observes one agent. A site that returns gets a new agent and a new probe."""
+
+    def __init__(self, host: Host, site: int, link: Link | None) -> None:
+        self._host, self._site = host, site
+        self.sockets = SiteSockets(link)
+        self.vanished: asyncio.Future[tuple[int, Dropout]] = asyncio.Future()
+        self._plan: RunPlan | None = None
+        self._statement: Statement | None = None
+        self._upload_state = messages.UploadState.PENDING
+        self._upload_size = self._upload_offset = 0
+        self._permitted_range = range(0)
+        self._charged_attempt: int | None = None
+        self._downloaded_bytes = self._uploaded_bytes = 0
+
+    def on_connected(self, node_name: str) -> None:
+        self._host.record_connection(self._site)
+
+    def on_received(self, message: messages.NodeMessage) -> None:
+        if self.vanished.done():
+            return
+        if isinstance(message, messages.KeysRequest):
+            self._enter_run(self._host.get_plan(message.descriptor))
+        elif isinstance(message, messages.Status):
+            self._observe_status(message)
+        plan, phase = self._plan, _PHASE_BY_REQUEST.get(type(message))
+        if not (plan and phase and getattr(message, "run", plan.run) == plan.run):
+            return
+        if plan.is_main and phase not in plan.started_phases:
+            plan.started_phases.add(phase)
+            self._host.record_event(events.PhaseStarted(plan.attempt, phase))
+        if isinstance(message, messages.RevealRequest):
+            self._statement = message.statement
+            self._vanish_at("before_reveal")
+
+    async def before_send(self, message: messages.SiteMessage) -> None:
+        phase = _PHASE_BY_ANSWER.get(type(message)) if self._is_current(message.run) else None
+        if phase in ("keys", "shares"):
+            self._vanish_at("before_keys" if phase == "keys" else "before_shares")
+        await self._block_if_vanished()
+        if phase and (progress := self._create_progress(phase, size=1, done=0, requested=1)):
+            await self._host.request_permit(progress)
+
+    def on_sent(self, message: messages.SiteMessage) -> None:
+        if not self._is_current(message.run):
+            return
+        if phase := _PHASE_BY_ANSWER.get(type(message)):
+            self._report_progress(phase, size=1, done=1)
+        if isinstance(message, messages.Withdrawal):
+            self._report_progress("upload", size=self._upload_offset, done=self._upload_offset)
+        if isinstance(message, messages.RevealAnswer) and (statement := self._statement):
+            self._host.record_event(
+                events.SharesRevealed(
+                    message.run, self._site, statement.participants, statement.survivors
+                )
+            )
+
+    async def before_upload_chunk(self, run: bytes, offset: int, size: int) -> None:
+        if not self._is_current(run):
+            return
+        self._vanish_at("before_upload")
+        if offset >= size // 2 or offset >= max(1, size - CHUNK_BYTES):  # At most the last chunk.
+            self._vanish_at("mid_upload")
+        await self._block_if_vanished()
+        if not self._upload_size:
+            self._host.record_event(events.UploadStarted(run, self._site))
+        if offset + CHUNK_BYTES >= size:
+            self._host.record_event(events.UploadEnding(run, self._site))
+        self._upload_size, self._upload_offset = size, offset
+        if offset not in self._permitted_range:
+            stop = min(offset + max(CHUNK_BYTES, size // _PERMITS_PER_UPLOAD), size)
+            self._permitted_range = range(offset, stop)
+            if progress := self._create_progress("upload", size=size, done=offset, requested=stop):
+                await self._host.request_permit(progress)
+
+    def on_upload_received(self, run: bytes, upload_digest: bytes, node_name: str) -> None:
+        self._host.record_event(events.UploadReceived(run, self._site, upload_digest))
+        if self._is_current(run):
+            self._upload_offset = self._upload_size
+            self._report_progress("upload", size=self._upload_size, done=self._upload_size)
+
+    def on_transferred(self, *, downloaded_bytes: int = 0, uploaded_bytes: int = 0) -> None:
+        self._downloaded_bytes += downloaded_bytes
+        self._uploaded_bytes += uploaded_bytes
+
+    def on_version_verified(self, manifest: Manifest, manifest_digest: bytes) -> None:
+        self._host.record_event(events.VersionRead(self._site, manifest.version, manifest_digest))
+        self._host.record_manifest(manifest, manifest_digest)
+
+    def flush_transfers(self) -> None:
+        """Charge the counted bytes to their attempt. Later bytes count towards the next one."""
+        if self._charged_attempt is not None:
+            counts = (self._downloaded_bytes, self._uploaded_bytes)
+            self._host.record_event(
+                events.BytesTransferred(self._charged_attempt, self._site, *counts)
+            )
+            self._charged_attempt, self._downloaded_bytes, self._uploaded_bytes = None, 0, 0
+
+    def _is_current(self, run: bytes | None) -> bool:
+        return self._plan is not None and self._plan.run == run
+
+    def _enter_run(self, plan: RunPlan) -> None:
+        if self._charged_attempt != plan.attempt:
+            self.flush_transfers()
+        self._charged_attempt = plan.attempt
+        if plan is not self._plan:
+            self._plan, self._statement = plan, None
+            self._upload_state = messages.UploadState.PENDING
+            self._upload_size = self._upload_offset = 0
+            self._permitted_range = range(0)
+
+    def _observe_status(self, status: messages.Status) -> None:
+        plan = self._plan
+        if plan and status.head_version > plan.base_version:
+            self.flush_transfers()
+        if self._charged_attempt is None and status.run is None and not status.is_in_next_sample:
+            self._downloaded_bytes = self._uploaded_bytes = 0
+        if not plan or status.run != plan.run or status.upload_state == self._upload_state:
+            return
+        self._upload_state = status.upload_state
+        if status.upload_state is messages.UploadState.CLOSED:
+            self._report_progress("upload", size=self._upload_offset, done=self._upload_offset)
+        elif status.upload_state is messages.UploadState.COMMITTED:
+            self._host.record_event(events.UploadCommitted(plan.run, self._site))
+            self._report_progress("upload", size=self._upload_size, done=self._upload_size)
+            self._vanish_at("after_upload")
+            if self._site not in plan.committee:  # It gets no further request.
+                self._vanish_at("before_reveal")
+
+    def _create_progress(
+        self, phase: FaultPhase, *, size: int, done: int, requested: int = 0
+    ) -> Progress | None:
+        if self._plan is None or phase not in self._plan.armed_phases:
+            return None
+        return Progress(self._plan.attempt, phase, self._site, size, done, requested)
+
+    def _report_progress(self, phase: FaultPhase, *, size: int, done: int) -> None:
+        if progress := self._create_progress(phase, size=size, done=done):
+            self._host.record_event(progress)
+
+    def _vanish_at(self, phase: DropoutPhase) -> None:
+        plan = self._plan
+        dropout = plan.pending_dropouts.get(self._site) if plan else None
+        if plan and dropout and dropout.phase == phase and plan.attempt > self._host.ended_attempt:
+            del plan.pending_dropouts[self._site]
+            self.sockets.drop_connections(is_silent=dropout.mode == "silent")
+            self._host.record_event(events.SiteVanished(plan.attempt, self._site))
+            self.vanished.set_result((plan.attempt, dropout))
+
+    async def _block_if_vanished(self) -> None:
+        if self.vanished.done():
+            await wait_until_cancelled()  # The host cancels the agent.

@@ -1,0 +1,69 @@
+"""Tracking of a simulated site's sockets, so that it can vanish without sending a goodbye."""
+
+import asyncio
+import contextlib
+import socket
+import weakref
+from typing import Any
+
+import uvloop
+
+from secagg.simulation.sites.shaping_proxy import limit_send_buffer
+from secagg.simulation.workload.scenario import Link
+
+_MAX_DISCARDED_BYTES = 2**16
+
+
+class _TrackedSocket(socket.socket):
+    transport: asyncio.Transport | None = None
+
+
+class TrackingLoop(uvloop.Loop):
+    """Associates each tracked socket with its transport."""
+
+    async def create_connection(self, *arguments: Any, **options: Any) -> Any:
+        connection: Any = await super().create_connection(*arguments, **options)
+        if isinstance(endpoint := options.get("sock"), _TrackedSocket):
+            endpoint.transport = connection[0]
+        return connection
+
+
+def _send_fin(endpoint: socket.socket) -> None:
+    """Unread bytes would turn the FIN into a reset. A site with its own process has read them."""
+    with contextlib.suppress(OSError):
+        endpoint.shutdown(socket.SHUT_WR)
+        endpoint.recv(_MAX_DISCARDED_BYTES, socket.MSG_DONTWAIT)
+
+
+class SiteSockets:
+    """The sockets of one site process lifetime. Requires a `TrackingLoop`."""
+
+    def __init__(self, link: Link | None = None) -> None:
+        self._link = link
+        self._sockets: weakref.WeakSet[_TrackedSocket] = weakref.WeakSet()
+        self._duplicates: list[socket.socket] = []
+        self.is_disconnected = False
+
+    def create_socket(self, address_info: Any) -> socket.socket:
+        if self.is_disconnected:
+            raise ConnectionAbortedError("the simulated site has vanished")
+        endpoint = _TrackedSocket(*address_info[:3])
+        if self._link:
+            limit_send_buffer(endpoint, self._link)
+        self._sockets.add(endpoint)
+        return endpoint
+
+    def drop_connections(self, *, is_silent: bool) -> None:
+        """Abort every transport. If `is_silent`, a duplicate descriptor suppresses the FIN."""
+        self.is_disconnected = True
+        for endpoint in list(self._sockets):
+            if is_silent and endpoint.fileno() >= 0:
+                self._duplicates.append(endpoint.dup())
+            elif endpoint.transport:
+                _send_fin(endpoint)
+            if endpoint.transport:
+                endpoint.transport.abort()
+
+    def close_duplicates(self) -> None:
+        while self._duplicates:
+            self._duplicates.pop().close()

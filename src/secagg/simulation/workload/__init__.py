@@ -1,0 +1,1 @@
+"""A scenario, its sites and their updates."""

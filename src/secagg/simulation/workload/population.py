@@ -1,0 +1,134 @@
+"""Seeded draws: the organization, sample count and link of each site, and each attempt's dropouts.
+
+Every process derives the same values from the scenario. A site's index is its roster index.
+"""
+
+from collections.abc import Sequence
+from enum import IntEnum
+
+import numpy as np
+from numpy.typing import NDArray
+
+from secagg.simulation.workload.scenario import Dropout, RecordsTable, Scenario, round_to_count
+
+_ZIPF_EXPONENT = 0.6
+_PARETO_SHAPE = 1.1
+
+
+class Stream(IntEnum):
+    """Independent random streams, so that a change to one table leaves the other draws intact."""
+
+    ORGANIZATIONS = 1
+    RECORDS = 2
+    LINKS = 3
+    DROPOUTS = 4
+    RESETS = 5
+    MODEL = 6
+    POOL = 7
+    COMMON_UPDATE = 8
+    SITE_UPDATE = 9
+    FAULT_TARGETS = 10
+    UPDATE_SCALES = 11
+
+
+def create_generator(seed: int, stream: Stream, *keys: int) -> np.random.Generator:
+    return np.random.default_rng([seed, stream, *keys])
+
+
+def apportion_total(total: int, weights: NDArray[np.float64]) -> NDArray[np.int64]:
+    """Split `total` in proportion to `weights` by the largest remainder method."""
+    quotas = total * weights / weights.sum()
+    counts: NDArray[np.int64] = np.floor(quotas).astype(np.int64)
+    counts[np.argsort(counts - quotas, kind="stable")[: total - counts.sum()]] += 1
+    return counts
+
+
+def format_site_id(site_index: int) -> str:
+    return f"site-{site_index:06d}"
+
+
+class Population:
+    def __init__(self, scenario: Scenario) -> None:
+        self._scenario = scenario
+        seed, site_count = scenario.seed, scenario.federation.sites
+        self.organizations = _assign_groups(
+            create_generator(seed, Stream.ORGANIZATIONS),
+            _compute_zipf_sizes(site_count, scenario.federation.organizations or site_count),
+        )
+        self.sample_counts = _draw_sample_counts(
+            create_generator(seed, Stream.RECORDS), scenario.records, site_count
+        )
+        fractions = np.array([link.fraction for link in scenario.links] or [1.0])
+        self.link_indexes = _assign_groups(
+            create_generator(seed, Stream.LINKS), apportion_total(site_count, fractions)
+        )
+
+    def get_train_seconds(self, site_index: int) -> float:
+        """Interpolate `train_seconds` linearly between the smallest and the largest count."""
+        records = self._scenario.records
+        bounds = (records.lower_bound, records.max)
+        count = self.sample_counts[site_index]
+        return float(np.interp(count, bounds, self._scenario.timing.train_seconds))
+
+    def compute_min_round_seconds(self, site_index: int, down_bytes: int, up_bytes: int) -> float:
+        """Return the time that the site needs to download, train and upload."""
+        seconds = self.get_train_seconds(site_index)
+        if self._scenario.links:
+            link = self._scenario.links[self.link_indexes[site_index]]
+            seconds += 8e-6 * (down_bytes / link.down_mbps + up_bytes / link.up_mbps)
+        return seconds
+
+    def draw_dropouts(self, attempt: int, sample: Sequence[int]) -> dict[int, Dropout]:
+        """Return the dropout of each vanishing site. Earlier table entries choose first."""
+        generator = create_generator(self._scenario.seed, Stream.DROPOUTS, attempt)
+        remaining = np.sort(np.array(sample))
+        dropouts: dict[int, Dropout] = {}
+        for dropout in self._scenario.dropouts:
+            if dropout.applies_to(attempt):
+                candidates = generator.permutation(remaining)
+                priorities = self._get_priorities(dropout, generator)[candidates]
+                candidates = candidates[np.argsort(priorities, kind="stable")]
+                count = round_to_count(dropout.fraction, len(sample))
+                dropouts.update(dict.fromkeys(candidates[:count].tolist(), dropout))
+                remaining = np.sort(candidates[count:])
+        return dropouts
+
+    def _get_priorities(
+        self, dropout: Dropout, generator: np.random.Generator
+    ) -> NDArray[np.float64] | NDArray[np.int64]:
+        """Return a sort key for each site; sites with the lowest keys vanish."""
+        if dropout.select == "largest":
+            return -self.sample_counts
+        if dropout.select == "organization":
+            return generator.permutation(int(self.organizations.max()) + 1)[self.organizations]
+        if dropout.select == "slowest" and self._scenario.links:
+            times = [1 / link.down_mbps + 1 / link.up_mbps for link in self._scenario.links]
+            return -np.array(times)[self.link_indexes]
+        return np.zeros(len(self.sample_counts))
+
+
+def _compute_zipf_sizes(site_count: int, organization_count: int) -> NDArray[np.int64]:
+    """Organizations whose quota is below one site get one; the others share the rest."""
+    weights = np.arange(1.0, organization_count + 1) ** -_ZIPF_EXPONENT
+    shared_totals = site_count - organization_count + np.arange(1, organization_count + 1)
+    head_count = np.count_nonzero(shared_totals * weights >= np.cumsum(weights))
+    sizes = np.ones(organization_count, dtype=np.int64)
+    sizes[:head_count] = apportion_total(shared_totals[head_count - 1], weights[:head_count])
+    return sizes
+
+
+def _assign_groups(generator: np.random.Generator, sizes: NDArray[np.int64]) -> NDArray[np.int64]:
+    return generator.permutation(np.repeat(np.arange(len(sizes)), sizes))
+
+
+def _draw_sample_counts(
+    generator: np.random.Generator, records: RecordsTable, site_count: int
+) -> NDArray[np.int64]:
+    if records.distribution == "constant":
+        return np.full(site_count, records.max)
+    uniform, ratio = generator.random(site_count), records.max / records.lower_bound
+    if records.distribution == "loguniform":
+        factors = ratio**uniform
+    else:
+        factors = (1 - uniform * (1 - ratio**-_PARETO_SHAPE)) ** (-1 / _PARETO_SHAPE)
+    return np.rint(records.lower_bound * factors).astype(np.int64)

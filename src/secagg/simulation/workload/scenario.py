@@ -1,0 +1,235 @@
+"""The schema, defaults and validation of a scenario file. docs/simulation.md lists the keys."""
+
+import math
+import tomllib
+from collections import Counter
+from pathlib import Path
+from typing import Annotated, Any, Literal, get_args
+
+import msgspec
+
+from secagg.administration.policy import MAX_DEFAULT_SAMPLE_SIZE
+from secagg.administration.settings import parse_settings
+from secagg.errors import ConfigurationError
+from secagg.protocol.vector.model import MAX_TENSOR_COUNT
+from secagg.protocol.vector.update import MAX_SAMPLE_COUNT
+
+PositiveInt = Annotated[int, msgspec.Meta(ge=1)]
+Positive = Annotated[float, msgspec.Meta(gt=0, le=1e12)]
+NonNegative = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
+Fraction = Annotated[float, msgspec.Meta(ge=0, le=1)]
+RecordCount = Annotated[int, msgspec.Meta(ge=1, le=MAX_SAMPLE_COUNT)]
+
+DropoutPhase = Literal[
+    "before_keys", "before_shares", "before_upload", "mid_upload", "after_upload", "before_reveal"
+]
+FaultPhase = Literal["keys", "shares", "upload", "confirm", "reveal", "publish"]
+DROPOUT_PHASES: tuple[DropoutPhase, ...] = get_args(DropoutPhase)
+FAULT_PHASES: tuple[FaultPhase, ...] = get_args(FaultPhase)
+
+
+class _Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class FederationTable(_Table, frozen=True):
+    sites: Annotated[int, msgspec.Meta(ge=3)]
+    organizations: PositiveInt | None = None
+    sample_size: PositiveInt | None = None
+    min_survivors: PositiveInt | None = None
+    replicas: Literal[1, 3, 5] = 3
+
+
+class ModelTable(_Table, frozen=True):
+    parameters: PositiveInt
+    tensors: Annotated[int, msgspec.Meta(ge=1, le=MAX_TENSOR_COUNT)] | None = None
+    update_scale: tuple[Positive, Positive] | None = None
+    scale_by_version: tuple[NonNegative, ...] = ()
+    source: Literal["synthetic", "forecaster"] = "synthetic"
+
+    @property
+    def scale_range(self) -> tuple[float, float]:
+        return self.update_scale or (1e-4, 1e-1)
+
+    def get_multiplier(self, base_version: int) -> float:
+        is_listed = base_version < len(self.scale_by_version)
+        return self.scale_by_version[base_version] if is_listed else 1.0
+
+
+class RecordsTable(_Table, frozen=True):
+    distribution: Literal["loguniform", "pareto", "constant"] = "loguniform"
+    min: RecordCount | None = None
+    max: RecordCount = 1_000_000
+
+    @property
+    def lower_bound(self) -> int:
+        return self.min or min(2_000, self.max)
+
+
+class TimingTable(_Table, frozen=True):
+    round_seconds: Positive | None = None
+    train_seconds: tuple[NonNegative, NonNegative] = (0.0, 0.0)
+    back_to_back: bool | None = None
+
+
+class Link(_Table, frozen=True):
+    fraction: Fraction
+    down_mbps: Positive
+    up_mbps: Positive
+    rtt_ms: NonNegative = 0.0
+    reset_seconds: Positive | None = None
+
+
+class Dropout(_Table, frozen=True):
+    phase: DropoutPhase
+    fraction: Fraction
+    select: Literal["random", "organization", "largest", "slowest"] = "random"
+    mode: Literal["silent", "close", "restart"] = "silent"
+    attempts: tuple[PositiveInt, ...] | None = None
+
+    def applies_to(self, attempt: int) -> bool:
+        return self.attempts is None or attempt in self.attempts
+
+
+class Fault(_Table, frozen=True):
+    attempt: PositiveInt
+    phase: FaultPhase
+    action: Literal["kill", "pause", "partition", "wipe", "rollback"]
+    target: Literal["leader", "follower", "majority", "all"]
+    progress: Fraction = 0.5
+    duration_seconds: NonNegative | None = None
+
+    @property
+    def loses_data(self) -> bool:
+        return self.action in ("wipe", "rollback")
+
+
+class Scenario(_Table, frozen=True):
+    versions: PositiveInt
+    federation: FederationTable
+    model: ModelTable
+    seed: Annotated[int, msgspec.Meta(ge=0)] = 1
+    max_attempts: PositiveInt | None = None
+    settings: dict[str, Any] = {}
+    records: RecordsTable = RecordsTable()
+    timing: TimingTable = TimingTable()
+    links: tuple[Link, ...] = ()
+    dropouts: tuple[Dropout, ...] = ()
+    faults: tuple[Fault, ...] = ()
+
+    @property
+    def attempt_limit(self) -> int:
+        return self.max_attempts or 2 * self.versions + 2
+
+    @property
+    def majority_size(self) -> int:
+        return self.federation.replicas // 2 + 1
+
+    def merge_settings(self) -> dict[str, Any]:
+        """Return the `secagg init --set` values: `[settings]` and the keys of other tables."""
+        parsed = parse_settings(self.settings)
+        merged = {key: value for key, value in parsed.items() if value is not None}
+        for source, key, value in (
+            ("federation.sample_size", "sample_size", self.federation.sample_size),
+            ("federation.min_survivors", "min_survivors", self.federation.min_survivors),
+            ("timing.round_seconds", "round_seconds", self.timing.round_seconds),
+            ("timing.back_to_back", "back_to_back", self.timing.back_to_back),
+        ):
+            if value is not None and merged.setdefault(key, value) != value:
+                raise ConfigurationError(
+                    f"settings.{key}={merged[key]} contradicts {source}={value}"
+                )
+        merged.setdefault("back_to_back", True)
+        merged.setdefault("sample_size", min(self.federation.sites, MAX_DEFAULT_SAMPLE_SIZE))
+        return parse_settings(merged)
+
+
+def round_to_count(fraction: float, total: int) -> int:
+    """Round to nearest, ties up. The epsilon absorbs the binary error of a decimal `fraction`."""
+    return math.floor(fraction * total + 0.5 + 1e-9)
+
+
+def read_scenario(path: Path) -> Scenario:
+    try:
+        return parse_scenario(path.read_text(encoding="utf-8"))
+    except OSError as error:
+        raise ConfigurationError(f"cannot read scenario {path}: {error.strerror}") from None
+    except (ConfigurationError, UnicodeDecodeError) as error:
+        raise ConfigurationError(f"invalid scenario {path}: {error}") from None
+
+
+def parse_scenario(text: str) -> Scenario:
+    try:
+        scenario = msgspec.convert(tomllib.loads(text), Scenario)
+    except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
+        raise ConfigurationError(str(error).replace("`$.", "`")) from None
+    _validate_sizes(scenario)
+    _validate_dropouts(scenario)
+    _validate_faults(scenario)
+    return scenario
+
+
+def _require_at_most(name: str, value: float | None, limit_name: str, limit: float) -> None:
+    if value is not None and value > limit:
+        raise ConfigurationError(f"{name}={value}, expected at most {limit_name}={limit}")
+
+
+def _validate_sizes(scenario: Scenario) -> None:
+    federation, model, settings = scenario.federation, scenario.model, scenario.merge_settings()
+    if model.source == "forecaster" and (model.tensors or model.update_scale):
+        raise ConfigurationError(
+            'model.tensors and model.update_scale do not apply to model.source="forecaster"'
+        )
+    if settings.get("paused"):
+        raise ConfigurationError("settings.paused must be false, or no attempt would open")
+    max_versions = settings.get("max_versions", scenario.versions)
+    train_seconds, records = scenario.timing.train_seconds, scenario.records
+    for comparison in (
+        ("versions", scenario.versions, "max_attempts", scenario.attempt_limit),
+        ("versions", scenario.versions, "settings.max_versions", max_versions),
+        ("federation.organizations", federation.organizations, "sites", federation.sites),
+        ("federation.sample_size", settings["sample_size"], "sites", federation.sites),
+        ("model.tensors", model.tensors, "parameters", model.parameters),
+        ("model.update_scale[0]", model.scale_range[0], "update_scale[1]", model.scale_range[1]),
+        ("records.min", records.min, "max", records.max),
+        ("timing.train_seconds[0]", train_seconds[0], "train_seconds[1]", train_seconds[1]),
+    ):
+        _require_at_most(*comparison)
+    total = sum(link.fraction for link in scenario.links)
+    if scenario.links and abs(total - 1) > 1e-6:
+        raise ConfigurationError(f"links.fraction values sum to {total:g}, expected 1")
+
+
+def _validate_dropouts(scenario: Scenario) -> None:
+    attempts = {attempt for dropout in scenario.dropouts for attempt in dropout.attempts or ()}
+    for attempt in sorted(attempts | {1}):
+        total = sum(item.fraction for item in scenario.dropouts if item.applies_to(attempt))
+        if total > 1 + 1e-9:
+            raise ConfigurationError(
+                f"dropouts.fraction values of attempt {attempt} sum to {total:g}, "
+                "expected at most 1"
+            )
+
+
+def _validate_faults(scenario: Scenario) -> None:
+    replica_count = scenario.federation.replicas
+    lost_disk_counts: Counter[object] = Counter()
+    for index, fault in enumerate(scenario.faults):
+        prefix = f"faults[{index}]"
+        _require_at_most(f"{prefix}.attempt", fault.attempt, "max_attempts", scenario.attempt_limit)
+        if replica_count == 1 and (fault.target == "follower" or fault.action == "partition"):
+            raise ConfigurationError(
+                f"{prefix} has action={fault.action!r} and target={fault.target!r}, which needs "
+                "another replica, but federation.replicas=1"
+            )
+        if fault.loses_data:
+            moment = (fault.attempt, fault.phase, fault.progress)
+            lost_disk_counts[moment] += (
+                1 if fault.target in ("leader", "follower") else replica_count
+            )
+            if lost_disk_counts[moment] >= scenario.majority_size:
+                raise ConfigurationError(
+                    f"{prefix} has action={fault.action!r} and target={fault.target!r}, which "
+                    f"loses the disks of a majority of replicas={replica_count}; "
+                    "no system can survive that"
+                )
