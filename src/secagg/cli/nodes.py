@@ -19,7 +19,6 @@ from secagg.cli.options import (
     create_group,
 )
 from secagg.cli.output import print_line, quote_path
-from secagg.configuration import MAX_WORKER_COUNT
 from secagg.logs import configure_logging
 
 if TYPE_CHECKING:
@@ -120,7 +119,7 @@ def add_node(
         str | None, typer.Option(metavar="HOST[:PORT]", help="Default: loopback.")
     ] = None,
     worker_count: Annotated[
-        int | None, typer.Option(min=1, max=MAX_WORKER_COUNT, help="Default: as on the replicas.")
+        int | None, typer.Option(min=1, max=256, help="Default: as on the replicas.")
     ] = None,
     enroll: Enroll = False,
 ) -> None:
