@@ -6,9 +6,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from secagg.cluster import accept_local_state, etcd_wal
+from secagg.cluster import etcd_wal
 from secagg.cluster.etcd_wal import read_log_position
-from secagg.cluster.guarded_disk import GuardedDisk
+from secagg.cluster.guarded_disk import GuardedDisk, accept_local_state
 from tests.support.replica_group import (
     create_replicas,
     kill_replicas,
@@ -83,8 +83,12 @@ def test_segment_may_be_truncated_during_the_scan(tmp_path, monkeypatch):
     assert read_log_position(tmp_path) == (3, 5)
 
 
-@pytest.mark.parametrize("lost_byte_count", [512, 10**6], ids=["one_sector", "all_later_sectors"])
-def test_override_keeps_the_write_before_a_torn_entry(tmp_path, lost_byte_count):
+@pytest.mark.parametrize(
+    ("lost_byte_count", "is_preallocated"),
+    [(512, True), (10**6, True), (10**6, False)],
+    ids=["one_sector", "all_later_sectors", "end_of_file"],
+)
+def test_override_keeps_the_write_before_a_torn_entry(tmp_path, lost_byte_count, is_preallocated):
     torn_value = b"torn" * 2000
     with create_replicas(tmp_path) as replicas:
         start_replicas(*replicas)
@@ -104,7 +108,7 @@ def test_override_keeps_the_write_before_a_torn_entry(tmp_path, lost_byte_count)
         data = bytearray(b"".join([*frames[:frame_count], torn_frame]))
         sector_offset = (data.index(torn_value) // 512 + 1) * 512
         data[sector_offset : sector_offset + lost_byte_count] = bytes(lost_byte_count)
-        path.write_bytes(data + bytes(10**6))
+        path.write_bytes(data + bytes(10**6) if is_preallocated else data[:sector_offset])
         torn_position = read_log_position(etcd_directory)
 
         for follower in followers:

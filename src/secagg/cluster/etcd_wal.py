@@ -135,10 +135,14 @@ def _is_frame_torn(file: BinaryIO, offset: int, previous_checksum: int) -> bool:
 
 def _scan_segment(path: Path) -> _LogEnd:
     with path.open("rb") as file:
-        end = _scan_frames(file, os.fstat(file.fileno()).st_size)
+        size = os.fstat(file.fileno()).st_size
+        end = _scan_frames(file, size)
         for offset, previous_checksum in end.unsynced_frames:
             if _is_frame_torn(file, offset, previous_checksum):
                 return replace(_scan_frames(file, offset), is_torn=True)
+        # etcd also discards what follows a zero header, and a frame that the file ends in.
+        length, padded_length = _read_frame_header(file, end.offset)
+        end.is_torn = not length or end.offset + _HEADER_BYTES + padded_length > size
     return end
 
 
