@@ -1,6 +1,9 @@
+import asyncio
+import resource
+
 import pytest
 
-from secagg.coordinator.garbage_collection import is_collection_due
+from secagg.coordinator.garbage_collection import collect_garbage_forever, is_collection_due
 
 
 @pytest.mark.parametrize(
@@ -15,3 +18,18 @@ from secagg.coordinator.garbage_collection import is_collection_due
 )
 def test_collection_depends_on_cost_and_growth(idle_seconds, cost_seconds, growth_ratio, expected):
     assert is_collection_due(idle_seconds, cost_seconds, growth_ratio) is expected
+
+
+def test_collection_continues_after_descriptor_exhaustion():
+    async def exhaust_descriptors():
+        task = asyncio.create_task(collect_garbage_forever())
+        await asyncio.sleep(0)
+        limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (3, limits[1]))
+        try:
+            await asyncio.sleep(1.5)
+        finally:
+            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+        assert not task.done(), task.exception()
+
+    asyncio.run(exhaust_descriptors())

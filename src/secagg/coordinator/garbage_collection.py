@@ -1,6 +1,7 @@
 """The periodic release of unused memory in each process of a node."""
 
 import asyncio
+import contextlib
 import ctypes
 import gc
 import time
@@ -30,10 +31,12 @@ async def collect_garbage_forever() -> NoReturn:
     """
     trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", None)  # Only glibc has and needs it.
     process = psutil.Process()
-    collected_at, cost_seconds, min_size = time.monotonic(), 0.0, process.memory_info().rss
+    collected_at, cost_seconds = time.monotonic(), 0.0
+    size = min_size = process.memory_info().rss
     while True:
         await asyncio.sleep(_TRIM_INTERVAL_SECONDS)
-        size = process.memory_info().rss
+        with contextlib.suppress(OSError):  # Reading /proc needs a free descriptor.
+            size = process.memory_info().rss
         min_size = min(min_size, size)
         if is_collection_due(time.monotonic() - collected_at, cost_seconds, size / min_size):
             started_at = time.thread_time()
