@@ -165,10 +165,48 @@ one-minute load averages were 13 to 18, and the maxima 23 to 34.
 
 This run does not cover those two changes.
 
+## Run 7: a sparse graph and repeated power losses
+
+Commit 12fe91a, seeds 173 and 175, thirteen machines. The 3-replica federation was that of run 4. The 5-replica one sampled
+40 of 44 sites (`min_survivors=28`, 1M parameters), which gives 26 neighbors a site and a committee of 32. Its sites shared
+two 200 Mbit/s links. Site machines were over 75% idle on average, and the reader machines at most 80% busy when sampled.
+
+The 40 faults in 1,100 s:
+
+- Power loss of a minority 11 times, a majority 6 times, the aggregator twice, and 10 times all nodes with all sites but one.
+  Three came 2 to 4 s after a restart, and four while the replicas' disks were limited to 1,000 operations a second.
+- After five of these, a replica returned with an empty disk, a copy of an old one, or old files beside the original `anchor`.
+  Two returned while no quorum ran. Each rejoined as a learner; no intact disk was rejected.
+- Full, one-way and three-way partitions, the leaders' and the aggregator's included; pauses; and 3% packet loss.
+
+Two short runs had 3 replicas. One used four cores of one machine (seed 177, 7 of 9 sites), with `SIGKILL` and `SIGSTOP` of each
+node and of a majority, and `SIGKILL` of all nodes. The other used five machines and the later commit b26222b (seed 179, 10 of 12
+sites), with ten power losses of one, two or all replicas while the sites kept running.
+
+| | 3 replicas | 5 replicas | One machine | b26222b |
+| --- | --- | --- | --- | --- |
+| Checks passed, of 14 | 14 | 14 | 14 | 14 |
+| Planted violations detected, of 20 | 20 | 20 | 20 | 20 |
+| Versions compared with the float64 average | 65 | 98 | 55 | 32 |
+| Committed uploads | 940 | 4,127 | 377 | 315 |
+| Aborts, each after a loss of most sites or the 43 s three-way partition | 9 | 8 | 0 | 0 |
+| Longest round during a minority fault | 35 s | 22 s | 15 s | 8 s |
+
+The largest error was 9.8e-5 M. On the sparse graph, 51 versions lacked at least one sampled site. No log held a traceback.
+No check covers the following findings, which came from the logs and the recorded errors.
+
+| | Symptom, open at 12fe91a |
+| --- | --- |
+| 9 | After a pause of the leader, one live site's 8 MB upload arrived 30 s into the upload phase. The nine other uploads on its 200 Mbit/s link took under 4 s. It was committed 1.3 s after `upload_deadline`, within the reserve for a failover, so the round took 35 of its 40 s. The site logged no reconnection. Its next trainer's deadline was about 25 s earlier than usual, which suggests one slow transfer rather than a wait in the queue. Seen once; the cause is unknown and may be the tunnelled network. |
+| 10 | A replica that resumes after a pause can take the leadership from a healthy leader within a second, even if it was a follower. One logged `replica-2 leads in epoch 7` and claimed epoch 8 after 0.17 s. Each of the seven pauses of a minority of replicas ended in this extra failover. |
+| 11 | With no site on a slow link of its own, 31 of the 98 versions on 5 replicas exceeded 1e-5 M plus one ulp. Most were near 9e-5 M, as with a coarse delta. One site had version 0 only after 7 s on its shared link, beyond the 6 s that selects a coarse delta, so this is probably the documented rule. `model list` and the logs do not say whether a version was narrowed, so the check cannot confirm it. |
+
 ## Wrong guesses and gaps
 
 - The checker first compared the audit log's `base_digest` with a version's `digest`. It is the `manifest_digest`.
 - `check_average` kept only the last comparison of a version, so a restarted reader could hide a wrong one. A plant showed it.
 - Finding 4 left P3 unobserved for 21 versions of run 2.
-- Not covered: `recover` and `restore`, proxies, roster and policy changes under faults, samples above 32 sites
-  (the sparse graph and a partial committee), the 1e-5 floor, and the alliance's 80 MB uploads on 2 Mbit/s links.
+- Not covered: `recover` and `restore` (the only callers of the code that 8b650cf changed), proxies, roster and policy changes
+  under faults, samples above 40 sites, `semi_honest`, integer tensors, corrupt files and torn disk blocks, two lost disks of
+  five, the replacement of a single worker, core or etcd process, the health endpoints, the 1e-5 floor (finding 11), and the
+  alliance's 80 MB uploads on 2 Mbit/s links.
