@@ -206,7 +206,7 @@ No check covers the following findings, which came from the logs and the recorde
 - The checker first compared the audit log's `base_digest` with a version's `digest`. It is the `manifest_digest`.
 - `check_average` kept only the last comparison of a version, so a restarted reader could hide a wrong one. A plant showed it.
 - Finding 4 left P3 unobserved for 21 versions of run 2.
-- Not covered: `recover` and `restore` (the only callers of the code that 8b650cf changed), proxies, roster and policy changes
+- Not covered: `recover` and `restore`, proxies, roster and policy changes
   under faults, samples above 40 sites, `semi_honest`, integer tensors, corrupt files and torn disk blocks, two lost disks of
   five, the replacement of a single worker, core or etcd process, the health endpoints, the 1e-5 floor (finding 11), and the
   alliance's 80 MB uploads on 2 Mbit/s links.
