@@ -79,6 +79,12 @@ class Follower:
         return get_tick_seconds(self.state.current_settings if self.state else None)
 
     @property
+    def reaches_majority(self) -> bool:
+        """Whether this process has live links to a majority of replicas, its own included."""
+        replica_count = len(self._followed_epochs) + self._peers.config.is_replica
+        return replica_count >= self._peers.majority_size
+
+    @property
     def is_ready(self) -> bool:
         """False if this node's sites would be served sooner by another node."""
         if self.view is None:
@@ -86,7 +92,7 @@ class Follower:
         if self._peers.leader_name not in (None, self._peers.config.name):
             return True
         # Without a majority, no leader can be elected here and a local one cannot commit.
-        if len(self._followed_epochs) + self._peers.config.is_replica < self._peers.majority_size:
+        if not self.reaches_majority:
             return False
         grace_seconds = max(2.0, self.view.state.current_settings.silence_seconds / 2)
         return self.has_leader or time.monotonic() < self._leader_lost_at + grace_seconds

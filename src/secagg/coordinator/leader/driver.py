@@ -106,6 +106,8 @@ class Driver:
                 presence.suspect_link(link.name, link.last_received_at)
         while hub.closed_links:
             presence.disconnect_link(hub.closed_links.pop().name, now)
+        if not self._services.follower.reaches_majority:  # The workers then refuse all sites.
+            presence.extend_waits(now)
 
     async def _apply_next_change(self) -> bool:
         if not self._changes:

@@ -104,6 +104,8 @@ class Leadership:
         record = await read_state(self._store) or await self._create_state()
         if record is None or follower.has_leader:
             return
+        if not follower.reaches_majority:
+            return  # After a pause, the links that report a live leader must first reconnect.
         state = record.state
         if follower.is_followed_by_majority(state.leader, state.epoch):
             return  # Only this replica's link failed. A claim would make the two alternate.

@@ -127,6 +127,15 @@ class Presence:
                 until = max(self._awaited_until[index], now + self.silence_seconds)
                 self._awaited_until[index] = until
 
+    def extend_waits(self, now: float) -> None:
+        """No node accepts connections, so each awaited site starts its time to reconnect anew."""
+        until = now + _GRACE_BY_DEPARTURE[Departure.LINK_LOST] * self.silence_seconds
+        if now < self._unknown_awaited_until:
+            self._unknown_awaited_until = until
+        for index, awaited_until in self._awaited_until.items():
+            if now < awaited_until:
+                self._awaited_until[index] = until
+
     def is_awaited(self, index: int, now: float) -> bool:
         return index in self._links_by_site or now < self._awaited_until.get(
             index, self._unknown_awaited_until

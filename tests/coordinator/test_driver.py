@@ -1,0 +1,39 @@
+"""A node without links to a majority refuses sites, so their time to reconnect must not run."""
+
+from types import SimpleNamespace
+from unittest.mock import MagicMock
+
+import pytest
+
+from secagg.coordinator.leader import driver as driver_module
+from secagg.coordinator.leader.links import LinkHub
+from secagg.protocol.rounds.presence import Departure, Presence
+
+SILENCE_SECONDS = 3.0
+LIVE_SITE, STOPPED_SITE, UNKNOWN_SITE = range(3)
+
+
+@pytest.mark.parametrize(
+    ("reaches_majority", "expected_sites"), [(True, []), (False, [LIVE_SITE, UNKNOWN_SITE])]
+)
+def test_sites_stay_awaited_while_the_node_refuses_them(
+    monkeypatch, reaches_majority, expected_sites
+):
+    presence = Presence(SILENCE_SECONDS, 0.0, is_takeover=True)
+    for index, departure in ((LIVE_SITE, Departure.BROKEN), (STOPPED_SITE, Departure.STOPPED)):
+        presence.connect_site("link", index, 0.0)
+        presence.disconnect_site("link", index, departure, 0.0)
+    monkeypatch.setattr(driver_module, "Leader", lambda *_: SimpleNamespace(presence=presence))
+    services = MagicMock(**{"follower.reaches_majority": reaches_majority})
+    clock = services.follower.clock
+    driver = driver_module.Driver(services, MagicMock(), LinkHub(clock), MagicMock(), MagicMock())
+
+    for now in range(11):
+        clock.get_time.return_value = now
+        driver._process_link_events()
+
+    def list_awaited_sites(now):
+        return [index for index in range(3) if presence.is_awaited(index, now)]
+
+    assert list_awaited_sites(10 + SILENCE_SECONDS) == expected_sites
+    assert list_awaited_sites(10 + 2 * SILENCE_SECONDS) == []
