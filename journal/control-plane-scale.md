@@ -84,10 +84,32 @@ granted turn now counts as a third of a transfer until it starts. On 24 cores of
 that round fell from 11.2 to 7.7 s. Masking before the request would need no constant, but 6,000
 simulated sites would each hold a block while they wait.
 
+## Costs that grow with both the sites and the round's length
+
+On one machine a round with ten times the sites lasts more than ten times as long, so every periodic cost for each site is quadratic.
+The table has core-seconds of the twelve workers in version 2 of `scale-6000`, from a sampling profiler on 26 cores of
+machine B, one run each. The first row is unchanged code, and shows that the machine was slower in the first run.
+
+| Work | 2b97846 | All changes but batches | All changes | Change |
+| --- | --- | --- | --- | --- |
+| Decrypting uploads | 45 | 31 | 31 | None |
+| Full garbage collections | 32 | 6.5 | 4.1 | One took 0.4 s and ran every 20 s. It now repeats that soon only if resident memory grew by a quarter |
+| Requests for an upload's turn | 15 | 6.9 | 8.6 | A request waits for up to 18 s, not 5 s, before the site must repeat it |
+| Reading, handling and answering control messages | 127 | 84 | 55 | Heartbeats are answered in batches, up to 0.12 s late. A shared read buffer removed 4 s of the first column |
+| TLS handshakes | 58 | 32 | 22 | None; presumably fewer sites reconnected |
+| All coordinator processes | 598 | 393 | 332 | |
+
+The first comparison, of the outer columns only, suggested that batches gained nothing, because reads had become cheaper by the same factor as replies.
+The middle run showed that batches make both cheaper. Its round was also longer, 124 against 93 s, which explains part of the difference.
+
+| Considered | Why not |
+| --- | --- |
+| Heartbeats of idle sites every 45 s instead of 15 s | It saves a quarter of the heartbeats, but an idle site on a paused node would outlast the leader's wait for it |
+| Pinning the TLS key exchange to X25519 or P-256 | A handshake cost a worker 2 ms and a site 5 ms, because these machines' OpenSSL configuration prefers P-384. OpenSSL's own default is already X25519, and a pin would override an administrator's choice, including a post-quantum one |
+| Verifying the version before fetching the roster | It saves one connection for each site, but only when the roster is new to it |
+
 ## What remains
 
 - The leader waits a quarter of the round's age for killed sites: a fifth of `peer-600x100k`.
 - The committee grows from 255 to 647 and the degree from 108 to 186, so shares and unmasking grow
-  25 and about 16 times. Heartbeats cost the product of the sites and the round's length.
-- Periodic garbage collection was 3% of the workers' profile, and 1.8% when limited to 0.3% of a
-  process's time. The run above had that limit. It was dropped because it delays the release of memory.
+  25 and about 16 times. Heartbeats still cost the product of the sites and the round's length.

@@ -76,6 +76,19 @@ The extension ends when it did before, so the round's time bound is unchanged, a
 With seed 1 on two cores, the six `slow_links` cases and 13 other cases with a fault or dropouts during the upload passed in one run. The slow rounds
 took 43 to 48 s, so none needed the extension; the starved run was not reproduced with real processes.
 
+## Decisions without links to a majority
+
+Two faults had one cause: a replica that had just resumed drew conclusions from its own missing links.
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| The soak with seed 11 failed at 245064d: one attempt of 1,000 left out 4 of 15 live sites | The leader resumed from a pause while both followers restarted. For 3 s its workers refused every site, as they do without a majority, and it counted those 3 s as the sites' time to reconnect | That time starts anew for as long as the leader has no links to a majority |
+| After 7 of 7 pauses on separate machines, the resumed replica deposed a live leader | It read the store and claimed the next epoch before its links had reconnected | A claim needs live links to a majority, which report whether they still hear the leader |
+
+`tests/coordinator/test_driver.py` and `tests/faults/test_resumed_replica.py` fail without the changes. The first race was not
+reproduced with real processes: some sites, but not all, must return in the last tenths of a second of the wait.
+A delay before every claim would have fixed the second too, but would lengthen each real failover.
+
 ## Disks and processes
 
 - **A wrong version was published.** Sixteen bytes changed in the leader's file of the base model during a round went into

@@ -118,3 +118,10 @@ None of the secrets occurred in those 889 files and logs, as bytes, hex, base64 
 keys, as a control, did. The state record's totals are in etcd's database and write-ahead log, which
 the threat model did not say. It now also states the bit that an overflow discloses, and the signs that
 a coarse step does.
+
+### bfloat16 updates of few sites
+
+A review of the dither found that it does not hide the lattice of the model's own dtype. With three sites whose bfloat16 values
+changed by about 2.5 units in the last place, known weights gave all three updates for 52% to 98% of the values. The exact average
+holds that information, so the coordinator would have it even if versions did not. Each site would have to add noise of half a
+unit, which is hundreds of times the error floor. The threat model states the limit instead.
