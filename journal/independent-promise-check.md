@@ -201,6 +201,46 @@ No check covers the following findings, which came from the logs and the recorde
 | 10 | A replica that resumes after a pause can take the leadership from a healthy leader within a second, even if it was a follower. One logged `replica-2 leads in epoch 7` and claimed epoch 8 after 0.17 s. Each of the seven pauses of a minority of replicas ended in this extra failover. |
 | 11 | With no site on a slow link of its own, 31 of the 98 versions on 5 replicas exceeded 1e-5 M plus one ulp. Most were near 9e-5 M, as with a coarse delta. One site had version 0 only after 7 s on its shared link, beyond the 6 s that selects a coarse delta, so this is probably the documented rule. `model list` and the logs do not say whether a version was narrowed, so the check cannot confirm it. |
 
+## Run 8: leadership requires links to a majority
+
+Commit 9dd17ef, seeds 211 and 213, the federations of run 7 on twelve smaller machines with 32 cores in all. Each replica machine
+had 2 cores, and the 44 sites of the 5-replica federation shared 4 cores and one 400 Mbit/s link. The 17 faults in 454 s:
+
+- Five pauses of a follower or the leader. By a mistake in the fault script, one paused both on 3 replicas; it is recorded as a
+  majority fault.
+- For each federation, a pause of the leader while all its other replicas lost power.
+- Full, one-way (both directions) and three-way partitions, and 3% packet loss.
+- Power loss of a minority (twice, once with a return on an empty disk), a majority, the aggregator, and all nodes with all sites.
+
+| | 3 replicas | 5 replicas |
+| --- | --- | --- |
+| Checks passed, of 14 | 14 | 14 |
+| Planted violations detected, of 20 | 20 | 20 |
+| Versions compared with the float64 average | 30 | 42 |
+| Committed uploads | 418 | 1,761 |
+| Aborts, after the 43 s three-way partition or the power loss of all sites | 1 | 2 |
+| Longest round during a minority fault | 31 s | 25 s |
+| Minority pauses after which the resumed replica deposed the leader (finding 10) | 0 of 4 | 0 of 5 |
+
+The pauses of the leader during a power loss aborted nothing. `check_live_sites_counted` exempts majority faults, so those
+rounds were compared separately: a version lacked a site that the recorder never kills only after the sites' own power loss.
+
+`benchmarks.fault_matrix --seed 21 --jobs 3` ran once, split over six 8-core machines: **492 of 492 cases passed**. The median
+one-minute load averages were 6 to 10, lower than with `--jobs 4` in run 6, so this says nothing about that run's overload failure.
+
+Finding 9 remains open. No upload stalled for 30 s, but in four rounds on 5 replicas, one upload arrived 18 to 23 s after
+training, against a median of 3 to 5 s. Each was committed before the deadline and delayed its round by 10 to 14 s.
+
+| Attempt | Seconds | Fault |
+| --- | --- | --- |
+| 3 | 17.7 | A partition began 9 s in. It did not cut off the replica that received the upload |
+| 6 | 17.8 | Two pauses. The upload finished 0.6 s after the site reconnected |
+| 10 | 23.1 | A pause of the leader, which ended 9 s before the upload arrived |
+| 43 | 21.7 | None; the last one had ended 44 s earlier |
+
+The logs of run 7 show similar single uploads of 14 to 20 s, so the symptom predates this commit. The cause is unknown. TCP
+retransmission backoff on the shared, rate-limited link would fit, but no packets were captured.
+
 ## Wrong guesses and gaps
 
 - The checker first compared the audit log's `base_digest` with a version's `digest`. It is the `manifest_digest`.
