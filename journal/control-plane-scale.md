@@ -101,6 +101,7 @@ machine B, one run each. The first row is unchanged code, and shows that the mac
 
 The first comparison, of the outer columns only, suggested that batches gained nothing, because reads had become cheaper by the same factor as replies.
 The middle run showed that batches make both cheaper. Its round was also longer, 124 against 93 s, which explains part of the difference.
+On machine A, 6,000 sites now cost 15.0 times the CPU of 600; single runs gave 19 on machine B and 21 or more on machine A before.
 
 | Considered | Why not |
 | --- | --- |
