@@ -76,6 +76,16 @@ The extension ends when it did before, so the round's time bound is unchanged, a
 With seed 1 on two cores, the six `slow_links` cases and 13 other cases with a fault or dropouts during the upload passed in one run. The slow rounds
 took 43 to 48 s, so none needed the extension; the starved run was not reproduced with real processes.
 
+## A slow site misses the extended deadline on 2 cores (open)
+
+In the test suite on 2 cores of a busy machine, `slow_links-pause-follower` passed at 12fe91a and failed at 9dd17ef, one run each.
+The leader did wait until the extended deadline. Eight sites that changed nodes sent about 1.3 MB again and finished about 5 s after the others.
+The ninth sent 2.6 MB again, and reached its last chunk 15 s after the others and 1.7 s before the phase closed.
+
+The cause is not established. Candidates are a second change of node, a mirror that lagged, and the 10 s read timeout while a mirror is recovered.
+Running that case three times at once on each pair of cores, on all 32 cores and with debug logs, cut off sites in 25 of 48 runs. In one of the two
+that were read, a mirror request to a live replica exceeded its 2 s timeout.
+
 ## Decisions without links to a majority
 
 Two faults had one cause: a replica that had just resumed drew conclusions from its own missing links.

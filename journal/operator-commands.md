@@ -61,3 +61,8 @@ One `syncfs` for each batch would replace 150 of these calls, but it also flushe
 One run wiped a replica while another had never joined, which lost the quorum. That machine's
 ephemeral ports began at 16384, and an etcd port could not be bound. The benchmark now waits until
 every replica serves, and loopback ports avoid the range that the kernel reports.
+
+## A repetition on a busy machine
+
+At 9dd17ef, on 8 cores of a machine that also ran test suites, the small case was within 20% of the performance page. With 50,000 versions the
+queries took 15% to 45% longer, and the catch-up 148 s (worst 195 s) against 75 s. Contention is the likely cause, but no quiet run has confirmed it.
