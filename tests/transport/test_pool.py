@@ -1,6 +1,8 @@
 import asyncio
+import socket
 
 import aiohttp
+import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
@@ -36,3 +38,24 @@ def test_sequential_requests_after_a_burst_use_one_connection():
 
     assert len(set(client_ports[:BURST_SIZE])) == len(set(client_ports)) == BURST_SIZE
     assert len(set(client_ports[BURST_SIZE:])) == 1
+
+
+def test_cancelled_request_discards_its_unsent_bytes():
+    async def run_test(listener):
+        loop, url = asyncio.get_running_loop(), f"http://127.0.0.1:{listener.getsockname()[1]}/"
+        async with aiohttp.ClientSession(connector=LifoConnector()) as session:
+            request = asyncio.ensure_future(session.put(url, data=bytes(2**20)))
+            connection, _ = await loop.sock_accept(listener)
+            with connection:
+                while b"\0" not in await loop.sock_recv(connection, 1024):
+                    pass
+                request.cancel()
+                await asyncio.wait([request])
+
+                with pytest.raises(ConnectionResetError):
+                    while await loop.sock_recv(connection, 2**16):
+                        pass
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.setblocking(False)
+        asyncio.run(run_test(listener))

@@ -1,8 +1,21 @@
-"""A connection pool that shrinks after a burst."""
+"""A connection pool that shrinks after a burst, and resets abandoned connections."""
+
+import contextlib
+import socket
+import struct
 
 import aiohttp
 from aiohttp.client_proto import ResponseHandler
 from aiohttp.client_reqrep import ConnectionKey
+
+
+def _reset_connection(protocol: ResponseHandler) -> None:
+    """Discard unsent bytes. A graceful close sends up to 1.5 MiB, in competition with the retry."""
+    if (transport := protocol.transport) is not None and not transport.is_closing():
+        if (sock := transport.get_extra_info("socket")) is not None:
+            with contextlib.suppress(OSError):  # The peer may have reset the connection already.
+                sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        protocol.abort()
 
 
 class LifoConnector(aiohttp.TCPConnector):
@@ -15,6 +28,8 @@ class LifoConnector(aiohttp.TCPConnector):
     def _release(
         self, key: ConnectionKey, protocol: ResponseHandler, *, should_close: bool = False
     ) -> None:
+        if should_close and not protocol.upgraded:  # A WebSocket's close frame must arrive.
+            _reset_connection(protocol)
         super()._release(key, protocol, should_close=should_close)
         if (connections := self._conns.get(key)) and connections[-1][0] is protocol:
             connections.rotate()
