@@ -32,6 +32,7 @@ from secagg.site.audit import AuditLog
 from secagg.site.connection import Connection
 from secagg.site.guard import Guard
 from secagg.site.observer import SiteObserver
+from secagg.site.rates import RateMeter
 from secagg.site.update_source import TrainingResult, UpdateSource
 from secagg.site.uplink import UplinkEstimator
 from secagg.site.uploads import UploadTransfer
@@ -241,8 +242,10 @@ class RunHandler:
                 participants=request.participants,
                 encoding_digest=compute_digest(request.encoding).hex(),
             )
+            # A calibration upload is too short to measure the link, so it must not end the probes.
+            meter = self._uplink.meter if run.is_main else RateMeter()
             run.transfer = UploadTransfer(
-                self._connection, self._observer, self._uplink.meter, run.digest, upload
+                self._connection, self._observer, meter, run.digest, upload
             )
         except (SecaggError, OSError) as error:
             logger.error("site %s refuses the upload: %s", self._config.name, error)

@@ -18,8 +18,12 @@ from secagg.transport.errors import RequestError
 
 _PROBE_COUNT = 6
 _AWAITED_PROBE_COUNT = 3
+# Fractions of the model's size.
 _PROBE_FRACTION = 1 / 256
-"""Of the model's size."""
+_LARGE_PROBE_FRACTION = 1 / 64
+_LARGE_PROBE_COUNT = 3
+_MIN_PROBE_SECONDS = 1.0
+"""Jitter or a policer's burst can multiply the rate of a shorter probe, so large ones follow it."""
 MIN_PROBE_BYTES = 16 * 1024
 _FAST_UPLOAD_FRACTION = 0.1
 """Of `round_seconds`. A link that is proved this fast needs no better measurement."""
@@ -36,6 +40,10 @@ async def time_probe(client: HttpClient, endpoint: Endpoint, size: int) -> float
 def subtract_latency(seconds: float, latency_seconds: float) -> float:
     """Keep at least a quarter of `seconds`, in case `latency_seconds` is overstated."""
     return max(seconds - latency_seconds, seconds / 4)
+
+
+def _get_probe_size(model_bytes: int, fraction: float) -> int:
+    return min(max(int(model_bytes * fraction), MIN_PROBE_BYTES), MAX_PROBE_BYTES)
 
 
 class UplinkEstimator:
@@ -64,7 +72,9 @@ class UplinkEstimator:
         A busy machine can stall several requests in a row, so a link that looks slow is probed
         again at intervals, until a real upload measures it.
         """
-        size = min(max(int(model_bytes * _PROBE_FRACTION), MIN_PROBE_BYTES), MAX_PROBE_BYTES)
+        size = _get_probe_size(model_bytes, _PROBE_FRACTION)
+        large_size = _get_probe_size(model_bytes, _LARGE_PROBE_FRACTION)
+        bytes_left = max(_PROBE_COUNT * size, _LARGE_PROBE_COUNT * large_size)
         fast_rate = model_bytes / (_FAST_UPLOAD_FRACTION * round_seconds)
         latency_seconds = seconds = math.inf
         for index in range(_PROBE_COUNT):
@@ -73,9 +83,12 @@ class UplinkEstimator:
             if self.meter.has_started:
                 return
             self.meter.rate = max(1, int(size / subtract_latency(seconds, latency_seconds)))
+            bytes_left -= size
             # The first empty request includes the handshake, so it overstates the latency.
-            if (self.meter.rate if index else size / seconds) >= fast_rate:
+            if (self.meter.rate if index else size / seconds) >= fast_rate or bytes_left <= 0:
                 return
+            if seconds < _MIN_PROBE_SECONDS and size < large_size:
+                size, seconds = large_size, math.inf
             if index + 1 >= _AWAITED_PROBE_COUNT:
                 self._has_probed.set()
                 await asyncio.sleep(_PROBE_INTERVAL_FRACTION * round_seconds)

@@ -1,0 +1,68 @@
+"""The estimate of the uplink's rate, from probes whose durations are given."""
+
+import asyncio
+import itertools
+
+import pytest
+
+from secagg.protocol.rounds.requests import build_requests
+from secagg.site import uplink
+from tests.protocol import memory_run
+from tests.site.scenario import Scenario
+from tests.support.polling import wait_until
+
+SLOW_RATE = 250_000
+LATENCY_SECONDS = 0.05
+
+
+def estimate_rate(monkeypatch, model_bytes, round_seconds, link_rate, delays=(0.0,)):
+    """Return the estimate and the probes' sizes. `delays` are added to the requests in turn."""
+    estimator, sizes, delays = uplink.UplinkEstimator(None, None), [], itertools.cycle(delays)
+
+    async def time_probe(size):
+        sizes.append(size)
+        return LATENCY_SECONDS + size / link_rate + next(delays)
+
+    monkeypatch.setattr(estimator, "_time_probe", time_probe)
+    monkeypatch.setattr(uplink, "_PROBE_INTERVAL_FRACTION", 0)
+    asyncio.run(estimator._measure_rate(model_bytes, round_seconds))
+    return estimator.meter.rate, [size for size in sizes if size]
+
+
+def test_overstated_latency_does_not_multiply_the_rate_of_a_slow_link(monkeypatch):
+    rate, sizes = estimate_rate(monkeypatch, 10**7, 60, SLOW_RATE, delays=(0.12, 0.0))
+
+    assert SLOW_RATE <= rate < 1.3 * SLOW_RATE
+    assert sum(sizes) < 0.06 * 10**7
+
+
+def test_probe_that_lasts_a_second_is_not_enlarged(monkeypatch):
+    rate, sizes = estimate_rate(monkeypatch, 80 * 10**6, 600, SLOW_RATE)
+
+    assert rate == pytest.approx(SLOW_RATE, abs=1)
+    assert sizes == [312_500] * 6
+
+
+def test_fast_link_is_probed_once(monkeypatch):
+    assert estimate_rate(monkeypatch, 80 * 10**6, 600, 10**8)[1] == [312_500]
+
+
+@pytest.mark.parametrize("is_main", [False, True])
+def test_only_a_main_upload_ends_the_probes(tmp_path, caplog, monkeypatch, is_main):
+    create_state, meter = memory_run.create_initial_state, uplink.RateMeter()
+    monkeypatch.setattr(uplink, "RateMeter", lambda: meter)
+    monkeypatch.setattr(
+        memory_run,
+        "create_initial_state",
+        lambda *arguments, has_scales: create_state(*arguments, has_scales=is_main),
+    )
+    scenario = Scenario(tmp_path / "federation", caplog)
+
+    async def script():
+        await scenario.close_shares()
+        await scenario.send_requests(*build_requests(scenario.rounds.run, 0, 0.0))
+        await wait_until(lambda: scenario.uploads)
+
+    scenario.run_script(script)
+
+    assert meter.has_started == is_main
