@@ -18,6 +18,13 @@ from secagg.transport.errors import ErrorCode, RequestError
 # Fractions of the usable disk. A slow or resumed upload cannot afford to wait, so it may use more.
 _DISK_FRACTION = 0.25
 _URGENT_DISK_FRACTION = 0.7
+_MIN_UNCOMMITTED_COUNT = 32
+_MIN_UNCOMMITTED_BYTES = 2**30
+
+
+def get_max_uncommitted_count(run: RunView) -> int:
+    """Return the number of added uploads at which a checkpoint is due."""
+    return max(_MIN_UNCOMMITTED_COUNT, _MIN_UNCOMMITTED_BYTES // run.upload_format.sum_size)
 
 
 @dataclass(frozen=True)
@@ -76,6 +83,10 @@ class Staging:
         except FileNotFoundError:
             return {}
         return {int(name[:-5]): name.endswith(".done") for name in names}
+
+    def has_backlog(self, run: RunView) -> bool:
+        """Whether more complete uploads are on disk than the next checkpoint needs."""
+        return sum(self.list_uploads(run).values()) > get_max_uncommitted_count(run)
 
     def has_free_space(self, run: RunView, upload_size: int, *, is_urgent: bool = False) -> bool:
         """Whether the live uploads and one more fit in their fraction of the usable space."""

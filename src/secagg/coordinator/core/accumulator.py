@@ -16,6 +16,7 @@ from aiohttp import web
 from secagg.concurrency import retry_until_available, run_until_first_returns, wait_for_event
 from secagg.coordinator.link_messages import CheckpointResult
 from secagg.coordinator.services import NodeServices
+from secagg.coordinator.staging import get_max_uncommitted_count
 from secagg.errors import UnavailableError
 from secagg.protocol.rounds.state import Checkpoint, Phase, ShareTableRef
 from secagg.protocol.rounds.view import RunView
@@ -39,8 +40,6 @@ _MIN_CHECKPOINT_SECONDS = 0.1
 _CHECKPOINT_BYTES_PER_SECOND = 4e6
 """Checkpoints are spaced to replicate at most this, but never more than `silence_seconds` apart.
 The leader's `should_flush` and the limit on uncommitted bytes override the interval."""
-_MAX_UNCOMMITTED_BYTES_FACTOR = 32
-_MIN_UNCOMMITTED_BYTES = 2**30
 _MAX_TABLE_REFERENCE_BYTES = 16 * 1024
 """Of one checkpoint in the state record, which must fit into one transaction."""
 
@@ -131,7 +130,7 @@ class _RunningSum:
                 upload.delete()
 
     def add_staged_uploads(self) -> bool:
-        """Add one batch, and return whether more may be waiting."""
+        """Add one batch, and return whether another should follow before a checkpoint."""
         staging, run = self._services.staging, self.run
         positions: list[int] = []
         for position, is_complete in staging.list_uploads(run).items():
@@ -149,7 +148,10 @@ class _RunningSum:
                 self._uncommitted_since = time.monotonic()
             self._uncommitted |= self._add_uploads(positions)
             self._members.update(positions)
-        return len(positions) == _MAX_BATCH_COUNT
+        return len(positions) == _MAX_BATCH_COUNT and not self._is_at_uncommitted_limit()
+
+    def _is_at_uncommitted_limit(self) -> bool:
+        return len(self._uncommitted) >= get_max_uncommitted_count(self.run)
 
     def _add_uploads(self, positions: Iterable[int], *, subtract: bool = False) -> dict[int, bytes]:
         """Return each upload's share bundle. Only one file is mapped at a time."""
@@ -165,9 +167,8 @@ class _RunningSum:
         if not self._uncommitted:
             return float("inf")
         hints, size = self._services.follower.hints, len(self._sum.data)
-        max_size = max(_MAX_UNCOMMITTED_BYTES_FACTOR * size, _MIN_UNCOMMITTED_BYTES)
         is_flush_requested = hints.should_flush and hints.run == self.run.run.digest
-        if is_flush_requested or len(self._uncommitted) * size >= max_size:
+        if is_flush_requested or self._is_at_uncommitted_limit():
             return 0.0
         if not self._services.staging.has_free_space(self.run, size):
             return 0.0  # Committing deletes the files that keep other uploads waiting.

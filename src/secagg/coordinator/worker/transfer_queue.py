@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from secagg.concurrency import Notifier
 from secagg.protocol.settings import Settings
@@ -60,7 +60,12 @@ class TransferQueue:
         self._head_of_queue = asyncio.Lock()
         self._transfer_ended = Notifier()
 
-    async def wait_for_turn(self, settings: Settings, attempt_age_seconds: float) -> None:
+    async def wait_for_turn(
+        self,
+        settings: Settings,
+        attempt_age_seconds: float,
+        has_backlog: Callable[[], bool] = lambda: False,
+    ) -> None:
         """Raise RequestError with the code BUSY if the site must ask again."""
         seconds_left = self._window_fraction * settings.upload_window_seconds - attempt_age_seconds
         if seconds_left <= 0:
@@ -68,7 +73,7 @@ class TransferQueue:
         wait_seconds = max(_MIN_REFUSAL_SECONDS, _REFUSAL_HEARTBEATS * settings.heartbeat_seconds)
         try:
             async with asyncio.timeout(min(wait_seconds, seconds_left)), self._head_of_queue:
-                while self._measure_load() >= _MAX_FAST_TRANSFERS:
+                while self._measure_load() >= _MAX_FAST_TRANSFERS or has_backlog():
                     await self._transfer_ended.wait(_POLL_SECONDS)
                 self._granted_at.append(time.monotonic())
         except TimeoutError:

@@ -80,7 +80,8 @@ class UploadHandlers:
         staging = self._services.staging
         if size >= MIN_QUEUED_BYTES and not is_urgent:
             age_seconds = self._services.follower.clock.get_time() - run.attempt.opened_at
-            await self._queue.wait_for_turn(run.attempt.settings, age_seconds)
+            has_backlog = functools.partial(staging.has_backlog, run)
+            await self._queue.wait_for_turn(run.attempt.settings, age_seconds, has_backlog)
         if staging.has_free_space(run, size, is_urgent=is_urgent):
             return
         if staging.list_uploads(run):

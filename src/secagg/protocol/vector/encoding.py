@@ -45,6 +45,7 @@ class UploadFormat:
         self.checksum_seed = seeds[:SEED_BYTES]
         self.trailer = TrailerFormat(base_model.tensors, encoding.metric_names, seeds[SEED_BYTES:])
         self.bundle_size = get_bundle_size(len(context.committee))
+        self.sum_size = 4 * self.word_count + self.trailer.size
 
     def get_width(self, position: int) -> int:
         return self.encoding.modulus_bits - self.encoding.dropped_bits[position]

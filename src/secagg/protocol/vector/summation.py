@@ -21,7 +21,7 @@ class PartialSum:
     def __init__(self, upload_format: UploadFormat) -> None:
         self._format = upload_format
         self._vector_size = 4 * upload_format.word_count
-        array = np.zeros(self._vector_size + upload_format.trailer.size, dtype=np.uint8)
+        array = np.zeros(upload_format.sum_size, dtype=np.uint8)
         self.data = array.data
         self.words = array[: self._vector_size].view(np.uint32)
 
