@@ -33,7 +33,21 @@ def test_overstated_latency_does_not_multiply_the_rate_of_a_slow_link(monkeypatc
     rate, sizes = estimate_rate(monkeypatch, 10**7, 60, SLOW_RATE, delays=(0.12, 0.0))
 
     assert SLOW_RATE <= rate < 1.3 * SLOW_RATE
-    assert sum(sizes) < 0.06 * 10**7
+    assert sum(sizes) < 0.09 * 10**7
+
+
+def test_stall_of_the_last_probe_does_not_lower_the_rate(monkeypatch):
+    delays = [0.0, 0.5] * 4 + [0.0, 0.0] + [0.0, 6.0]
+
+    rate, _ = estimate_rate(monkeypatch, 80 * 10**6, 600, 400_000, delays)
+
+    assert rate == pytest.approx(400_000, abs=1)
+
+
+def test_fast_link_is_recognized_after_five_stalled_probes(monkeypatch):
+    rate, _ = estimate_rate(monkeypatch, 10**7, 30, 10**8, [0.0, 0.9] * 5 + [0.0, 0.0])
+
+    assert rate > 10**7
 
 
 def test_probe_that_lasts_a_second_is_not_enlarged(monkeypatch):

@@ -21,9 +21,9 @@ _AWAITED_PROBE_COUNT = 3
 # Fractions of the model's size.
 _PROBE_FRACTION = 1 / 256
 _LARGE_PROBE_FRACTION = 1 / 64
-_LARGE_PROBE_COUNT = 3
 _MIN_PROBE_SECONDS = 1.0
 """Jitter or a policer's burst can multiply the rate of a shorter probe, so large ones follow it."""
+_MIN_LARGE_PROBE_COUNT = 3
 MIN_PROBE_BYTES = 16 * 1024
 _FAST_UPLOAD_FRACTION = 0.1
 """Of `round_seconds`. A link that is proved this fast needs no better measurement."""
@@ -74,7 +74,6 @@ class UplinkEstimator:
         """
         size = _get_probe_size(model_bytes, _PROBE_FRACTION)
         large_size = _get_probe_size(model_bytes, _LARGE_PROBE_FRACTION)
-        bytes_left = max(_PROBE_COUNT * size, _LARGE_PROBE_COUNT * large_size)
         fast_rate = model_bytes / (_FAST_UPLOAD_FRACTION * round_seconds)
         latency_seconds = seconds = math.inf
         for index in range(_PROBE_COUNT):
@@ -83,11 +82,11 @@ class UplinkEstimator:
             if self.meter.has_started:
                 return
             self.meter.rate = max(1, int(size / subtract_latency(seconds, latency_seconds)))
-            bytes_left -= size
             # The first empty request includes the handshake, so it overstates the latency.
-            if (self.meter.rate if index else size / seconds) >= fast_rate or bytes_left <= 0:
+            if (self.meter.rate if index else size / seconds) >= fast_rate:
                 return
-            if seconds < _MIN_PROBE_SECONDS and size < large_size:
+            may_enlarge = size < large_size and index + _MIN_LARGE_PROBE_COUNT < _PROBE_COUNT
+            if may_enlarge and seconds < _MIN_PROBE_SECONDS:
                 size, seconds = large_size, math.inf
             if index + 1 >= _AWAITED_PROBE_COUNT:
                 self._has_probed.set()
