@@ -17,6 +17,7 @@ from tests.protocol.membership_fixtures import Membership
 from tests.protocol.memory_run import MemoryCoordinator
 
 MAX_UNCOMMITTED_COUNT = 2
+NOW = 1000.0
 
 
 @pytest.fixture
@@ -24,6 +25,7 @@ def node(tmp_path, monkeypatch):
     """A node's services in an upload phase, with every site's complete upload on disk."""
     monkeypatch.setattr(staging, "_MIN_UNCOMMITTED_COUNT", MAX_UNCOMMITTED_COUNT)
     monkeypatch.setattr(staging, "_MIN_UNCOMMITTED_BYTES", 0)
+    monkeypatch.setattr(staging, "time", SimpleNamespace(time=lambda: NOW))
     rounds, area = MemoryCoordinator(Membership(5, 3)), staging.Staging(tmp_path)
     rounds.close_keys()
     rounds.close_shares()
@@ -66,3 +68,12 @@ def test_backlog_delays_new_uploads_unless_they_are_urgent(node, monkeypatch):
     for position in list(node.staging.list_uploads(node.run))[MAX_UNCOMMITTED_COUNT:]:
         node.staging.get_upload(node.run, position).delete()
     reserve_space(is_urgent=False)
+
+
+def test_node_that_commits_nothing_stops_delaying_uploads(node):
+    assert node.staging.has_backlog(node.run)
+
+    completed_at = NOW - node.run.attempt.settings.silence_seconds - 1
+    os.utime(node.staging.get_upload(node.run, 0).complete_path, (completed_at, completed_at))
+
+    assert not node.staging.has_backlog(node.run)

@@ -9,6 +9,8 @@ from aiohttp.test_utils import RawTestServer
 from secagg.transport.pool import LifoConnector
 
 BURST_SIZE = 4
+BODY_BYTES = 64 * 2**20
+"""Exceeds the socket buffers of both ends."""
 
 
 def test_sequential_requests_after_a_burst_use_one_connection():
@@ -41,10 +43,13 @@ def test_sequential_requests_after_a_burst_use_one_connection():
 
 
 def test_cancelled_request_discards_its_unsent_bytes():
+    async def iterate_body():
+        yield bytes(BODY_BYTES)
+
     async def run_test(listener):
         loop, url = asyncio.get_running_loop(), f"http://127.0.0.1:{listener.getsockname()[1]}/"
         async with aiohttp.ClientSession(connector=LifoConnector()) as session:
-            request = asyncio.ensure_future(session.put(url, data=bytes(2**20)))
+            request = asyncio.ensure_future(session.put(url, data=iterate_body()))
             connection, _ = await loop.sock_accept(listener)
             with connection:
                 while b"\0" not in await loop.sock_recv(connection, 1024):
@@ -52,10 +57,37 @@ def test_cancelled_request_discards_its_unsent_bytes():
                 request.cancel()
                 await asyncio.wait([request])
 
+                received_size = 0
                 with pytest.raises(ConnectionResetError):
-                    while await loop.sock_recv(connection, 2**16):
-                        pass
+                    while data := await loop.sock_recv(connection, 2**16):
+                        received_size += len(data)
+                assert received_size < BODY_BYTES / 2
 
     with socket.create_server(("127.0.0.1", 0)) as listener:
         listener.setblocking(False)
         asyncio.run(run_test(listener))
+
+
+def test_websocket_that_closes_without_an_answer_is_not_reset(monkeypatch):
+    reset_protocols, has_closed = [], asyncio.Event()
+    monkeypatch.setattr("secagg.transport.pool._reset_connection", reset_protocols.append)
+
+    async def handle_request(request):
+        websocket = web.WebSocketResponse()
+        await websocket.prepare(request)
+        await has_closed.wait()
+        return websocket
+
+    async def run_test():
+        async with (
+            RawTestServer(handle_request) as server,
+            aiohttp.ClientSession(connector=LifoConnector()) as session,
+        ):
+            timeout = aiohttp.ClientWSTimeout(ws_close=0.01)
+            websocket = await session.ws_connect(server.make_url("/"), timeout=timeout)
+            await websocket.close()
+            has_closed.set()
+
+    asyncio.run(run_test())
+
+    assert reset_protocols == []

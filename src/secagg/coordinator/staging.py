@@ -20,6 +20,8 @@ _DISK_FRACTION = 0.25
 _URGENT_DISK_FRACTION = 0.7
 _MIN_UNCOMMITTED_COUNT = 32
 _MIN_UNCOMMITTED_BYTES = 2**30
+_BACKLOG_FRACTION = 0.025
+"""Of `round_seconds`: the longest delay that a backlog adds on a node that commits nothing."""
 
 
 def get_max_uncommitted_count(run: RunView) -> int:
@@ -85,8 +87,20 @@ class Staging:
         return {int(name[:-5]): name.endswith(".done") for name in names}
 
     def has_backlog(self, run: RunView) -> bool:
-        """Whether more complete uploads are on disk than the next checkpoint needs."""
-        return sum(self.list_uploads(run).values()) > get_max_uncommitted_count(run)
+        """Whether more complete uploads are on disk than the next checkpoint needs.
+
+        False if one is overdue: a site leaves a node that commits nothing only after its upload.
+        """
+        if sum(self.list_uploads(run).values()) <= get_max_uncommitted_count(run):
+            return False
+        settings = run.attempt.settings
+        wait_seconds = min(settings.silence_seconds, _BACKLOG_FRACTION * settings.round_seconds)
+        overdue_before = time.time() - wait_seconds
+        for path in self._get_run_directory(run).glob("*.done"):
+            with contextlib.suppress(FileNotFoundError):
+                if path.stat().st_mtime < overdue_before:
+                    return False
+        return True
 
     def has_free_space(self, run: RunView, upload_size: int, *, is_urgent: bool = False) -> bool:
         """Whether the live uploads and one more fit in their fraction of the usable space."""
