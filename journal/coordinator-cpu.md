@@ -65,6 +65,26 @@ core-seconds.
 
 The price: sites near 100 Mbps get about 42 MB/s from a worker, even if the node's link has room.
 
+## A backlog of complete uploads
+
+At 9dd17ef the unshaped alliance round peaked at 34 to 56 GiB of disk, against 14 at e1be6aa, and some upload phases took twice as long.
+Listing the staging directories every 2 s showed up to 424 complete uploads, and under 5 GiB of partial ones. The accumulator added its whole backlog
+before it committed, and only a commit deletes files. Beyond about 12 GiB the kernel writes dirty pages back, which probably slows each checkpoint further.
+The likely trigger, not bisected, is that granted turns began to count as a third, so uploads arrive faster. One run of three versions each, on machine B:
+
+| Variant | Peak of complete uploads, GiB | Rounds, s | Coordinator CPU, s |
+| --- | --- | --- | --- |
+| 9dd17ef | 32 | 39, 38, 32 | 266, 217, 206 |
+| Commit at the limit, even with a backlog | 26 | 33, 39, 30 | 191, 256, 170 |
+| **The same, and fast uploads wait during a backlog** | 11 | 31, 30, 30 | 174, 166, 165 |
+
+The first change alone was the guessed fix, and is not enough: nothing slowed the arrivals once a checkpoint was late.
+
+An independent review found the cost of the wait. A site leaves a node that commits nothing only after its upload is complete, and now it could not
+begin until half of the window had passed. With one replica's commits made to hang and the limit scaled down, a 60 s round took 34 instead of 11 s, and a 17 s round
+cut off up to 5 of 30 sites. The wait therefore ends once a complete upload is older than a fortieth of the round, or 15 s. Those rounds now take 11.7 against 10.7 s,
+and 10.9 against 10.5 s without a cut-off. Refusing the site as unavailable fixed only the longer round, and would also move sites away from a node that is merely slow.
+
 ## The upload path
 
 The next profile showed that each uploaded record was copied three times between OpenSSL and the file:

@@ -76,15 +76,30 @@ The extension ends when it did before, so the round's time bound is unchanged, a
 With seed 1 on two cores, the six `slow_links` cases and 13 other cases with a fault or dropouts during the upload passed in one run. The slow rounds
 took 43 to 48 s, so none needed the extension; the starved run was not reproduced with real processes.
 
-## A slow site misses the extended deadline on 2 cores (open)
+## A slow site missed the extended deadline on 2 cores
 
-In the test suite on 2 cores of a busy machine, `slow_links-pause-follower` passed at 12fe91a and failed at 9dd17ef, one run each.
-The leader did wait until the extended deadline. Eight sites that changed nodes sent about 1.3 MB again and finished about 5 s after the others.
-The ninth sent 2.6 MB again, and reached its last chunk 15 s after the others and 1.7 s before the phase closed.
+In the test suite on 2 cores of a busy machine, `slow_links-pause-follower` failed once at 9dd17ef. Eight sites that changed nodes sent about
+1.3 MB more than the others, and the ninth 2.6 MB more. The guesses were a second change of node, a lagging mirror and a read timeout.
+All three were wrong. Traces of offsets and measured rates in overloaded repeats showed two causes:
 
-The cause is not established. Candidates are a second change of node, a mirror that lagged, and the 10 s read timeout while a mirror is recovered.
-Running that case three times at once on each pair of cores, on all 32 cores and with debug logs, cut off sites in 25 of 48 runs. In one of the two
-that were read, a mirror request to a live replica exceeded its 2 s timeout.
+- **The abandoned connection kept the link busy.** aiohttp closes a cancelled request's connection gracefully. The TLS and socket buffers held
+  1.1 MB, and the paused node's kernel still accepted it. A resumed tail of 7.3 s took 10.8 s. Such a connection is now reset.
+- **Some sites uploaded 32 bits instead of 28**, which is the second 1.3 MB. Their probes lasted 0.16 s, so a latency that load overstated by 0.1 s
+  multiplied the rate. The calibration upload of 1.7 kB also ended the probes, although it measures nothing. A probe shorter than 1 s that
+  does not prove a fast link is now followed by probes four times as large, and only a main upload ends them.
+
+The unchanged case, with three simulations at once on each pair of cores, 27 runs of each variant side by side. The true rate is 250 kB/s.
+
+| Variant | Runs with a cut-off | Round, s: median, worst | Measured rates, kB/s | Sites at full width, of 540 |
+| --- | --- | --- | --- | --- |
+| 9dd17ef | 3 | 53.0, 58.3 | 167 to 1,340 | 54 |
+| The reset alone | 1 | 51.9, 59.4 | 142 to 1,343 | 72 |
+| The probes alone | 0 | 52.2, 57.2 | 185 to 505 | 0 |
+| **Both** (540dc46) | 0 | 50.1, 55.4 | 198 to 506 | 1 |
+
+The larger probes cost up to 8% of the model's size instead of 2%, once for each site process. By calculation, the three that the shares phase
+may await take 1.7 instead of 0.8 s here, and 7.5 instead of 3.1 s for 80 MB at 2.7 Mbps. The alliance's 2 Mbps sites keep the small size.
+A first version stopped after three large probes to save bytes. An independent review showed that four stalls in a row then left a fast link at 0.002 of its rate.
 
 ## Decisions without links to a majority
 
