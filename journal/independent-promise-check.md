@@ -241,12 +241,56 @@ training, against a median of 3 to 5 s. Each was committed before the deadline a
 The logs of run 7 show similar single uploads of 14 to 20 s, so the symptom predates this commit. The cause is unknown. TCP
 retransmission backoff on the shared, rate-limited link would fit, but no packets were captured.
 
+## Run 9: faults during slow uploads, and the cause of finding 9
+
+Commit 48a90e4, seeds 311 and 313, the federations of run 8 on twelve machines with 31 cores. The 13 faults in 575 s were
+three pauses; five partitions (full, one-way, from peers only and three-way); `SIGKILL` of a replica; and four power losses: of a
+replica that returned with an empty disk, a minority with the aggregator, all nodes, and all nodes with all sites. Two pauses and
+two partitions hit the node that was receiving a 6 or 12 Mbit/s upload. Each of those uploads moved to another node and was
+counted. In `ss` samples taken once a second, only killed sites left a closed socket with over 30 kB queued.
+
+Those federations are too small for an upload backlog. A third one (seed 317, 3 replicas, `round_seconds=600`, no rate limit) had
+100 sites and 8.4M parameters. Its faults, 25 to 29 s each, were a power loss, a replica's partition from its peers and a pause of the
+leader. During each, a node held more than the backlog threshold of 32 complete uploads; the maximum was 43.
+
+| | 3 replicas | 5 replicas | 100 sites |
+| --- | --- | --- | --- |
+| Checks passed, of 14 | **13** | 14 | 14 |
+| Planted violations detected, of 20 | 20 | 20 | 20 |
+| Versions compared with the float64 average | 38 | 58 | 11 |
+| Committed uploads | 546 | 2,379 | 1,200 |
+| Aborts, after the 43 s three-way partition or the power loss of all sites | 2 | 2 | 0 |
+| Longest round during a minority fault | 26 s | 25 s | 26 s |
+
+P1 to P6 held. **`check_live_sites_counted` failed once**, for finding 12. The run was not repeated.
+
+**Finding 9 is BBR pacing in the site's kernel.** On the shared links, 20 of 2,843 uploads took 8 to 22 s and arrived over 5 s after
+their round's median. From 1 s after that median, 168 of their 169 samples show queued data, `pacing_gain:1` and a constant pacing
+rate of 1.6 to 8.4 Mbit/s, with no backoff and no receive-window limit. In the other sample, the site was leaving a paused node.
+The six traces that were read in full began with 1 to 3 s of retransmissions. This fits BBR's detection of a policer, which `ss`
+does not expose. The tunnel's MTU was 60,000 bytes. Controls, each with 40 concurrent 4 MB uploads on a 400 Mbit/s link:
+
+| Sender | Congestion control | Segment bytes | Uploads | Over 8 s | Longest |
+| --- | --- | --- | --- | --- | --- |
+| Sites of the run above, without the 32 uploads that a power loss of all nodes delayed | BBR | 60,000 | 2,326 | 21 | 21.5 s |
+| The same sites, no faults | CUBIC | 60,000 | 510 | 0 | 5.8 s |
+| Plain sockets, no secagg | BBR | 60,000 | 400 | 5 | 17.2 s |
+| Plain sockets | CUBIC | 60,000 | 840 | 0 | 4.6 s |
+| Plain sockets | BBR | 1,460 | 920 | 0 | 3.5 s |
+
+The last four rows ran once, for 100 s, on different machines. Run 8's guess of retransmission backoff does not explain these
+outliers. Runs 7 and 8 have no socket logs, so their cause is inferred from the same symptom.
+
+| | Symptom, open at 48a90e4 |
+| --- | --- |
+| 12 | BBR paced one 8 MB upload at 1.6 Mbit/s on a 200 Mbit/s link, starting 2 s before the pause of another replica. After 22 s and 4.5 MB, the site was cut off as `link_too_slow`, which follows the documented rule. A site does not replace a connection that is slow but progressing. Its next trainer's deadline was 2 s away instead of 28 s, as in run 7, although that upload took 4 s. |
+
 ## Wrong guesses and gaps
 
 - The checker first compared the audit log's `base_digest` with a version's `digest`. It is the `manifest_digest`.
 - `check_average` kept only the last comparison of a version, so a restarted reader could hide a wrong one. A plant showed it.
 - Finding 4 left P3 unobserved for 21 versions of run 2.
 - Not covered: `recover` and `restore`, proxies, roster and policy changes
-  under faults, samples above 40 sites, `semi_honest`, integer tensors, corrupt files and torn disk blocks, two lost disks of
+  under faults, samples above 100 sites, `semi_honest`, integer tensors, corrupt files and torn disk blocks, two lost disks of
   five, the replacement of a single worker, core or etcd process, the health endpoints, the 1e-5 floor (finding 11), and the
   alliance's 80 MB uploads on 2 Mbit/s links.
