@@ -6,9 +6,11 @@ from pathlib import Path
 import pytest
 from aiohttp import web
 
+from secagg.concurrency import wait_until_cancelled
 from secagg.protocol import messages
 from secagg.protocol.rounds.requests import build_requests
 from secagg.protocol.wire import encode
+from secagg.site import uplink, uploads
 from secagg.site.model_cache import DiskModelCache
 from secagg.site.versions import VersionTracker
 from secagg.transport.errors import HTTP_STATUS_BY_CODE, ErrorCode
@@ -158,3 +160,46 @@ def test_resumed_upload_that_fails_its_digest_restarts_at_offset_0(tmp_path, cap
 
     assert list_errors(caplog) == []
     assert scenario.offsets[:3] == [0, len(scenario.uploads[0]) // 2, 0]
+
+
+class SlowConnectionScenario(Scenario):
+    """The first connection delivers only `STAGED_SIZE` bytes of the upload, and stays open."""
+
+    STAGED_SIZE = 8
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.offset_by_port = {}
+
+    async def handle_upload(self, request):
+        if request.method == "POST":
+            offset = self.STAGED_SIZE if self.offset_by_port else 0
+            return web.Response(body=encode(messages.UploadProgress(offset, bool(self.uploads))))
+        port = request.transport.get_extra_info("peername")[1]
+        self.offset_by_port[port] = int(request.query["offset"])
+        if len(self.offset_by_port) == 1:
+            await wait_until_cancelled()
+        self.uploads.append(await request.read())
+        return web.Response()
+
+
+def test_slow_connection_of_an_upload_is_replaced_once(tmp_path, caplog, monkeypatch):
+    scenario, meter = SlowConnectionScenario(tmp_path / "federation", caplog), uplink.RateMeter()
+    meter.rate, timeouts = 10, []
+
+    async def expire_after_first_request(seconds):
+        timeouts.append(seconds)
+        await wait_until(lambda: scenario.offset_by_port)
+
+    async def script():
+        await scenario.close_shares()
+        await scenario.send_requests(*build_requests(scenario.rounds.run, 0, 0.0))
+        await wait_until(lambda: scenario.uploads)
+
+    monkeypatch.setattr(uplink, "RateMeter", lambda: meter)
+    monkeypatch.setattr(uploads, "sleep_excluding_stalls", expire_after_first_request)
+    scenario.run_script(script)
+
+    assert list(scenario.offset_by_port.values()) == [0, scenario.STAGED_SIZE]
+    assert timeouts == [2 * scenario.rounds.run.upload_format.get_upload_size(0) / 10]
+    assert list_errors(caplog) == []
