@@ -285,6 +285,45 @@ outliers. Runs 7 and 8 have no socket logs, so their cause is inferred from the 
 | --- | --- |
 | 12 | BBR paced one 8 MB upload at 1.6 Mbit/s on a 200 Mbit/s link, starting 2 s before the pause of another replica. After 22 s and 4.5 MB, the site was cut off as `link_too_slow`, which follows the documented rule. A site does not replace a connection that is slow but progressing. Its next trainer's deadline was 2 s away instead of 28 s, as in run 7, although that upload took 4 s. |
 
+## Run 10: replacing a slow upload connection
+
+Commit 9fcb9f8, with run 9's first two federations, seeds, machine sizes, link rates, MTU and BBR. Its 13 faults and one more pause
+took 768 s instead of 575 s, because each wait for a slow upload delayed the later faults. Two mistakes make the run **incomplete**:
+
+- The site records of the 5-replica federation were lost before they were copied. Its readers' and replicas' records remain.
+- Recording ended 10 s after the last restart, before a new version. Every reader listed all versions after that power loss
+  of all nodes and sites, but renewed training was not observed.
+
+| | 3 replicas | 5 replicas |
+| --- | --- | --- |
+| Checks passed, of 14 | 14 | No verdict |
+| Planted violations detected, of 20 | 20 | 11; nine need site records |
+| Versions compared with the float64 average | 51 | 81 |
+| Committed uploads | 694 | Unknown |
+| Aborts, after the 43 s three-way partition or the power loss of all sites | 2 | 1 |
+| Longest round during a minority fault (run 9) | 20 s (26 s) | 12 s (25 s) |
+| Upload phases over 8 s, outside majority faults (run 9) | 36 of 50 (30 of 38) | 4 of 81 (18 of 58) |
+| Sites excluded as `link_too_slow` (run 9) | 0 (1) | 0 (0) |
+
+On 3 replicas, P1 to P6 held and every live site was counted. On 5 replicas, the readers saw no violation of P1, P2, P4 or P5, and
+`secagg status` reported exclusions only of sites that the recorder kills. P3 and P6 are unchecked there. `check_average` and
+`check_audit_coverage` fail, solely for the missing training and audit records. The run was not repeated.
+
+| Uploads on the shared 200 Mbit/s link, timed from the end of training | Completed | Over 8 s | Over 12 s | Longest | Cut off |
+| --- | --- | --- | --- | --- | --- |
+| Run 9 | 485 | 7 | 0 | 11.0 s | 1, after 22 s |
+| Run 10, without six during majority faults | 625 | 14 | 2 | 14.0 s | 0 |
+
+Sites on that link replaced 11 connections. Each had `pacing_gain:1` and a constant rate of 1.6 to 11.8 Mbit/s, so none was healthy,
+and each upload then finished within 0.5 s. One had the 1.6 Mbit/s of finding 12, and took 10.8 s in all. Nine uploads over 8 s
+finished before their timeout. None of the 70 uploads on the 6 and 12 Mbit/s links was replaced. On 5 replicas, the replicas' socket
+logs show no connection that received at 0.8 to 10 Mbit/s for 8 s in a row, against 19 in run 9.
+
+| | Symptom, open at 9fcb9f8 |
+| --- | --- |
+| 13 | BBR also paces downloads, and their connections are not replaced. With no fault, a replica sent 4 MB at a constant 1.5 Mbit/s on the 400 Mbit/s link. The site was counted, but the upload phase took 17.3 s, against a median of 5.8 s. |
+| 14 | The replacement timeout derives from the previous upload's rate, which a shared link lowers. Three connections at 2.3 to 3.4 Mbit/s were therefore kept for 10 to 12 s. These were the three longest uploads on that link. |
+
 ## Wrong guesses and gaps
 
 - The checker first compared the audit log's `base_digest` with a version's `digest`. It is the `manifest_digest`.
