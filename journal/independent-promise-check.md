@@ -324,6 +324,20 @@ logs show no connection that received at 0.8 to 10 Mbit/s for 8 s in a row, agai
 | 13 | BBR also paces downloads, and their connections are not replaced. With no fault, a replica sent 4 MB at a constant 1.5 Mbit/s on the 400 Mbit/s link. The site was counted, but the upload phase took 17.3 s, against a median of 5.8 s. |
 | 14 | The replacement timeout derives from the previous upload's rate, which a shared link lowers. Three connections at 2.3 to 3.4 Mbit/s were therefore kept for 10 to 12 s. These were the three longest uploads on that link. |
 
+## Run 11: five replicas on one machine
+
+Commit 9fcb9f8, seed 419, because run 10 has no verdict for 5 replicas. The federation sampled 40 of 44 sites as in run 7 (26 neighbors
+a site), on 16 cores with loopback and tmpfs. It therefore covers no power loss, partition or slow upload connection.
+
+The 22 faults in 456 s were `SIGKILL` or `SIGSTOP` of one or two replicas (15, of which 11 included the leader) and of a majority (4),
+and `SIGKILL` of all replicas (3). In 14, the affected replicas held partial uploads. Twice the leader returned with an empty disk,
+once after all replicas were killed. It rejoined as a learner and served within 5 s.
+
+**14 of 14 checks passed and 20 of 20 plants were detected**, with 312 versions and 12,423 committed uploads. The largest error was
+1.0e-5 M. The median round took 0.9 s, too fast for one comparing reader, so three more were added during the run; together they
+compared every version. The longest round during a minority fault took 6 s. Only the 45 s pause of a majority aborted an attempt.
+Training resumed 8 s after the last restart and published 28 versions in 32 s.
+
 ## Wrong guesses and gaps
 
 - The checker first compared the audit log's `base_digest` with a version's `digest`. It is the `manifest_digest`.
