@@ -158,3 +158,16 @@ def test_one_copy_is_not_a_majority(tmp_path):
             task.cancel()
 
     asyncio.run(check())
+
+
+def test_reader_that_never_waits_does_not_block_the_event_loop():
+    async def record_events():
+        stream, events = BlobStream(1, b"header"), []
+        stream.append_chunk(b"block")
+        stream.mark_complete()
+        async for chunk in stream.iterate_chunks():
+            events.append(bytes(chunk))
+            asyncio.get_running_loop().call_soon(events.append, "callback")
+        return events
+
+    assert asyncio.run(record_events())[:3] == [b"header", "callback", b"block"]
