@@ -101,6 +101,16 @@ The larger probes cost up to 8% of the model's size instead of 2%, once for each
 may await take 1.7 instead of 0.8 s here, and 7.5 instead of 3.1 s for 80 MB at 2.7 Mbps. The alliance's 2 Mbps sites keep the small size.
 A first version stopped after three large probes to save bytes. An independent review showed that four stalls in a row then left a fast link at 0.002 of its rate.
 
+## A leader deposed while it published a large model
+
+With 200M parameters, 9fcb9f8 published the second version in 13 to 36 s, against 8 to 23 s for e1be6aa (three alternating runs). The logged steps added up to
+only 5 to 8 s. The guess was that writeback of 45 GiB of uploads stalled etcd. The logs showed instead that the leadership changed, up to twice, and publication began again.
+
+Stack dumps of the stalled event loop were almost all in the TLS write of the model's replication. aiohttp's writer yields only when the socket is full, a peer on loopback
+kept up, and each write waited for the GIL behind the decoding threads. So one batch of blocks stopped the heartbeats for about 2 s. The stream now yields after each block.
+In one traced run each, stalls of the leader's loop above 0.7 s fell from three to none, and the two publications took 7.6 and 8.0 s instead of 11.8 and 7.5 s.
+The replicate step grew from about 0.9 to 1.9 s.
+
 ## Decisions without links to a majority
 
 Two faults had one cause: a replica that had just resumed drew conclusions from its own missing links.

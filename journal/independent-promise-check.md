@@ -324,7 +324,7 @@ logs show no connection that received at 0.8 to 10 Mbit/s for 8 s in a row, agai
 | 13 | BBR also paces downloads, and their connections are not replaced. With no fault, a replica sent 4 MB at a constant 1.5 Mbit/s on the 400 Mbit/s link. The site was counted, but the upload phase took 17.3 s, against a median of 5.8 s. |
 | 14 | The replacement timeout derives from the previous upload's rate, which a shared link lowers. Three connections at 2.3 to 3.4 Mbit/s were therefore kept for 10 to 12 s. These were the three longest uploads on that link. |
 
-Both cost time only, and appeared only with BBR and 60,000-byte segments. They stay open because a change could not be checked on such links again.
+Neither affects a result, though a longer download could cut off its site. Both appeared only with BBR and 60,000-byte segments. They stay open because a change could not be checked on such links again.
 Forcing CUBIC on the sockets was rejected, since it would override an administrator's choice for lossy links, where BBR is the better one.
 
 ## Run 11: five replicas on one machine
