@@ -16,7 +16,7 @@ from secagg.coordinator.request_body import iterate_body
 from secagg.errors import UnavailableError
 from secagg.identity.server_tls import ServerCredentials
 from secagg.identity.tls import create_client_context
-from secagg.transport.client import CHUNK_BYTES, HttpClient
+from secagg.transport.client import CHUNK_BYTES, HttpClient, iterate_chunks
 from secagg.transport.errors import ErrorCode, RequestError
 from tests.support.federations import create_small_federation
 from tests.support.polling import wait_until
@@ -97,6 +97,17 @@ def test_head_response_has_no_body(run_scenario):
         assert len(body) == 0
 
     run_scenario(send_data, scenario)
+
+
+def test_other_callbacks_run_between_the_chunks_of_a_body():
+    async def record_events():
+        events = []
+        async for chunk in iterate_chunks(b"abc", 2):
+            events.append(bytes(chunk))
+            asyncio.get_running_loop().call_soon(events.append, "callback")
+        return events
+
+    assert uvloop.run(record_events())[:3] == [b"ab", "callback", b"c"]
 
 
 def test_refusal_reaches_a_client_that_is_still_sending(run_scenario):

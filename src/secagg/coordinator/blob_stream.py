@@ -44,8 +44,6 @@ class BlobStream:
             for data in batch:
                 async for chunk in iterate_chunks(data):
                     yield chunk
-                # A write to a fast peer never waits, so a long batch would stop the heartbeats.
-                await asyncio.sleep(0)
 
     async def compute_blob_ref(self) -> BlobRef:
         """Return once the stream is complete."""

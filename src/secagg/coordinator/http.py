@@ -141,5 +141,4 @@ async def send_bytes(
     async for chunk in iterate_chunks(memoryview(data)[start:stop], _RESPONSE_CHUNK_BYTES):
         await response.write(chunk)
         on_sent(len(chunk))
-        await asyncio.sleep(0)  # A fast reader never blocks the write; let control messages pass.
     return response

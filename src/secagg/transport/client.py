@@ -86,9 +86,11 @@ async def read_limited(stream: aiohttp.StreamReader, max_bytes: int) -> bytes:
 
 
 async def iterate_chunks(data: BytesLike, size: int = CHUNK_BYTES) -> AsyncIterator[BytesLike]:
+    """Let heartbeats run after each chunk, because a write to a fast peer never suspends."""
     view = memoryview(data)
     for start in range(0, len(view), size):
         yield view[start : start + size]
+        await asyncio.sleep(0)
 
 
 async def _limit_write_time(
