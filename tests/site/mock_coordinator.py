@@ -161,9 +161,12 @@ class MockCoordinator:
             case ["versions", version, part]:
                 blob = getattr(decode(manifests[int(version)], Manifest), part)
                 data = self.transform_blob(part, blobs[blob.digest])[request.http_range]
-                return web.Response(body=data, status=206 if "Range" in request.headers else 200)
+                return await self.handle_download(request, data)
             case ["uploads", _]:
                 return await self.handle_upload(request)
+
+    async def handle_download(self, request, data):
+        return web.Response(body=data, status=206 if "Range" in request.headers else 200)
 
     async def handle_upload(self, request):
         if request.method == "POST":

@@ -10,7 +10,7 @@ from secagg.concurrency import wait_until_cancelled
 from secagg.protocol import messages
 from secagg.protocol.rounds.requests import build_requests
 from secagg.protocol.wire import encode
-from secagg.site import uplink, uploads
+from secagg.site import downloads, slow_connections, uplink
 from secagg.site.model_cache import DiskModelCache
 from secagg.site.versions import VersionTracker
 from secagg.transport.errors import HTTP_STATUS_BY_CODE, ErrorCode
@@ -197,9 +197,49 @@ def test_slow_connection_of_an_upload_is_replaced_once(tmp_path, caplog, monkeyp
         await wait_until(lambda: scenario.uploads)
 
     monkeypatch.setattr(uplink, "RateMeter", lambda: meter)
-    monkeypatch.setattr(uploads, "sleep_excluding_stalls", expire_after_first_request)
+    monkeypatch.setattr(slow_connections, "sleep_excluding_stalls", expire_after_first_request)
     scenario.run_script(script)
 
     assert list(scenario.offset_by_port.values()) == [0, scenario.STAGED_SIZE]
     assert timeouts == [2 * scenario.rounds.run.upload_format.get_upload_size(0) / 10]
+    assert list_errors(caplog) == []
+
+
+class SlowDownloadScenario(Scenario):
+    """The first connection delivers only `SENT_SIZE` bytes of the model, and stays open."""
+
+    SENT_SIZE = 8
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.offset_by_port = {}
+
+    async def handle_download(self, request, data):
+        if request.path.endswith("/model"):
+            port = request.transport.get_extra_info("peername")[1]
+            self.offset_by_port[port] = request.http_range.start
+            if len(self.offset_by_port) == 1:
+                response = web.StreamResponse(status=206)
+                response.content_length = len(data)
+                await response.prepare(request)
+                await response.write(data[: self.SENT_SIZE])
+                await wait_until_cancelled()
+        return await super().handle_download(request, data)
+
+
+def test_slow_connection_of_a_download_is_replaced_once(tmp_path, caplog, monkeypatch):
+    scenario, meter = SlowDownloadScenario(tmp_path / "federation", caplog), downloads.RateMeter()
+    meter.rate, timeouts = 10, []
+    cache, model = DiskModelCache(scenario.data_directory / "model"), scenario.head_manifest.model
+
+    async def expire_after_first_bytes(seconds):
+        timeouts.append(seconds)
+        await wait_until(lambda: cache.get_downloaded_size(model))
+
+    monkeypatch.setattr(downloads, "RateMeter", lambda: meter)
+    monkeypatch.setattr(slow_connections, "sleep_excluding_stalls", expire_after_first_bytes)
+    train_on_head(scenario)
+
+    assert list(scenario.offset_by_port.values()) == [0, scenario.SENT_SIZE]
+    assert timeouts == [2 * model.size / 10]
     assert list_errors(caplog) == []

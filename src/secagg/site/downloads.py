@@ -6,6 +6,8 @@ import logging
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
+import aiohttp
+
 from secagg.concurrency import run_in_thread_to_completion
 from secagg.errors import ProtocolError
 from secagg.protocol.manifest import Manifest
@@ -21,6 +23,7 @@ from secagg.site.connection import Connection
 from secagg.site.model_cache import ModelCache
 from secagg.site.observer import SiteObserver
 from secagg.site.rates import RateMeter
+from secagg.site.slow_connections import SlowConnectionTimeout
 from secagg.transport.errors import ErrorCode, RequestError
 
 logger = logging.getLogger(__name__)
@@ -68,6 +71,7 @@ class Downloader:
         if self.meter.rate:
             await self._connection.send_report()
         for step in steps:
+            timeout = SlowConnectionTimeout(self._connection, self.meter)
             while (offset := self._models.get_downloaded_size(step.blob)) < step.blob.size:
                 await self._connection.changed.wait_until(
                     lambda: self._is_model_needed() or self._should_prefetch(manifests[-1])
@@ -77,8 +81,9 @@ class Downloader:
                     # Pieces double, so that a fast link proves itself early and stops prefetching.
                     piece_size = max(MIN_PACED_BYTES, int(stop * _FIRST_PREFETCH_FRACTION), offset)
                     stop = min(stop, offset + piece_size)
+                download = functools.partial(self._download, step, stop, timeout)
                 try:
-                    await self._connection.call(functools.partial(self._download, step, stop))
+                    await self._connection.call(download)
                 except RequestError as error:
                     if error.code is not ErrorCode.BUSY:
                         raise
@@ -121,7 +126,9 @@ class Downloader:
         seconds = get_transfer_seconds(size, self.meter.rate)
         return self.meter.rate == 0 or seconds > PREFETCH_FRACTION * status.round_seconds
 
-    async def _download(self, step: _Step, stop: int, endpoint: Endpoint) -> None:
+    async def _download(
+        self, step: _Step, stop: int, timeout: SlowConnectionTimeout, endpoint: Endpoint
+    ) -> None:
         offset = self._models.get_downloaded_size(step.blob)
         if offset >= stop:
             return
@@ -141,9 +148,12 @@ class Downloader:
                 raise ProtocolError(f"{endpoint.name} did not answer with the requested range")
             if may_wait:
                 self.meter.start_transfer()  # Time in the node's queue says nothing of the link.
-            async for chunk in response.content.iter_any():
-                self._models.append_download(step.blob, chunk)
-                self.bytes_left = max(0, self.bytes_left - len(chunk))
-                self.meter.add_bytes(len(chunk))
-                self._observer.on_transferred(downloaded_bytes=len(chunk))
+            await timeout.run_transfer(self._store_body(step.blob, response.content), stop - offset)
         self.meter.finish_transfer()
+
+    async def _store_body(self, blob: BlobRef, body: aiohttp.StreamReader) -> None:
+        async for chunk in body.iter_any():
+            self._models.append_download(blob, chunk)
+            self.bytes_left = max(0, self.bytes_left - len(chunk))
+            self.meter.add_bytes(len(chunk))
+            self._observer.on_transferred(downloaded_bytes=len(chunk))

@@ -5,7 +5,6 @@ import random
 from collections.abc import AsyncIterator
 from typing import NoReturn
 
-from secagg.concurrency import run_until_first_returns, sleep_excluding_stalls, wait_until_cancelled
 from secagg.errors import ProtocolError, UnavailableError
 from secagg.protocol.messages import Endpoint, UploadProgress
 from secagg.protocol.vector.masking import MaskedUpload
@@ -13,15 +12,12 @@ from secagg.protocol.wire import BytesLike, decode
 from secagg.site.connection import Connection
 from secagg.site.observer import SiteObserver
 from secagg.site.rates import RateMeter
+from secagg.site.slow_connections import SlowConnectionTimeout
 from secagg.transport.client import CHUNK_BYTES
 from secagg.transport.errors import ErrorCode, RequestError
 
 _COMMIT_HEARTBEATS = 15
 """A node that holds the upload for this long without committing it is abandoned."""
-# A connection is replaced after this multiple of the expected time, and after both minimums.
-_REPLACEMENT_FACTOR = 2
-_MIN_REPLACEMENT_SECONDS = 6.0
-_MIN_REPLACEMENT_HEARTBEATS = 5
 
 
 class UploadTransfer:
@@ -37,7 +33,7 @@ class UploadTransfer:
         self._connection, self._observer, self._meter = connection, observer, meter
         self._run, self._upload, self._path = run, upload, f"/v1/uploads/{run.hex()}"
         self._sent_size = 0
-        self._has_replaced_connection = False
+        self._timeout = SlowConnectionTimeout(connection, meter)
         self._source_error: Exception | None = None
 
     async def send_until_cancelled(self) -> NoReturn:
@@ -69,8 +65,8 @@ class UploadTransfer:
                 raise ProtocolError(f"{endpoint.name} reports offset={progress.offset} of {size}")
             if not progress.is_complete:
                 self.bytes_left = max(1, size - progress.offset)
-                await run_until_first_returns(
-                    self._send_body(endpoint, progress.offset), self._raise_on_slow_connection()
+                await self._timeout.run_transfer(
+                    self._send_body(endpoint, progress.offset), self.bytes_left
                 )
             if self.bytes_left:
                 self.bytes_left = 0
@@ -78,22 +74,6 @@ class UploadTransfer:
                 await connection.send_report()
             await asyncio.sleep(3 * connection.heartbeat_seconds)
         connection.move_to_next_node()
-
-    async def _raise_on_slow_connection(self) -> NoReturn:
-        """One connection can be far slower than its link, as when BBR infers a policer from losses.
-
-        Only one is replaced, because a second slow connection shows the link's own rate.
-        """
-        if self._has_replaced_connection or not self._meter.rate:
-            await wait_until_cancelled()
-        timeout_seconds = max(
-            _REPLACEMENT_FACTOR * self.bytes_left / self._meter.rate,
-            _MIN_REPLACEMENT_SECONDS,
-            _MIN_REPLACEMENT_HEARTBEATS * self._connection.heartbeat_seconds,
-        )
-        await sleep_excluding_stalls(timeout_seconds)
-        self._has_replaced_connection = True
-        raise UnavailableError(f"the upload is incomplete after {timeout_seconds:.1f} s")
 
     async def _send_body(self, endpoint: Endpoint, offset: int) -> None:
         self._meter.start_transfer()
