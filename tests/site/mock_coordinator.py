@@ -60,7 +60,7 @@ class MockCoordinator:
         self.status_changes = {}
         """Fields that replace those of each status. With None, no status is sent."""
         self.data_directory = self._directory.data_directory
-        self.uploads, self.trained_models = [], []
+        self.uploads, self.trained_models, self.report = [], [], None
         self._websocket, self._requests, self._answers = None, [], []
 
     def list_audit_events(self):
@@ -143,6 +143,7 @@ class MockCoordinator:
         while (frame := await websocket.receive()).type is WSMsgType.BINARY:
             message = decode(frame.data, messages.SiteMessage)
             if isinstance(message, messages.Report):
+                self.report = message
                 await self.send_status()
             else:
                 self._answers.append(message)

@@ -30,3 +30,16 @@ def test_resumed_tail_does_not_lower_the_rate(transfer):
 def test_long_transfer_follows_a_link_that_became_slower(transfer):
     assert transfer(80_000_000, 1) == 80_000_000
     assert transfer(80_000_000, 320) == 250_000
+
+
+@pytest.mark.parametrize(("is_download", "expected_rate"), [(True, 1_000_000), (False, 90_000)])
+def test_only_an_unfinished_download_raises_the_rate(monkeypatch, is_download, expected_rate):
+    meter = rates.RateMeter(is_download=is_download)
+    meter.rate = 90_000
+    monkeypatch.setattr(rates.time, "monotonic", lambda: 1.0)
+    meter.start_transfer()
+
+    monkeypatch.setattr(rates.time, "monotonic", lambda: 2.0)
+    meter.add_bytes(1_000_000)
+
+    assert meter.rate == expected_rate

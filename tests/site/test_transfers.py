@@ -12,10 +12,13 @@ from secagg.protocol.rounds.requests import build_requests
 from secagg.protocol.wire import encode
 from secagg.site import downloads, slow_connections, uplink
 from secagg.site.model_cache import DiskModelCache
+from secagg.site.rates import MIN_SLOWDOWN_SECONDS
 from secagg.site.versions import VersionTracker
 from secagg.transport.errors import HTTP_STATUS_BY_CODE, ErrorCode
 from tests.site.scenario import Scenario
 from tests.support.polling import wait_until
+
+FAST_RATE = 10**8
 
 
 def list_errors(caplog):
@@ -185,7 +188,7 @@ class SlowConnectionScenario(Scenario):
 
 def test_slow_connection_of_an_upload_is_replaced_once(tmp_path, caplog, monkeypatch):
     scenario, meter = SlowConnectionScenario(tmp_path / "federation", caplog), uplink.RateMeter()
-    meter.rate, timeouts = 10, []
+    meter.rate, timeouts = FAST_RATE, []
 
     async def expire_after_first_request(seconds):
         timeouts.append(seconds)
@@ -201,7 +204,7 @@ def test_slow_connection_of_an_upload_is_replaced_once(tmp_path, caplog, monkeyp
     scenario.run_script(script)
 
     assert list(scenario.offset_by_port.values()) == [0, scenario.STAGED_SIZE]
-    assert timeouts == [2 * scenario.rounds.run.upload_format.get_upload_size(0) / 10]
+    assert timeouts == [MIN_SLOWDOWN_SECONDS]
     assert list_errors(caplog) == []
 
 
@@ -229,17 +232,17 @@ class SlowDownloadScenario(Scenario):
 
 def test_slow_connection_of_a_download_is_replaced_once(tmp_path, caplog, monkeypatch):
     scenario, meter = SlowDownloadScenario(tmp_path / "federation", caplog), downloads.RateMeter()
-    meter.rate, timeouts = 10, []
+    meter.rate, timeouts = FAST_RATE, []
     cache, model = DiskModelCache(scenario.data_directory / "model"), scenario.head_manifest.model
 
     async def expire_after_first_bytes(seconds):
         timeouts.append(seconds)
         await wait_until(lambda: cache.get_downloaded_size(model))
 
-    monkeypatch.setattr(downloads, "RateMeter", lambda: meter)
+    monkeypatch.setattr(downloads, "RateMeter", lambda is_download: meter)
     monkeypatch.setattr(slow_connections, "sleep_excluding_stalls", expire_after_first_bytes)
     train_on_head(scenario)
 
     assert list(scenario.offset_by_port.values()) == [0, scenario.SENT_SIZE]
-    assert timeouts == [2 * model.size / 10]
+    assert timeouts == [MIN_SLOWDOWN_SECONDS]
     assert list_errors(caplog) == []

@@ -8,7 +8,7 @@ import pytest
 from secagg.protocol.rounds.requests import build_requests
 from secagg.site import uplink
 from tests.protocol import memory_run
-from tests.site.scenario import Scenario
+from tests.site.scenario import OTHER_SITES, Scenario
 from tests.support.polling import wait_until
 
 SLOW_RATE = 250_000
@@ -80,3 +80,29 @@ def test_only_a_main_upload_ends_the_probes(tmp_path, caplog, monkeypatch, is_ma
     scenario.run_script(script)
 
     assert meter.has_started == is_main
+
+
+@pytest.mark.parametrize("has_uploaded", [False, True])
+def test_uplink_is_probed_again_only_after_a_missed_upload(scenario, monkeypatch, has_uploaded):
+    probed_versions = []
+
+    async def record_probes(estimator, model_bytes, round_seconds):
+        probed_versions.append(estimator._connection.status.head_version)
+
+    async def script():
+        if has_uploaded:
+            await scenario.close_upload()
+            await wait_until(lambda: scenario.report.upload_bytes_left == 0)
+        else:
+            await scenario.close_shares()
+            scenario.rounds.close_upload(OTHER_SITES)
+        scenario.rounds.close_confirm()
+        scenario.rounds.publish_version(scenario.rounds.collect_reveals())
+        scenario.rounds.open_attempt()
+        await scenario.close_shares()
+
+    monkeypatch.setattr(uplink.UplinkEstimator, "_measure_rate", record_probes)
+    scenario.status_changes = {"model_bytes": 10**6}
+    scenario.run_script(script)
+
+    assert probed_versions == ([0] if has_uploaded else [0, 1])

@@ -68,6 +68,30 @@ def test_cancelled_request_discards_its_unsent_bytes():
         asyncio.run(run_test(listener))
 
 
+@pytest.mark.parametrize(("content_length", "reset_count"), [(1, 0), (2, 1)])
+def test_only_an_incomplete_response_is_reset(monkeypatch, content_length, reset_count):
+    reset_protocols = []
+    monkeypatch.setattr("secagg.transport.pool._reset_connection", reset_protocols.append)
+
+    async def handle_request(request):
+        response = web.StreamResponse(headers={"Content-Length": str(content_length)})
+        await response.prepare(request)
+        await response.write(b"x")
+        return response
+
+    async def run_test():
+        async with (
+            RawTestServer(handle_request) as server,
+            aiohttp.ClientSession(connector=LifoConnector()) as session,
+            session.get(server.make_url("/")) as response,
+        ):
+            await response.content.readany()
+
+    asyncio.run(run_test())
+
+    assert len(reset_protocols) == reset_count
+
+
 def test_websocket_that_closes_without_an_answer_is_not_reset(monkeypatch):
     reset_protocols, has_closed = [], asyncio.Event()
     monkeypatch.setattr("secagg.transport.pool._reset_connection", reset_protocols.append)

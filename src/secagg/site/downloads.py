@@ -50,7 +50,7 @@ class Downloader:
         observer: SiteObserver,
         is_model_needed: Callable[[], bool],
     ) -> None:
-        self.meter = RateMeter()
+        self.meter = RateMeter(is_download=True)
         self.target_version, self.bytes_left = 0, 0
         self.held_digest: bytes | None = None
         self._connection, self._models, self._observer = connection, models, observer
@@ -71,7 +71,7 @@ class Downloader:
         if self.meter.rate:
             await self._connection.send_report()
         for step in steps:
-            timeout = SlowConnectionTimeout(self._connection, self.meter)
+            timeout = SlowConnectionTimeout(self.meter)
             while (offset := self._models.get_downloaded_size(step.blob)) < step.blob.size:
                 await self._connection.changed.wait_until(
                     lambda: self._is_model_needed() or self._should_prefetch(manifests[-1])
@@ -148,7 +148,7 @@ class Downloader:
                 raise ProtocolError(f"{endpoint.name} did not answer with the requested range")
             if may_wait:
                 self.meter.start_transfer()  # Time in the node's queue says nothing of the link.
-            await timeout.run_transfer(self._store_body(step.blob, response.content), stop - offset)
+            await timeout.run_transfer(self._store_body(step.blob, response.content))
         self.meter.finish_transfer()
 
     async def _store_body(self, blob: BlobRef, body: aiohttp.StreamReader) -> None:

@@ -107,9 +107,11 @@ class RunHandler:
             self._updates.discard_update()
 
     def _leave_run(self) -> None:
-        if self._run is not None and self._run.upload_task is not None:
-            self._run.upload_task.cancel()
-        self._run = None
+        run, self._run = self._run, None
+        if run and run.upload_task is not None:
+            run.upload_task.cancel()
+        if run and run.is_main and (run.transfer is None or run.transfer.bytes_left):
+            self._uplink.report_missed_upload()
 
     async def _release_old_updates(self) -> NoReturn:
         while True:

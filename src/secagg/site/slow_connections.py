@@ -5,14 +5,10 @@ from typing import Any, NoReturn
 
 from secagg.concurrency import run_until_first_returns, sleep_excluding_stalls
 from secagg.errors import UnavailableError
-from secagg.protocol.rounds.pacing import get_transfer_seconds
-from secagg.site.connection import Connection
-from secagg.site.rates import RateMeter
+from secagg.site.rates import MIN_SLOWDOWN_SECONDS, RateMeter
 
-# A connection is replaced after this multiple of the expected time, and after both minimums.
-_TIMEOUT_FACTOR = 2
-_MIN_TIMEOUT_SECONDS = 6.0
-_MIN_TIMEOUT_HEARTBEATS = 5
+_MIN_RATE_RATIO = 0.5
+"""Of the link's previous rate."""
 
 
 class SlowConnectionTimeout:
@@ -21,22 +17,23 @@ class SlowConnectionTimeout:
     The timeout expires only once, because a second slow connection shows the link's own rate.
     """
 
-    def __init__(self, connection: Connection, meter: RateMeter) -> None:
-        self._connection, self._meter = connection, meter
+    def __init__(self, meter: RateMeter) -> None:
+        self._meter = meter
         self._has_expired = False
 
-    async def run_transfer(self, transfer: Coroutine[Any, Any, None], byte_count: int) -> None:
+    async def run_transfer(self, transfer: Coroutine[Any, Any, None]) -> None:
         """Raise UnavailableError on expiry, after which `Connection.call` repeats the request."""
         if self._has_expired or not self._meter.rate:
             return await transfer
-        timeout_seconds = max(
-            _TIMEOUT_FACTOR * get_transfer_seconds(byte_count, self._meter.rate),
-            _MIN_TIMEOUT_SECONDS,
-            _MIN_TIMEOUT_HEARTBEATS * self._connection.heartbeat_seconds,
-        )
-        await run_until_first_returns(transfer, self._raise_on_expiry(timeout_seconds))
+        await run_until_first_returns(transfer, self._raise_on_expiry(self._meter.rate))
 
-    async def _raise_on_expiry(self, timeout_seconds: float) -> NoReturn:
-        await sleep_excluding_stalls(timeout_seconds)
+    async def _raise_on_expiry(self, expected_rate: int) -> NoReturn:
+        elapsed_seconds, timeout_seconds = 0.0, MIN_SLOWDOWN_SECONDS
+        while elapsed_seconds < timeout_seconds:
+            await sleep_excluding_stalls(timeout_seconds - elapsed_seconds)
+            elapsed_seconds = timeout_seconds
+            timeout_seconds = self._meter.byte_count / (_MIN_RATE_RATIO * expected_rate)
         self._has_expired = True
-        raise UnavailableError(f"the transfer is incomplete after {timeout_seconds:.1f} s")
+        # The leader would cut off the site for the rate of the abandoned connection.
+        self._meter.rate = expected_rate
+        raise UnavailableError(f"the transfer is incomplete after {elapsed_seconds:.1f} s")

@@ -6,7 +6,7 @@ import math
 import time
 from typing import NoReturn
 
-from secagg.concurrency import wait_for_event, wait_until_cancelled
+from secagg.concurrency import wait_for_event
 from secagg.errors import ProtocolError
 from secagg.protocol.messages import MAX_PROBE_BYTES, Endpoint
 from secagg.protocol.rounds.pacing import MIN_PACED_BYTES
@@ -51,20 +51,33 @@ class UplinkEstimator:
         self.meter = RateMeter()
         self._connection, self._observer = connection, observer
         self._has_probed = asyncio.Event()
+        self._has_missed_upload = False
 
     async def wait_for_rate(self, timeout_seconds: float) -> None:
         await wait_for_event(self._has_probed, timeout_seconds)
 
+    def report_missed_upload(self) -> None:
+        """Resume the probes, because a site that is cut off for its rate never measures another."""
+        self._has_missed_upload, self.meter.has_started = True, False
+        self._connection.changed.notify()
+
     async def probe_when_sampled(self) -> NoReturn:
-        """Probe the uplink once, so that a slow site's width is known before its first upload."""
-        connection = self._connection
-        while not ((status := connection.status) and (status.run or status.is_in_next_sample)):
-            await connection.changed.wait()
-        if status.model_bytes >= MIN_PACED_BYTES:
-            with contextlib.suppress(RequestError, ProtocolError):
-                await self._measure_rate(status.model_bytes, status.round_seconds)
-        self._has_probed.set()
-        await wait_until_cancelled()
+        """Probe before the first upload, whose width depends on it, and after each missed one."""
+        probed_selection = None
+        while True:
+            status = self._connection.status
+            selection = (status.run, status.is_in_next_sample) if status else ()
+            is_due = selection != probed_selection and (
+                probed_selection is None or self._has_missed_upload
+            )
+            if status is None or not (is_due and any(selection)):
+                await self._connection.changed.wait()
+                continue
+            probed_selection = selection
+            if status.model_bytes >= MIN_PACED_BYTES and not self.meter.has_started:
+                with contextlib.suppress(RequestError, ProtocolError):
+                    await self._measure_rate(status.model_bytes, status.round_seconds)
+            self._has_probed.set()
 
     async def _measure_rate(self, model_bytes: int, round_seconds: float) -> None:
         """Keep the best times, because a stall can only make a request look slower.
@@ -76,12 +89,13 @@ class UplinkEstimator:
         large_size = _get_probe_size(model_bytes, _LARGE_PROBE_FRACTION)
         fast_rate = model_bytes / (_FAST_UPLOAD_FRACTION * round_seconds)
         latency_seconds = seconds = math.inf
+        min_rate = max(1, self.meter.rate)  # The next upload corrects a rate that is too high.
         for index in range(_PROBE_COUNT):
             latency_seconds = min(latency_seconds, await self._time_probe(0))
             seconds = min(seconds, await self._time_probe(size))
             if self.meter.has_started:
                 return
-            self.meter.rate = max(1, int(size / subtract_latency(seconds, latency_seconds)))
+            self.meter.rate = max(min_rate, int(size / subtract_latency(seconds, latency_seconds)))
             # The first empty request includes the handshake, so it overstates the latency.
             if (self.meter.rate if index else size / seconds) >= fast_rate:
                 return

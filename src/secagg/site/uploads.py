@@ -33,7 +33,7 @@ class UploadTransfer:
         self._connection, self._observer, self._meter = connection, observer, meter
         self._run, self._upload, self._path = run, upload, f"/v1/uploads/{run.hex()}"
         self._sent_size = 0
-        self._timeout = SlowConnectionTimeout(connection, meter)
+        self._timeout = SlowConnectionTimeout(meter)
         self._source_error: Exception | None = None
 
     async def send_until_cancelled(self) -> NoReturn:
@@ -65,9 +65,7 @@ class UploadTransfer:
                 raise ProtocolError(f"{endpoint.name} reports offset={progress.offset} of {size}")
             if not progress.is_complete:
                 self.bytes_left = max(1, size - progress.offset)
-                await self._timeout.run_transfer(
-                    self._send_body(endpoint, progress.offset), self.bytes_left
-                )
+                await self._timeout.run_transfer(self._send_body(endpoint, progress.offset))
             if self.bytes_left:
                 self.bytes_left = 0
                 self._observer.on_upload_received(self._run, self._upload.digest, endpoint.name)

@@ -28,7 +28,8 @@ class LifoConnector(aiohttp.TCPConnector):
     def _release(
         self, key: ConnectionKey, protocol: ResponseHandler, *, should_close: bool = False
     ) -> None:
-        if should_close and not protocol.upgraded:  # A WebSocket's close frame must arrive.
+        # An incomplete response shows only in `protocol`. A WebSocket's close frame must arrive.
+        if (should_close or protocol.should_close) and not protocol.upgraded:
             _reset_connection(protocol)
         super()._release(key, protocol, should_close=should_close)
         if (connections := self._conns.get(key)) and connections[-1][0] is protocol:
