@@ -341,6 +341,48 @@ once after all replicas were killed. It rejoined as a learner and served within 
 compared every version. The longest round during a minority fault took 6 s. Only the 45 s pause of a majority aborted an attempt.
 Training resumed 8 s after the last restart and published 28 versions in 32 s.
 
+## Run 12: replacing a slow download connection
+
+Commit 4ee9301; later commits are not covered. Three federations ran in turn on 18 cores of one machine, with tmpfs and BBR. Each node
+had its own network namespace and a 1 Gbit/s link. Four sites had links of 6, 12, 60 and 60 Mbit/s, and the others shared two of
+200 Mbit/s, all limited in both directions. There was no power loss, added delay or clock step, and no model exceeded 8 MB, so the
+run does not reproduce the leader's stall with 200M parameters.
+
+The first two federations each had 19 faults: `SIGKILL`, `SIGSTOP` and full, one-way and peers-only partitions of a minority (13, once
+with a return on an empty disk); `SIGKILL` and `SIGSTOP` of a majority; a 43 s three-way partition; a partition of all nodes from all
+clients; and `SIGKILL` of most sites and of all nodes. Judged by the phase and the sockets' send queues, seven began during a download,
+five during a checkpoint and six during a publication. Twice, a 60 Mbit/s link fell to 5 Mbit/s (3 on 5 replicas) for 45 s.
+
+They showed only one download replaced after its timeout, so a third federation was added. Its 60 Mbit/s downlinks fell to
+2 Mbit/s ten times, and eight times the serving replica was then killed, paused or partitioned.
+
+| | 3 replicas, 1 aggregator | 5 replicas | 5 replicas, slow downloads |
+| --- | --- | --- | --- |
+| Seed; MTU | 525; 1,500 | 523; 60,000 | 527; 1,500 |
+| Sampled sites; parameters | 14 of 20; 2M | 40 of 44; 1.2M | 12 of 12; 2M |
+| Duration of the faults | 434 s | 375 s | 277 s |
+| Checks passed, of 14 | 14 | 14 | 14 |
+| Planted violations detected, of 20 | 20 | 20 | 20 |
+| Versions, all compared with the float64 average | 27 | 30 | 23 |
+| Versions after the last fault | 5 | 5 | 4 |
+| Committed uploads | 381 | 1,232 | 265 |
+| Aborts, after the three-way partition or a loss of most sites | 3 | 3 | 0 |
+| Longest round during a minority fault | 27 s | 24 s | 20 s |
+
+P1 to P6 held, every live site was counted, and `model verify` passed. The largest error was 9.6e-5 M. Finding 13's pacing was not
+observed, so the replacement was exercised only on links that really were slow.
+
+A first run on 3 replicas (seed 521) was stopped after 13 versions because of a bug in the fault script. It lowered `tbf`'s burst
+with the rate, and the queue then sent no byte until the rate was restored. That record fails `check_live_sites_counted` in three
+versions, for the two blocked sites, and passes the other 13 checks. The corrected script keeps the burst constant.
+
+| | Symptom, open at 4ee9301 |
+| --- | --- |
+| 15 | A replaced download connection keeps receiving and competes with its replacement, in all eight observed cases. The node's socket drains its send queue in `FIN-WAIT-1` while the site's stays `ESTAB`. With no node fault, one took half of a 2 Mbit/s link for 8 s: about 1 MB arrived twice, and the download took 15.5 s instead of an estimated 11.5 s. The site probably closes TLS gracefully instead of resetting the connection. No site was cut off, but one closer to its deadline could be. |
+
+The 14 checks still cover P1 to P6 as documented. None covers `min_organizations`, the retry rule, the 1e-5 floor, a returning
+replica's learner state, or the rules for slow links, such as one replacement for each transfer.
+
 ## Wrong guesses and gaps
 
 - The checker first compared the audit log's `base_digest` with a version's `digest`. It is the `manifest_digest`.
