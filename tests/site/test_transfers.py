@@ -9,7 +9,7 @@ from aiohttp import web
 from secagg.concurrency import wait_until_cancelled
 from secagg.protocol import messages
 from secagg.protocol.rounds.requests import build_requests
-from secagg.protocol.wire import encode
+from secagg.protocol.wire import create_blob_ref, encode
 from secagg.site import downloads, slow_connections, uplink
 from secagg.site.model_cache import DiskModelCache
 from secagg.site.rates import MIN_SLOWDOWN_SECONDS
@@ -80,6 +80,21 @@ def test_download_damaged_by_a_power_loss_is_repeated_without_an_error(scenario,
 
     assert train_on_head(scenario) == {part}
     assert list_errors(caplog) == []
+
+
+def test_abandoned_download_is_deleted_before_the_next_one(scenario):
+    cache, old_blob = DiskModelCache(scenario.data_directory / "model"), create_blob_ref(1, b"old")
+    cache.append_download(old_blob, b"o")
+    old_sizes = {}
+
+    def record_old_size(part, data):
+        old_sizes[part] = cache.get_downloaded_size(old_blob)
+        return data
+
+    scenario.transform_blob = record_old_size
+    scenario.run_script(lambda: wait_until(lambda: "model" in old_sizes))
+
+    assert old_sizes["model"] == 0
 
 
 def test_prefetch_overtaken_by_a_newer_version_is_no_error(scenario, caplog, monkeypatch):

@@ -64,6 +64,7 @@ class Downloader:
         held = await run_in_thread_to_completion(self._models.get_held_version)
         self.held_digest = held[1] if held else None
         steps = min(self._list_plans(manifests), key=self._count_missing_bytes)
+        self._models.delete_other_downloads(step.blob for step in steps)
         self.target_version, self.bytes_left = (
             manifests[-1].version,
             self._count_missing_bytes(steps),

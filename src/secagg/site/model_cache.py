@@ -1,6 +1,7 @@
 """The one model version that a site holds on disk, and its resumable downloads."""
 
 import os
+from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
@@ -25,6 +26,9 @@ class ModelCache(Protocol):
         """Return the offset at which the download of `blob` continues."""
 
     def append_download(self, blob: BlobRef, data: bytes) -> None: ...
+
+    def delete_other_downloads(self, kept_blobs: Iterable[BlobRef]) -> None:
+        """A site that cannot keep up would otherwise store a partial file of every version."""
 
     def install_model(self, manifest: Manifest) -> None:
         """Hold the downloaded `manifest.model`, and discard the download in every case.
@@ -80,6 +84,11 @@ class DiskModelCache:
     def append_download(self, blob: BlobRef, data: bytes) -> None:
         with self._get_download_path(blob).open("ab") as file:
             file.write(data)
+
+    def delete_other_downloads(self, kept_blobs: Iterable[BlobRef]) -> None:
+        kept_paths = set(map(self._get_download_path, kept_blobs))
+        for path in set(self._directory.glob("*.part")) - kept_paths:
+            path.unlink()
 
     def install_model(self, manifest: Manifest) -> None:
         path = self._get_download_path(manifest.model)

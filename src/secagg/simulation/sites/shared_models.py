@@ -8,6 +8,7 @@ import fcntl
 import os
 import threading
 import weakref
+from collections.abc import Iterable
 from pathlib import Path
 
 from blake3 import blake3
@@ -94,6 +95,10 @@ class SimulatedModelCache:
         size, hasher = self._downloads.get(blob.digest) or (0, blake3())
         self._shared_models.store_bytes(blob, size, data)
         self._downloads[blob.digest] = (size + len(data), hasher.update(data))
+
+    def delete_other_downloads(self, kept_blobs: Iterable[BlobRef]) -> None:
+        for digest in self._downloads.keys() - {blob.digest for blob in kept_blobs}:
+            del self._downloads[digest]
 
     def install_model(self, manifest: Manifest) -> None:
         self._install_download(manifest, manifest.model, None)
