@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -61,10 +62,33 @@ def test_fast_link_is_probed_once(monkeypatch):
     assert estimate_rate(monkeypatch, 80 * 10**6, 600, 10**8)[1] == [312_500]
 
 
+def test_upload_waits_for_the_probe_in_flight_and_ends_the_others(monkeypatch):
+    estimator, sizes = uplink.UplinkEstimator(None, None), []
+    estimator.meter.rate = SLOW_RATE // 3
+
+    async def time_probe(size):
+        sizes.append(size)
+        await asyncio.sleep(0)
+        return LATENCY_SECONDS + size / SLOW_RATE
+
+    async def get_rate_at_upload():
+        async with asyncio.TaskGroup() as group:
+            group.create_task(estimator._measure_rate(80 * 10**6, 600))
+            await asyncio.sleep(0)
+            await estimator.suspend_probes()
+            return estimator.meter.rate
+
+    monkeypatch.setattr(estimator, "_time_probe", time_probe)
+    monkeypatch.setattr(uplink, "_PROBE_INTERVAL_FRACTION", 0)
+
+    assert asyncio.run(get_rate_at_upload()) == pytest.approx(SLOW_RATE, abs=1)
+    assert sizes == [0, 312_500]
+
+
 @pytest.mark.parametrize("is_main", [False, True])
 def test_only_a_main_upload_ends_the_probes(tmp_path, caplog, monkeypatch, is_main):
-    create_state, meter = memory_run.create_initial_state, uplink.RateMeter()
-    monkeypatch.setattr(uplink, "RateMeter", lambda: meter)
+    create_state, suspend_probes = memory_run.create_initial_state, AsyncMock()
+    monkeypatch.setattr(uplink.UplinkEstimator, "suspend_probes", suspend_probes)
     monkeypatch.setattr(
         memory_run,
         "create_initial_state",
@@ -79,7 +103,7 @@ def test_only_a_main_upload_ends_the_probes(tmp_path, caplog, monkeypatch, is_ma
 
     scenario.run_script(script)
 
-    assert meter.has_started == is_main
+    assert suspend_probes.called == is_main
 
 
 @pytest.mark.parametrize("has_uploaded", [False, True])

@@ -15,13 +15,11 @@ class RateMeter:
     def __init__(self, *, is_download: bool = False) -> None:
         self.rate = 0
         """Bytes a second; 0 until measured."""
-        self.has_started = False
         self.byte_count = 0
         """Of the latest transfer."""
         self._is_download, self._started_at, self._measured_byte_count = is_download, 0.0, 0
 
     def start_transfer(self) -> None:
-        self.has_started = True
         self._started_at, self.byte_count = time.monotonic(), 0
 
     def add_bytes(self, byte_count: int) -> None:

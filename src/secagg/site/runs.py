@@ -245,6 +245,8 @@ class RunHandler:
                 encoding_digest=compute_digest(request.encoding).hex(),
             )
             # A calibration upload is too short to measure the link, so it must not end the probes.
+            if run.is_main:
+                await self._uplink.suspend_probes()
             meter = self._uplink.meter if run.is_main else RateMeter()
             run.transfer = UploadTransfer(
                 self._connection, self._observer, meter, run.digest, upload

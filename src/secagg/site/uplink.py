@@ -50,15 +50,20 @@ class UplinkEstimator:
     def __init__(self, connection: Connection, observer: SiteObserver) -> None:
         self.meter = RateMeter()
         self._connection, self._observer = connection, observer
-        self._has_probed = asyncio.Event()
-        self._has_missed_upload = False
+        self._has_probed, self._probe_lock = asyncio.Event(), asyncio.Lock()
+        self._has_missed_upload = self._is_suspended = False
 
     async def wait_for_rate(self, timeout_seconds: float) -> None:
         await wait_for_event(self._has_probed, timeout_seconds)
 
+    async def suspend_probes(self) -> None:
+        """Wait for the probe in flight, which an upload would otherwise slow down."""
+        async with self._probe_lock:
+            self._is_suspended = True
+
     def report_missed_upload(self) -> None:
         """Resume the probes, because a site that is cut off for its rate never measures another."""
-        self._has_missed_upload, self.meter.has_started = True, False
+        self._has_missed_upload, self._is_suspended = True, False
         self._connection.changed.notify()
 
     async def probe_when_sampled(self) -> NoReturn:
@@ -67,14 +72,13 @@ class UplinkEstimator:
         while True:
             status = self._connection.status
             selection = (status.run, status.is_in_next_sample) if status else ()
-            is_due = selection != probed_selection and (
-                probed_selection is None or self._has_missed_upload
-            )
-            if status is None or not (is_due and any(selection)):
+            is_newly_sampled = any(selection) and selection != probed_selection
+            needs_rate = probed_selection is None or self._has_missed_upload
+            if status is None or self._is_suspended or not (is_newly_sampled and needs_rate):
                 await self._connection.changed.wait()
                 continue
             probed_selection = selection
-            if status.model_bytes >= MIN_PACED_BYTES and not self.meter.has_started:
+            if status.model_bytes >= MIN_PACED_BYTES:
                 with contextlib.suppress(RequestError, ProtocolError):
                     await self._measure_rate(status.model_bytes, status.round_seconds)
             self._has_probed.set()
@@ -91,10 +95,11 @@ class UplinkEstimator:
         latency_seconds = seconds = math.inf
         min_rate = max(1, self.meter.rate)  # The next upload corrects a rate that is too high.
         for index in range(_PROBE_COUNT):
-            latency_seconds = min(latency_seconds, await self._time_probe(0))
-            seconds = min(seconds, await self._time_probe(size))
-            if self.meter.has_started:
-                return
+            async with self._probe_lock:
+                if self._is_suspended:
+                    return
+                latency_seconds = min(latency_seconds, await self._time_probe(0))
+                seconds = min(seconds, await self._time_probe(size))
             self.meter.rate = max(min_rate, int(size / subtract_latency(seconds, latency_seconds)))
             # The first empty request includes the handshake, so it overstates the latency.
             if (self.meter.rate if index else size / seconds) >= fast_rate:
