@@ -111,6 +111,9 @@ kept up, and each write waited for the GIL behind the decoding threads. So one b
 In one traced run each, stalls of the leader's loop above 0.7 s fell from three to none, and the two publications took 7.6 and 8.0 s instead of 11.8 and 7.5 s.
 The replicate step grew from about 0.9 to 1.9 s.
 
+A checkpoint is as large as the model and took the same writer, so the yield moved into the chunk iterator that all bodies share (a3b5642). The replicate step stayed at 1.6 s (one run each).
+In two sets of three alternating runs, the second version published in 11.0 and 11.7 s at the median (7.6 to 13.7), against 11.9 and 7.9 s (6.8 to 19.3) for `baseline`. The sets disagree on which is faster.
+
 ## Decisions without links to a majority
 
 Two faults had one cause: a replica that had just resumed drew conclusions from its own missing links.

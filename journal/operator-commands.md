@@ -65,4 +65,5 @@ every replica serves, and loopback ports avoid the range that the kernel reports
 ## A repetition on a busy machine
 
 At 9dd17ef, on 8 cores of a machine that also ran test suites, the small case was within 20% of the performance page. With 50,000 versions the
-queries took 15% to 45% longer, and the catch-up 148 s (worst 195 s) against 75 s. Contention is the likely cause, but no quiet run has confirmed it.
+queries took 15% to 45% longer, and the catch-up 148 s (worst 195 s) against 75 s. The code is an unlikely cause: with 5,000 versions (`medium`), three
+alternating runs on one idle machine took 9.2 s (8.0 to 11.4) at 7dceef1, which recorded the 75 s, and 9.3 s (8.8 to 9.8) at 170ced2.

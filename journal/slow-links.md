@@ -52,6 +52,36 @@ prefetch may then be unfinished. The first rule held the next round only until t
 `round_seconds` to spare, which training alone used up: slow sites were cut off from version 2 in
 several scaled runs. The allowance is now 25%, and no later run lost one.
 
+## A link that recovers
+
+The leader cuts off a site for its reported rate, and only transfers measured that rate. So a site whose link was once too slow never measured
+again, and stayed excluded until it restarted. No scenario showed it, because a simulated link keeps its rate. An independent review found it
+while throttling real connections with `tbf` and `htb` between network namespaces (one replica, 6 sites, 4 MB, `round_seconds=40` unless noted).
+
+| Condition | Before | Change | After |
+| --- | --- | --- | --- |
+| Uplink at 0.3 Mbit/s for the first 40 s, then 4 (2 runs) | Excluded from all 51 versions | Probe whenever sampled after a missed upload | Counted again after the recovery |
+| 80 MB, 600 s rounds, all 4 sites required, uplink from 0.7 to 2 Mbit/s (2 runs) | With the change above, still 7 aborts in 230 s: a retry's upload began at once and discarded the probe | The upload waits for the probe in flight | The first retry published |
+| One download at 0.7 Mbit/s (3 runs) | 28 to 32 exclusions, until the run ended: each version cancelled the download before it measured anything | An unfinished download raises the rate | 2 exclusions |
+| Downlink at 0.4 Mbit/s for 60 s (1 run) | 13 partial files, one more with each version | Delete those outside the plan | 1 |
+
+Making the shares wait for the new probes also cured the retries, but an unusable link would then delay each round by up to 5% of `round_seconds`.
+Repeated probes only raise the rate, since the next upload corrects one that is too high. A first reproduction lowered the uplink in mid-upload and
+showed nothing: the average stayed high enough for the site to start its next upload.
+
+## Replacing a slow connection
+
+BBR paces single connections far below their link (findings 9 and 12 to 15 of [the promise check](independent-promise-check.md)).
+
+| Step | Measurement |
+| --- | --- |
+| 4ee9301: downloads get the uploads' timeout of twice the expected time | 40 sites on 400 Mbit/s with an MTU of 60,000, three alternating runs: the longest download of a run fell from 7.4 to 12.3 s to 6.2 to 8.4 s. At 200 Mbit/s, one site was still cut off, because it reported the paced rate before its timeout. |
+| 170ced2: replace at half the previous rate, and restore that rate | A connection throttled to 0.7 of 10 Mbit/s: rounds with an exclusion fell from 24 of 26 to 0 of 27. A steady 2 Mbit/s link replaced none, with unchanged rounds. |
+| 170ced2: reset an abandoned download | aiohttp releases an incomplete response with `should_close=False`, so it kept receiving 0.3 to 0.4 MB. Now 0.01 MB. |
+
+Hiding the low rate until the old timeout was rejected: for a 2 Mbps site that is the whole window, so the leader would await a failed link until the deadline.
+A process's first download has no previous rate, and is never replaced.
+
 ## Left as it is
 
 - A link reset costs a site about 1 s of handshakes whatever the scale, so scaled intervals vary
