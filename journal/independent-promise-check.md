@@ -383,6 +383,47 @@ versions, for the two blocked sites, and passes the other 13 checks. The correct
 The 14 checks still cover P1 to P6 as documented. None covers `min_organizations`, the retry rule, the 1e-5 floor, a returning
 replica's learner state, or the rules for slow links, such as one replacement for each transfer.
 
+## Run 13: returning after a slow link
+
+Commit 097f753, with run 12's networks, settings, fault schedules and gaps, and new seeds. All federations shared 12 cores. The first
+and third ran concurrently, at 71 to 94% CPU use, so their times are not comparable with run 12's.
+
+| | 3 replicas, 1 aggregator | 5 replicas | 5 replicas, slow downloads |
+| --- | --- | --- | --- |
+| Seed | 611 | 613 | 617 |
+| Duration of the faults | 406 s | 400 s | 285 s |
+| Checks passed, of 14 | 14 | 14 | 14 |
+| Planted violations detected, of 20 | 20 | 20 | 20 |
+| Versions, all compared with the float64 average | 28 | 35 | 25 |
+| Versions after the last fault | 5 | 5 | 4 |
+| Committed uploads | 387 | 1,377 | 294 |
+| Aborts, after a majority fault or a loss of most sites | 3 | 3 | 0 |
+| Longest round during a minority fault | 25 s | 21 s | 19 s |
+
+P1 to P6 held, every live site was counted, and `model verify` passed. The largest error was 9.6e-5 M.
+
+Finding 15 is fixed. In socket samples taken about once a second, no two of a site's connections received a download concurrently
+during the third federation's ten rate reductions. The same analysis finds an overlap in eight of run 12's ten.
+
+Two more federations tested the promise that a site returns once its link recovers, each beside one of the above. They had 3 replicas,
+6 sites, 2M parameters and `round_seconds=20`. One site's uplink and another's downlink were reduced, then restored to 60 Mbit/s.
+Both sites were counted in the first attempt that opened afterwards and in every later one, without a restart.
+
+| | 0.2 Mbit/s for 70 s after version 2 | 0.5 Mbit/s from the start |
+| --- | --- | --- |
+| Seed | 619 | 621 |
+| Versions without the two sites | 5 of 26 | 15 of 31 |
+| From the restoration to a version with both | 3.5 s | 2.9 s |
+| Checks passed, of 14 | 14 | 14 |
+
+Both restorations fell within 2 s of an attempt's opening, so these times are near the best case. Every site was sampled and no node
+failed, so the checks of minority faults had no rounds to check. `--plant` needs such a round and raises `RuntimeError` on these two records.
+
+| | Symptom, open at 097f753 |
+| --- | --- |
+| 16 | After an uplink fell from 60 to 0.2 Mbit/s, all five rounds lasted until the upload deadline: 14 s instead of 3 s. The documented cut-off should close the phase earlier, since 8 MB take 320 s at that rate. In the last four, the site's download took 8 to 10 s on its unchanged downlink, probably because its acknowledgements shared the saturated uplink, which left little time to measure the upload. With links that were slow from the start, rounds after the first took under 4 s. |
+| 17 | The site whose downlink fell to 0.2 Mbit/s logged `cut off during the upload` in all five attempts, although it had not trained. The site guide attributes that message to the uplink. The expected message is `cut off without a trained update`. |
+
 ## Wrong guesses and gaps
 
 - The checker first compared the audit log's `base_digest` with a version's `digest`. It is the `manifest_digest`.
