@@ -115,6 +115,9 @@ PLANTS = (
 
 def find_undetected_plants(history):
     """Yield the name of each planted violation for which its check reports nothing new."""
+    if not any(promises.iterate_rounds_with_minority_faults(history)):
+        yield "--plant needs a round that was published during a minority fault"
+        return
     for plant, check in PLANTS:
         changed = copy.deepcopy(history)
         plant(changed)
