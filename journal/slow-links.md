@@ -80,7 +80,11 @@ BBR paces single connections far below their link (findings 9 and 12 to 15 of [t
 | 170ced2: reset an abandoned download | aiohttp releases an incomplete response with `should_close=False`, so it kept receiving 0.3 to 0.4 MB. Now 0.01 MB. |
 
 Hiding the low rate until the old timeout was rejected: for a 2 Mbps site that is the whole window, so the leader would await a failed link until the deadline.
-A process's first download has no previous rate, and is never replaced.
+A process's first download has no previous rate, and is never replaced. Restoring the rate doubles the time until a real slowdown is reported,
+from 5 to 10 s, which contributes to finding 16.
+
+The alliance's intervals were 469 and 465 s at 097f753 (18 cores of a loaded machine), against 458 and 456 s at 9fcb9f8 (20 cores), one run each. Its 2 Mbps sites wrote
+0.4 to 0.8 more bits for each parameter, which fits the repeated probes of sites that missed an upload. The runs do not separate these changes from the load.
 
 ## Left as it is
 
