@@ -223,3 +223,10 @@ that come and go moved the median of open files by up to 35, against a limit of 
 | The busy second quarter against the idle end (caadff7) | Rejected: it misses a leak of a few dozen sockets |
 | The idle start against the idle end, on all replicas | It caught a planted leak in an independent review, but start-up connections added about 15 to the limit |
 | **The same, from 65 s after the first version** | Chosen. Memory, disk and the long run keep their original rule |
+
+A long soak of 097f753 (seed 5, beside the fault matrix) then failed that original rule, with quarter medians of 187, 177, 181 and 190. Using the idle rule for long runs too
+was tried, and an independent review rejected it: it missed a planted leak that idleness releases, as two earlier leaks did, and its effective limit is about 19. The rule is unchanged.
+
+Three diagnostic runs (seeds 5, 11 and 17) sampled the replica's descriptors every second from about version 450 on. For each 100 versions, the median of those that
+are not sockets stayed at 46 to 49, and that of the sockets moved between 114 and 141 without a common trend. The idle cluster ended at most 9 above its start. This points to noise, but the
+failed run has no such record. The soak samples once for each fault, about 28 times a quarter; sampling every second is the untried next step.

@@ -417,7 +417,7 @@ Both sites were counted in the first attempt that opened afterwards and in every
 | Checks passed, of 14 | 14 | 14 |
 
 Both restorations fell within 2 s of an attempt's opening, so these times are near the best case. Every site was sampled and no node
-failed, so the checks of minority faults had no rounds to check. `--plant` needs such a round and raises `RuntimeError` on these two records.
+failed, so the checks of minority faults had no rounds to check. `--plant` needs such a round and raised `RuntimeError` on these two records; it now names the cause.
 
 | | Symptom, open at 097f753 |
 | --- | --- |
