@@ -16,7 +16,7 @@ from secagg.site.guard import Guard, open_guard
 from secagg.site.model_cache import DiskModelCache, ModelCache
 from secagg.site.observer import SiteObserver
 from secagg.site.runs import RunHandler
-from secagg.site.training import UpdateProducer
+from secagg.site.training import TRAINER_DIRECTORY_NAME, UpdateProducer
 from secagg.site.update_source import UpdateSource
 from secagg.site.uplink import UplinkEstimator
 from secagg.site.verification import VerificationCache
@@ -86,8 +86,15 @@ class SiteAgent:
             connection, models, observer, lambda: self._runs.is_model_needed
         )
         self._uplink = UplinkEstimator(connection, observer)
+        trainer_directory = data_directory.absolute() / TRAINER_DIRECTORY_NAME
+        trainer_directory.mkdir(mode=0o700, exist_ok=True)
         updates = UpdateSource(
-            config.name, connection, self._downloader, models, self._produce_update
+            config.name,
+            trainer_directory,
+            connection,
+            self._downloader,
+            models,
+            self._produce_update,
         )
         self._runs = RunHandler(
             directory,

@@ -1,17 +1,21 @@
 """A site's self-test: credentials, nodes, link, one training step and the deadline.
 
-It is safe beside a running site: it opens no control connection, takes no lock and writes no file.
+It is safe beside a running site: it opens no control connection, takes no lock and alters no file.
 It sends only read requests and probes that hold zeros, so the training result never leaves.
 """
 
 import asyncio
+import contextlib
 import re
+import shutil
+import tempfile
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from enum import StrEnum
+from pathlib import Path
 
 from secagg.configuration import ClientDirectory
 from secagg.errors import ConfigurationError, ProtocolError, SecaggError
@@ -26,7 +30,7 @@ from secagg.protocol.wire import decode
 from secagg.site.deadline_estimate import DeadlineEstimate
 from secagg.site.guard import read_guard_state
 from secagg.site.link_measurement import fetch_model, measure_upload_rate
-from secagg.site.training import TrainContext, Trainer, TrainerRunner
+from secagg.site.training import TRAINER_DIRECTORY_NAME, TrainContext, Trainer, TrainerRunner
 from secagg.transport.client import NodeClient
 from secagg.transport.errors import ErrorCode, RequestError
 from secagg.transport.proxy import select_proxy
@@ -73,7 +77,10 @@ class SiteCheck:
                 endpoint, head = await self._check_nodes(client)
                 status = await self._check_leader(client, endpoint)
                 model, estimate = await self._check_link(client, endpoint, head, status)
-            training_seconds = await self._check_training(model, head.version, estimate)
+            with _copy_trainer_directory(self.directory) as trainer_directory:
+                training_seconds = await self._check_training(
+                    model, head.version, estimate, trainer_directory
+                )
             self.report_finding(evaluate_deadline(estimate, training_seconds))
         except _CheckFailedError as error:
             self.report_finding(error.finding)
@@ -179,11 +186,13 @@ class SiteCheck:
         )
 
     async def _check_training(
-        self, model: Model, version: int, estimate: DeadlineEstimate
+        self, model: Model, version: int, estimate: DeadlineEstimate, trainer_directory: Path
     ) -> float:
         settings, started_at = estimate.settings, time.monotonic()
         budget_seconds = estimate.safe_seconds - estimate.get_transfer_total(settings.modulus_bits)
-        context = TrainContext(self.directory.config.name, version, time.time() + budget_seconds)
+        context = TrainContext(
+            self.directory.config.name, version, time.time() + budget_seconds, trainer_directory
+        )
         try:
             async with asyncio.timeout(settings.upload_window_seconds):
                 update = await TrainerRunner(self.trainer).produce_update(model, context)
@@ -208,6 +217,15 @@ class SiteCheck:
                 "metrics", detail, "add them to the metrics that the trainer returns"
             )
         return seconds
+
+
+@contextlib.contextmanager
+def _copy_trainer_directory(directory: ClientDirectory) -> Iterator[Path]:
+    """The result of the check is discarded, so the state that its trainer saves must be too."""
+    with tempfile.TemporaryDirectory(prefix="secagg-check-") as copy_path:
+        if (source_path := directory.data_directory / TRAINER_DIRECTORY_NAME).exists():
+            shutil.copytree(source_path, copy_path, dirs_exist_ok=True)
+        yield Path(copy_path)
 
 
 def evaluate_deadline(estimate: DeadlineEstimate, training_seconds: float) -> Finding:

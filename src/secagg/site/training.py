@@ -7,6 +7,7 @@ import operator
 import threading
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -16,6 +17,8 @@ from secagg.errors import SecaggError
 from secagg.protocol.vector.model import DTYPE_NAMES, Model, Segment, Tensor, split_range
 from secagg.protocol.vector.update import MAX_SAMPLE_COUNT, Update
 
+TRAINER_DIRECTORY_NAME = "trainer"
+"""In the site's data directory."""
 _TILE_VALUES = 2**16
 
 
@@ -26,6 +29,10 @@ class TrainContext:
     """The base version: the number of the model that the trainer receives."""
     deadline: float
     """Unix time by which the trainer must return for the upload to arrive in time."""
+    data_directory: Path | None = None
+    """A private directory of this site that outlives a restart. `site check` passes a copy."""
+    config: Mapping[str, bool | int | float | str] = field(default_factory=dict)
+    """The federation's values for all trainers, such as a learning rate."""
 
 
 @dataclass(frozen=True, repr=False)

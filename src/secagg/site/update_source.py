@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from pathlib import Path
 
 from secagg.errors import SecaggError
 from secagg.protocol.manifest import Manifest
@@ -23,12 +24,14 @@ class UpdateSource:
     def __init__(
         self,
         site_id: str,
+        trainer_directory: Path,
         connection: Connection,
         downloader: Downloader,
         models: ModelCache,
         produce_update: UpdateProducer,
     ) -> None:
         self._site_id, self._connection, self._downloader = site_id, connection, downloader
+        self._trainer_directory = trainer_directory
         self._models, self._produce_update = models, produce_update
         self._task: asyncio.Task[TrainingResult] | None = None
         self._version, self._attempt, self._deadline = -1, 0, 0.0
@@ -58,7 +61,7 @@ class UpdateSource:
             lambda: self._downloader.held_digest == base.model.digest
         )
         model = self._models.get_model()
-        context = TrainContext(self._site_id, base.version, self._deadline)
+        context = TrainContext(self._site_id, base.version, self._deadline, self._trainer_directory)
         try:
             return model, await self._produce_update(model, context)
         except Exception as error:
