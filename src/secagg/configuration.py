@@ -11,8 +11,10 @@ import msgspec
 from secagg.errors import ConfigurationError
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.settings import Settings
-from secagg.protocol.wire import FORMAT_VERSION, Document
+from secagg.protocol.wire import Document
 
+CONFIG_FORMAT_VERSION = 1
+"""Of the JSON files. It is independent of the wire format."""
 NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 """Site IDs and node names: safe as a file name, a URL segment and a certificate name."""
 MAX_WORKER_COUNT = 256
@@ -21,7 +23,7 @@ Port = Annotated[int, msgspec.Meta(ge=1, le=65_535)]
 
 
 class Config(Document, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    format_version: int = FORMAT_VERSION
+    format_version: int = CONFIG_FORMAT_VERSION
     federation_id: str
     authority_key: bytes
     """The Ed25519 public key that signs rosters and policies."""
@@ -109,9 +111,9 @@ def read_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
         ) from None
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise ConfigurationError(f"invalid configuration in {path}: {error}") from None
-    if config.format_version != FORMAT_VERSION:
+    if config.format_version != CONFIG_FORMAT_VERSION:
         raise ConfigurationError(
-            f"{path} has format_version={config.format_version}, expected {FORMAT_VERSION}; "
+            f"{path} has format_version={config.format_version}, expected {CONFIG_FORMAT_VERSION}; "
             "upgrade secagg"
         )
     return config

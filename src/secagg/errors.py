@@ -13,5 +13,9 @@ class ProtocolError(SecaggError):
     """A peer sent a message that is malformed or violates the protocol."""
 
 
+class FormatVersionError(ProtocolError):
+    """A peer runs a release with another wire format."""
+
+
 class UnavailableError(SecaggError):
     """A peer or the store did not answer. The outcome is unknown and a retry may succeed."""

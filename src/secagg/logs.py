@@ -1,5 +1,6 @@
 """Log output on standard error. Child processes inherit the choices through the environment."""
 
+import functools
 import json
 import logging
 import os
@@ -21,6 +22,12 @@ def escape_control_characters(text: str) -> str:
         character if character.isprintable() else character.encode("unicode_escape").decode()
         for character in text
     )
+
+
+@functools.lru_cache(2**15)
+def warn_once(logger: logging.Logger, message: str) -> None:
+    """For a fault that a peer repeats at every reconnection."""
+    logger.warning("%s", message)
 
 
 class _TextFormatter(logging.Formatter):

@@ -217,9 +217,9 @@ def test_invalid_control_message_closes_only_that_session(create_deployment):
 
     for frame in (
         b"",
-        b"\x01\xc1",
-        b"\x02" + encode(Report())[1:],
-        b"\x01" + b"\x91" * 100_000,
+        b"\x02\xc1",
+        b"\x03" + encode(Report())[1:],
+        b"\x02" + b"\x91" * 100_000,
         encode({"type": "Report", "upload_rate": -1}),
         create_keys_answer(SITE_A, key),  # Valid only on A's own connection.
         create_keys_answer(SITE_D, bytes(32)),  # A point of low order.

@@ -108,7 +108,7 @@ class ClusterClient:
 
     async def get_status(self) -> ClusterStatus:
         def parse_status(data: bytes) -> ClusterStatus:
-            status = wire.decode(data, ClusterStatus)
+            status = wire.decode_message(data, ClusterStatus, "the leader")
             self._require_version(status.head_version, self.watermark.read_version())
             return status
 
@@ -118,7 +118,8 @@ class ClusterClient:
 
     async def get_replica_head(self, endpoint: Endpoint) -> EncodedManifest:
         """Return what one replica knows, which may be older than what was reported before."""
-        return EncodedManifest(wire.decode(await self._get_body(endpoint, "/v1/head"), bytes))
+        body = await self._get_body(endpoint, "/v1/head")
+        return EncodedManifest(wire.decode_message(body, bytes, endpoint.name))
 
     async def get_head(self) -> EncodedManifest:
         """Return the newest manifest, never an older one than before. Works without a quorum."""

@@ -44,7 +44,7 @@ class Invitation(Config, frozen=True, kw_only=True):
 
     @property
     def fingerprint(self) -> str:
-        return compute_fingerprint(encode(self))
+        return compute_fingerprint(encode(self, self.format_version))
 
 
 def encode_invitation(config: ClientConfig, node_ca_pem: bytes) -> bytes:

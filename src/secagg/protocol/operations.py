@@ -15,6 +15,7 @@ class AbortReason(StrEnum):
     DEADLINE_PASSED = "deadline_passed"
     UPDATE_SCALE_CHANGED = "update_scale_changed"
     CHECKSUM_MISMATCH = "checksum_mismatch"
+    UPGRADED = "upgraded"
 
 
 class Exclusion(StrEnum):

@@ -1,4 +1,8 @@
-"""Serialization shared by the wire and the disk: one format version byte, then MessagePack."""
+"""Serialization shared by the wire and the disk: one format version byte, then MessagePack.
+
+A document keeps the version that it was stored or signed in, so `decode` reads every version.
+Peers must run the same version, so the first message of a connection needs `decode_message`.
+"""
 
 from collections.abc import Iterable
 from typing import Annotated, Any, TypeVar, overload
@@ -8,9 +12,9 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from secagg.errors import ProtocolError
+from secagg.errors import FormatVersionError, ProtocolError
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 DIGEST_BYTES = 32
 _PARALLEL_HASH_BYTES = 16 * 2**20
 
@@ -35,8 +39,8 @@ class BlobRef(Document, frozen=True):
     size: Count
 
 
-def encode(value: object) -> bytes:
-    return bytes([FORMAT_VERSION]) + msgspec.msgpack.encode(value)
+def encode(value: object, format_version: int = FORMAT_VERSION) -> bytes:
+    return bytes([format_version]) + msgspec.msgpack.encode(value)
 
 
 @overload
@@ -44,10 +48,10 @@ def decode(data: BytesLike, expected_type: type[T]) -> T: ...
 @overload
 def decode(data: BytesLike, expected_type: Any) -> Any: ...
 def decode(data: BytesLike, expected_type: Any) -> Any:
-    if len(data) == 0 or data[0] != FORMAT_VERSION:
+    if len(data) == 0 or not 1 <= data[0] <= FORMAT_VERSION:
         actual = data[0] if len(data) else "missing"
         raise ProtocolError(
-            f"cannot decode document: format_version={actual}, expected {FORMAT_VERSION}; "
+            f"cannot decode document: format_version={actual}, expected 1 to {FORMAT_VERSION}; "
             "upgrade secagg if the document comes from a later release"
         )
     if expected_type not in _decoders:
@@ -56,6 +60,21 @@ def decode(data: BytesLike, expected_type: Any) -> Any:
         return _decoders[expected_type].decode(memoryview(data)[1:])
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise ProtocolError(f"cannot decode document: {error}") from None
+
+
+@overload
+def decode_message(data: BytesLike, expected_type: type[T], sender: str) -> T: ...
+@overload
+def decode_message(data: BytesLike, expected_type: Any, sender: str) -> Any: ...
+def decode_message(data: BytesLike, expected_type: Any, sender: str) -> Any:
+    """Like `decode`, but refuse a peer that runs another format version."""
+    if len(data) and data[0] != FORMAT_VERSION:
+        outdated_host = sender if data[0] < FORMAT_VERSION else "this machine"
+        raise FormatVersionError(
+            f"{sender} uses format_version={data[0]}, expected {FORMAT_VERSION}; "
+            f"upgrade secagg on {outdated_host}"
+        )
+    return decode(data, expected_type)
 
 
 def compute_digest(data: BytesLike) -> bytes:

@@ -13,9 +13,9 @@ import msgspec
 
 from secagg.concurrency import run_in_thread_to_completion
 from secagg.protocol.descriptor import RunContext
-from secagg.protocol.wire import FORMAT_VERSION
 from secagg.storage.files import sync_directory
 
+_FORMAT_VERSION = 1
 _TAIL_BYTES = 2**20
 """Above the size of any line."""
 
@@ -30,7 +30,7 @@ class AuditLog:
         """Return once the line is durable, which usually takes one fsync."""
         descriptor = context.descriptor
         entry = {
-            "format_version": FORMAT_VERSION,
+            "format_version": _FORMAT_VERSION,
             "time": round(time.time(), 3),
             "event": event,
             "attempt": descriptor.attempt,

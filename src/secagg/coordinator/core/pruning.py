@@ -33,7 +33,11 @@ class BlobPruner:
         self._pruned_attempt = -1
 
     async def run(self) -> NoReturn:
-        await self._follower.changed.wait_until(lambda: self._follower.view)
+        # A state that no leader has confirmed may show an attempt as ended that is still open.
+        follower = self._follower
+        await follower.changed.wait_until(
+            lambda: follower.view and follower.view.state.epoch >= follower.epoch > 0
+        )
         loops = [repeat_forever(self._prune_ended_attempts, 0.2), self._delete_superseded_sums()]
         if self._services.config.is_replica:
             loops.append(self._sweep_forever())

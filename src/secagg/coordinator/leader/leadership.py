@@ -6,6 +6,7 @@ leader compares, so that leader can never write again.
 
 import asyncio
 import contextlib
+import dataclasses
 import logging
 from typing import NoReturn
 
@@ -137,6 +138,7 @@ class Leadership:
 
     async def _lead(self, record: StateRecord) -> None:
         proposal = claim_leadership(record.state, self._services.config.name)
+        proposal = dataclasses.replace(proposal, records=record.upgrade_records)
         now = self._follower.clock.get_time()
         record = await commit_proposal(self._store, record.revision, proposal, now)
         logger.info("leading in epoch %d", record.state.epoch)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import secrets
 from dataclasses import dataclass, field
 
@@ -18,9 +19,12 @@ from secagg.coordinator.link_messages import (
     LeaderUpdate,
     SiteEvent,
 )
-from secagg.errors import UnavailableError
-from secagg.protocol.wire import decode, encode
+from secagg.errors import FormatVersionError, UnavailableError
+from secagg.logs import warn_once
+from secagg.protocol.wire import decode, decode_message, encode
 from secagg.transport.websocket import Watchdog
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(eq=False)
@@ -95,7 +99,13 @@ class LinkHub:
         frame = await websocket.receive(timeout=30)
         if frame.type is not WSMsgType.BINARY:
             return websocket
-        hello = decode(frame.data, Hello)
+        try:
+            hello = decode_message(frame.data, Hello, f"the node at {request.remote}")
+        except FormatVersionError as error:
+            warn_once(logger, str(error))
+            if self._epoch:  # The reply stops that node, which may lead until this release does.
+                await websocket.send_bytes(encode(LeaderUpdate()))
+            return websocket
         link = Link(hello, request, Watchdog(hello.address.name), self._clock.get_time())
         self.links.append(link)
         self.should_wake_driver.set()

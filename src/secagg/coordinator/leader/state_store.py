@@ -4,9 +4,10 @@ import asyncio
 import contextlib
 
 from secagg.errors import SecaggError, UnavailableError
-from secagg.protocol.rounds.state import STATE_KEY, ClusterState
+from secagg.protocol.rounds.state import STATE_KEY
 from secagg.protocol.rounds.transitions import Proposal, stamp_state
-from secagg.protocol.wire import decode, encode
+from secagg.protocol.rounds.upgrade import upgrade_state
+from secagg.protocol.wire import FORMAT_VERSION, encode
 from secagg.storage.store import ConflictError, Record, Store
 
 
@@ -16,8 +17,12 @@ class SupersededError(SecaggError):
 
 class StateRecord:
     def __init__(self, record: Record) -> None:
-        self.revision, self.encoded = record.revision, record.value
-        self.state = decode(record.value, ClusterState)
+        upgrade = upgrade_state(record.value)
+        self.revision = record.revision
+        self.state = upgrade.state
+        self.encoded = record.value if record.value[0] == FORMAT_VERSION else encode(self.state)
+        self.upgrade_records = upgrade.records
+        """The next commit must include these. Empty unless an earlier release wrote `record`."""
 
 
 async def read_state(store: Store, *, linearizable: bool = True) -> StateRecord | None:

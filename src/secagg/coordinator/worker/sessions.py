@@ -13,6 +13,7 @@ from secagg.coordinator.follower import Follower
 from secagg.coordinator.link_messages import Hints, SiteEvent
 from secagg.coordinator.worker.admission import Admission, find_site_index, get_connection
 from secagg.errors import SecaggError, UnavailableError
+from secagg.logs import warn_once
 from secagg.protocol.messages import (
     Endpoints,
     MemberKeys,
@@ -26,7 +27,7 @@ from secagg.protocol.rounds.presence import Departure
 from secagg.protocol.rounds.requests import accept_answer, build_requests
 from secagg.protocol.rounds.state import Phase
 from secagg.protocol.rounds.view import StateView
-from secagg.protocol.wire import decode, encode
+from secagg.protocol.wire import decode_message, encode
 from secagg.transport.tls_server import TlsTransport
 from secagg.transport.websocket import Watchdog
 
@@ -97,12 +98,13 @@ class SessionHub:
             while (frame := await websocket.receive()).type is WSMsgType.BINARY:
                 session.watchdog.reset()
                 session.connection.quota.consume_token()
-                self._receive_message(session, decode(frame.data, SiteMessage))
+                name = session.connection.identity.name
+                self._receive_message(session, decode_message(frame.data, SiteMessage, name))
             if frame.type is WSMsgType.CLOSE:
                 has_stopped = frame.data == WSCloseCode.GOING_AWAY
                 session.departure = Departure.STOPPED if has_stopped else Departure.BROKEN
         except SecaggError as error:
-            logger.warning("closing session of %s: %s", session.connection.identity.name, error)
+            warn_once(logger, f"closing session of {session.connection.identity.name}: {error}")
             session.departure = Departure.STOPPED
             await websocket.close(
                 code=WSCloseCode.POLICY_VIOLATION, message=str(error).encode()[:120]

@@ -1,0 +1,80 @@
+"""Writes the archives beside this file. Run it from a checkout of release 0.1.0 (commit 6529021):
+
+    PYTHONPATH=. python PATH/write_fixtures.py
+
+Each archive is a federation that was killed while the committee revealed shares for version 41.
+It also holds a backup of version 36. Its keys protect nothing.
+"""
+
+import itertools
+import tarfile
+import tempfile
+from datetime import timedelta
+from pathlib import Path
+from unittest import mock
+
+import numpy as np
+
+from secagg.administration import nodes, ports
+from secagg.identity import issuance
+from tests.integration.deployment import Deployment
+from tests.integration.steps import Gate
+from tests.support.commands import run_command
+from tests.support.replica_group import wait_until
+
+LIFETIME = timedelta(days=100 * 365)
+FIRST_PORT_BY_REPLICA_COUNT = {1: 7310, 3: 7320}
+"""etcd stores its peers' ports. `allocate_ports` never returns one below 10,000."""
+MODEL = {
+    "weight": np.zeros(64, np.float32),
+    "half": np.linspace(-1, 1, 6).astype(np.float16),
+    "counter": np.arange(3, dtype=np.int64),
+}
+
+
+def write_federation(path, replica_count):
+    numbers = itertools.count(FIRST_PORT_BY_REPLICA_COUNT[replica_count])
+
+    def allocate_ports(port_count):
+        return list(itertools.islice(numbers, port_count))
+
+    with (
+        mock.patch.object(ports, "allocate_ports", allocate_ports),
+        mock.patch.object(nodes, "allocate_ports", allocate_ports),
+        mock.patch.object(issuance, "CA_LIFETIME", LIFETIME),
+        mock.patch.object(
+            issuance.CertificateAuthority.issue_certificate, "__defaults__", (None, LIFETIME)
+        ),
+    ):
+        deployment = Deployment(path, model=MODEL, replica_count=replica_count, max_versions=36)
+    with deployment:
+        deployment.start_training()
+        deployment.wait_for_version(36)
+        run_command("backup", path, path / "backup")
+        deployment.change_settings(max_versions=40)
+        deployment.wait_for_version(40)
+        deployment.stop_sites(*deployment.site_ids)
+        deployment.wait_for_connected_sites(0)
+        gates = [Gate("reveal") for _ in deployment.site_ids]
+        for site_id, gate in zip(deployment.site_ids, gates, strict=True):
+            deployment.start_site_thread(site_id, observer=gate)
+        deployment.wait_for_connected_sites(len(gates))
+        deployment.change_settings(max_versions=41)
+        wait_until(lambda: all(gate.has_reached_step.is_set() for gate in gates), "phase reveal")
+        for name in deployment.cluster.nodes:
+            deployment.wait_until_complete(name)
+        deployment.cluster.kill_nodes(*deployment.cluster.nodes)
+
+
+def select_member(member):
+    member.uname = member.gname = ""
+    return None if member.name.endswith((".log", ".tmp", "supervisor.json")) else member
+
+
+if __name__ == "__main__":
+    for replica_count in FIRST_PORT_BY_REPLICA_COUNT:
+        with tempfile.TemporaryDirectory() as directory:
+            write_federation(Path(directory) / "federation", replica_count)
+            archive_path = Path(__file__).with_name(f"format-1-replicas-{replica_count}.tar.xz")
+            with tarfile.open(archive_path, "w:xz") as archive:
+                archive.add(Path(directory) / "federation", ".", filter=select_member)
