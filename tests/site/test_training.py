@@ -1,4 +1,6 @@
 import asyncio
+import math
+import sys
 
 import ml_dtypes
 import numpy as np
@@ -50,11 +52,7 @@ def test_invalid_tensor_is_refused_without_disclosing_values(arrays, expected_me
         (TrainResult({"weight": ARRAYS["weight"]}, 1), r"lacks tensors \['counter'\]"),
         *(
             (TrainResult(ARRAYS, count), "sample_count")
-            for count in (0, -1, 1.5, 2**48 + 1, float("nan"), float("inf"), "3", None)
-        ),
-        *(
-            (TrainResult(ARRAYS, 1, metrics), "metrics")
-            for metrics in ({"loss": "high"}, {"loss": None}, {"loss": 10**400}, [1.0])
+            for count in (0, -1, 1.5, 2**48 + 1, float("nan"), float("inf"), "3", None, np.ones(2))
         ),
     ],
 )
@@ -80,6 +78,40 @@ def test_convertible_tensor_is_accepted(weight):
     update.read_segment(Segment(index, 0, 2, 0), values)
 
     assert (values.tolist(), update.magnitudes[index], update.sample_count) == ([1, -2], 2, 3)
+
+
+@pytest.mark.parametrize("count", [1000.0, np.float32(1000), np.float16(1000), np.array(1000.0)])
+def test_integral_sample_count_of_any_type_is_accepted(count):
+    sample_count = TrainedUpdate(BASE, TrainResult(ARRAYS, count)).sample_count
+
+    assert (sample_count, type(sample_count)) == (1000, int)
+
+
+@pytest.mark.parametrize(
+    ("metrics", "expected_metrics"),
+    [
+        *(
+            ({"loss": np.float32(2), "other": value}, {"loss": 2.0})
+            for value in ("high", None, 10**400, [0.5, 0.7], np.ones(2), {"a": 1}, 1j)
+        ),
+        ({"loss": 2, 3: 1.0, "\ud800": 1.0}, {"loss": 2.0}),
+        ([1.0], {}),
+        (None, {}),
+    ],
+)
+def test_metric_that_cannot_be_averaged_is_omitted(metrics, expected_metrics):
+    assert TrainedUpdate(BASE, TrainResult(ARRAYS, 1, metrics)).metrics == expected_metrics
+
+
+@pytest.mark.parametrize("scale", [0.0, 1e-300, 1.0, 1e300, 1e307])
+def test_norm_neither_overflows_nor_underflows(scale):
+    values = scale * np.random.default_rng(0).uniform(-1, 1, 150_000)
+    base = create_model({"weight": np.zeros_like(values)})
+
+    update = TrainedUpdate(base, TrainResult({"weight": values}, 1))
+
+    expected_norm = min(math.hypot(*values), sys.float_info.max)
+    assert update.norms == [pytest.approx(expected_norm, rel=1e-12, abs=0)]
 
 
 def test_trainer_may_modify_its_arrays_without_changing_base():

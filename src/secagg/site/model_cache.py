@@ -1,16 +1,18 @@
-"""The one model version that a site holds on disk, and its resumable downloads."""
+"""The one model version that a site holds, and its resumable downloads."""
 
+import contextlib
 import os
 from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple, Protocol
+
+import numpy as np
 
 from secagg.errors import ProtocolError
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.vector.delta import apply_delta
 from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import BlobRef, compute_digest, verify_digest
-from secagg.storage.blobs import map_file
 
 
 class ModelCache(Protocol):
@@ -56,8 +58,17 @@ def list_model_files(directory: Path) -> list[ModelFile]:
     return files
 
 
+def _read_file(path: Path) -> memoryview:
+    """Unlike `Path.read_bytes`, NumPy allocates huge pages, which saves most page faults."""
+    return np.fromfile(path, np.uint8).data.toreadonly()
+
+
 class DiskModelCache:
-    """Nothing is fsynced: the held model is verified at start, and can be downloaded again."""
+    """Holds the model in memory, with a file that only saves a download after a restart.
+
+    Invariant: every file is read into memory once, and those bytes are verified and used. A mapping
+    would change with its file. Nothing is fsynced, because a damaged file is downloaded again.
+    """
 
     def __init__(self, directory: Path) -> None:
         directory.mkdir(parents=True, exist_ok=True)
@@ -67,9 +78,10 @@ class DiskModelCache:
     def get_held_version(self) -> tuple[int, bytes] | None:
         if self._held is None:
             for file in list_model_files(self._directory):
-                digest = compute_digest(data := map_file(file.path))
-                if digest.hex() == file.hex_digest:
-                    self._held = (file.version, digest, Model(data))
+                with contextlib.suppress(OSError):
+                    digest = compute_digest(data := _read_file(file.path))
+                    if digest.hex() == file.hex_digest:
+                        self._held = (file.version, digest, Model(data))
         return self._held[:2] if self._held else None
 
     def get_model(self) -> Model:
@@ -93,10 +105,9 @@ class DiskModelCache:
     def install_model(self, manifest: Manifest) -> None:
         path = self._get_download_path(manifest.model)
         try:
-            verify_digest(
-                map_file(path), manifest.model.digest, f"model of version {manifest.version}"
-            )
-            self._hold_file(manifest, path)
+            data = _read_file(path)
+            verify_digest(data, manifest.model.digest, f"model of version {manifest.version}")
+            self._hold_model(manifest, data)
         finally:
             path.unlink(missing_ok=True)
 
@@ -105,7 +116,7 @@ class DiskModelCache:
             raise ProtocolError(f"version {manifest.version} has no delta")
         path = self._get_download_path(manifest.delta)
         try:
-            delta = map_file(path)
+            delta = _read_file(path)
             verify_digest(delta, manifest.delta.digest, f"delta of version {manifest.version}")
             model = apply_delta(self.get_model(), delta)
         finally:
@@ -115,23 +126,21 @@ class DiskModelCache:
                 model.data, manifest.model.digest, f"rebuilt model of version {manifest.version}"
             )
         except ProtocolError:
-            # The held file may have changed since it was verified, so the same delta would fail
-            # again. Without a held model, the next download is of the whole model.
+            # The same delta would fail again. Without a held model, the whole model is downloaded.
             self._held = None
             self._delete_files(kept_path=None)
             raise
         # A crash then leaves a prefix of the model, from which a download can continue.
-        model_path = self._get_download_path(manifest.model)
-        model_path.write_bytes(model.data)
-        self._hold_file(manifest, model_path)
+        self._get_download_path(manifest.model).write_bytes(model.data)
+        self._hold_model(manifest, model.data.toreadonly())
 
     def _get_download_path(self, blob: BlobRef) -> Path:
         return self._directory / f"{blob.digest.hex()}.part"
 
-    def _hold_file(self, manifest: Manifest, source_path: Path) -> None:
+    def _hold_model(self, manifest: Manifest, data: memoryview) -> None:
         path = self._directory / f"{manifest.version}-{manifest.model.digest.hex()}.safetensors"
-        os.replace(source_path, path)
-        self._held = (manifest.version, manifest.model.digest, Model(map_file(path)))
+        os.replace(self._get_download_path(manifest.model), path)
+        self._held = (manifest.version, manifest.model.digest, Model(data))
         self._delete_files(kept_path=path)
 
     def _delete_files(self, kept_path: Path | None) -> None:

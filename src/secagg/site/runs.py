@@ -110,6 +110,8 @@ class RunHandler:
         run, self._run = self._run, None
         if run and run.upload_task is not None:
             run.upload_task.cancel()
+            # The cancelled task's traceback refers to `run`, which would close a cycle.
+            run.upload_task = None
         if run and run.is_main and (run.transfer is None or run.transfer.bytes_left):
             self._uplink.report_missed_upload()
 

@@ -2,10 +2,11 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
 import math
-import operator
+import sys
 import threading
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -52,24 +53,40 @@ class InvalidResultError(SecaggError):
     """The trainer's result cannot enter the sum. The message never holds a trained value."""
 
 
+def validate_result(tensors: Sequence[Tensor], result: object) -> TrainResult:
+    """Return `result` with contiguous arrays of the tensors' dtypes, in the tensors' order.
+
+    The values are not read, unless they must be converted.
+    """
+    if not isinstance(result, TrainResult) or not isinstance(result.model, Mapping):
+        raise InvalidResultError(
+            f"trainer returned {type(result).__name__}, expected "
+            "secagg.TrainResult(model, sample_count), where model maps tensor names to arrays"
+        )
+    names = {tensor.name for tensor in tensors}
+    if result.model.keys() != names:
+        raise InvalidResultError(
+            f"trained model lacks tensors {sorted(names - result.model.keys())[:5]} and has "
+            f"unknown tensors {sorted(map(str, result.model.keys() - names))[:5]}"
+        )
+    return TrainResult(
+        {tensor.name: _convert_tensor(tensor, result.model[tensor.name]) for tensor in tensors},
+        _validate_sample_count(result.sample_count),
+        _select_numeric_metrics(result.metrics),
+    )
+
+
 class TrainedUpdate:
+    """Reads the arrays of `result` on demand, so they must not change afterwards."""
+
     def __init__(self, base: Model, result: TrainResult) -> None:
-        if not isinstance(result, TrainResult) or not isinstance(result.model, Mapping):
-            raise InvalidResultError(
-                f"trainer returned {type(result).__name__}, expected "
-                "secagg.TrainResult(model, sample_count), where model maps tensor names to arrays"
-            )
-        names = {tensor.name for tensor in base.tensors}
-        if result.model.keys() != names:
-            raise InvalidResultError(
-                f"trained model lacks tensors {sorted(names - result.model.keys())[:5]} and has "
-                f"unknown tensors {sorted(map(str, result.model.keys() - names))[:5]}"
-            )
-        self.sample_count = _validate_sample_count(result.sample_count)
-        self.metrics = _select_numeric_metrics(result.metrics or {})
+        result = validate_result(base.tensors, result)
+        self.sample_count, self.metrics = result.sample_count, result.metrics
         self._base = base
-        self._values = [_flatten_tensor(item, result.model[item.name]) for item in base.tensors]
-        self.magnitudes = [self._measure_magnitude(index) for index in range(len(base.tensors))]
+        self._values = [values.reshape(-1) for values in result.model.values()]
+        measurements = [self._measure_tensor(index) for index in range(len(base.tensors))]
+        self.magnitudes = [magnitude for magnitude, _ in measurements]
+        self.norms = [norm for _, norm in measurements]
 
     def read_segment(self, segment: Segment, output: NDArray[np.float64]) -> None:
         trained = self._values[segment.tensor_index][segment.start : segment.stop]
@@ -81,8 +98,10 @@ class TrainedUpdate:
         else:
             np.subtract(trained, base, out=output, dtype=np.float64)
 
-    def _measure_magnitude(self, index: int) -> float:
-        tensor, magnitude = self._base.tensors[index], 0.0
+    def _measure_tensor(self, index: int) -> tuple[float, float]:
+        """Return the largest absolute value and the L2 norm of one tensor's update."""
+        tensor = self._base.tensors[index]
+        magnitude = norm = 0.0
         buffer = np.empty(min(tensor.size, _TILE_VALUES), dtype=np.float64)
         for start, stop in split_range(tensor.size, _TILE_VALUES):
             values = buffer[: stop - start]
@@ -91,30 +110,33 @@ class TrainedUpdate:
             largest, smallest = float(values.max()), float(values.min())
             if not (math.isfinite(largest) and math.isfinite(smallest)):
                 raise InvalidResultError(f"tensor {tensor.name!r} holds NaN or infinity")
-            magnitude = max(magnitude, largest, -smallest)
-        return magnitude
+            if tile_magnitude := max(largest, -smallest):
+                magnitude = max(magnitude, tile_magnitude)
+                values /= tile_magnitude  # The squares could otherwise overflow or underflow.
+                norm = math.hypot(
+                    norm, tile_magnitude * math.sqrt(np.einsum("i,i", values, values))
+                )
+        return magnitude, min(norm, sys.float_info.max)
 
 
 def _validate_sample_count(value: Any) -> int:
-    try:
-        count = (
-            int(value) if isinstance(value, float) and value.is_integer() else operator.index(value)
-        )
-    except TypeError:
-        count = 0
-    if not 1 <= count <= MAX_SAMPLE_COUNT:
-        raise InvalidResultError(f"sample_count must be an integer from 1 to {MAX_SAMPLE_COUNT}")
-    return count
+    """Accept any scalar with an integral value, such as the sum of a float32 tensor."""
+    with contextlib.suppress(TypeError, ValueError, OverflowError, RuntimeError):
+        if (count := int(value)) == value and 1 <= count <= MAX_SAMPLE_COUNT:
+            return count
+    raise InvalidResultError(f"sample_count must be an integer from 1 to {MAX_SAMPLE_COUNT}")
 
 
-def _select_numeric_metrics(metrics: Mapping[str, Any]) -> dict[str, float]:
-    try:
-        return {name: float(value) for name, value in metrics.items()}
-    except (TypeError, ValueError, AttributeError, OverflowError):
-        raise InvalidResultError("metrics must map names to numbers") from None
+def _select_numeric_metrics(metrics: object) -> dict[str, float]:
+    """Metrics are optional, so one that cannot be averaged never costs the update."""
+    numeric_metrics = {}
+    for name, value in metrics.items() if isinstance(metrics, Mapping) else ():
+        with contextlib.suppress(Exception):  # `__float__` is the trainer's code.
+            numeric_metrics[str.encode(name).decode()] = float(value)
+    return numeric_metrics
 
 
-def _flatten_tensor(tensor: Tensor, trained: Any) -> NDArray[Any]:
+def _convert_tensor(tensor: Tensor, trained: Any) -> NDArray[Any]:
     try:
         values = np.asarray(trained)
     except (TypeError, ValueError, RuntimeError):
@@ -140,7 +162,7 @@ def _flatten_tensor(tensor: Tensor, trained: Any) -> NDArray[Any]:
                 f"tensor {tensor.name!r} has values that are not {tensor.dtype}"
             )
         values = converted
-    return values.reshape(-1)
+    return np.asarray(values, order="C")
 
 
 class TrainerRunner:
