@@ -8,8 +8,10 @@ import pytest
 from secagg.coordinator.leader import driver as driver_module
 from secagg.coordinator.leader.links import LinkHub
 from secagg.protocol.rounds.presence import Departure, Presence
+from secagg.protocol.settings import Settings
 
-SILENCE_SECONDS = 3.0
+STATE = SimpleNamespace(current_settings=Settings(round_seconds=120), attempt=None, attempt_count=1)
+SILENCE_SECONDS = STATE.current_settings.silence_seconds
 LIVE_SITE, STOPPED_SITE, UNKNOWN_SITE = range(3)
 
 
@@ -19,8 +21,8 @@ LIVE_SITE, STOPPED_SITE, UNKNOWN_SITE = range(3)
 def test_sites_stay_awaited_while_the_node_refuses_them(
     monkeypatch, reaches_majority, expected_sites
 ):
-    presence = Presence(SILENCE_SECONDS, 0.0, is_takeover=True)
-    for index, departure in ((LIVE_SITE, Departure.BROKEN), (STOPPED_SITE, Departure.STOPPED)):
+    presence = Presence(STATE, 0.0)
+    for index, departure in ((LIVE_SITE, Departure.LOST), (STOPPED_SITE, Departure.STOPPED)):
         presence.connect_site("link", index, 0.0)
         presence.disconnect_site("link", index, departure, 0.0)
     monkeypatch.setattr(driver_module, "Leader", lambda *_: SimpleNamespace(presence=presence))

@@ -69,10 +69,10 @@ async def get_departure(federation, data):
 @pytest.mark.parametrize(
     ("data", "expected"),
     [
-        (REPORT_FRAME + create_close_frame(1000), Departure.BROKEN),
+        (REPORT_FRAME + create_close_frame(1000), Departure.LOST),
         (REPORT_FRAME + create_close_frame(1001), Departure.STOPPED),
         (REPORT_FRAME, Departure.CLOSED),
-        (b"", Departure.BROKEN),
+        (b"", Departure.LOST),
     ],
     ids=["moved", "stopped", "killed", "abandoned_handshake"],
 )

@@ -12,7 +12,7 @@ from secagg.protocol.messages import Report
 from secagg.protocol.operations import AbortReason, Exclusion
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.leader import Leader
-from secagg.protocol.rounds.presence import Departure, Presence
+from secagg.protocol.rounds.presence import Departure
 from secagg.protocol.settings import Settings
 from tests.protocol.membership_fixtures import get_membership
 from tests.protocol.memory_run import MemoryCoordinator, create_checkpoint
@@ -70,7 +70,7 @@ class Round:
         while (proposal := leader.plan_step(self.now)) is None:
             self.now += STEP_SECONDS
             if failover_at is not None and self.now >= failover_at:
-                leader.presence.suspect_link("other", failover_at)
+                leader.presence.suspend_link("other", failover_at)
             uploading = leader.collection.pending - leader.collection.cut_off
             for position in uploading.intersection(finish_times):
                 bytes_left = max(0, int((finish_times[position] - self.now) * UPLOAD_RATE))
@@ -106,7 +106,7 @@ def test_arriving_answers_extend_a_setup_phase():
 def test_silent_link_of_a_missing_site_extends_a_setup_phase(link, expected_time):
     round_ = Round()
     round_.start_keys(range(4))
-    round_.leader.presence.suspect_link(link, 0.0)
+    round_.leader.presence.suspend_link(link, 0.0)
 
     assert round_.find_closing_time() == expected_time
 
@@ -120,7 +120,7 @@ def test_upload_outlasts_its_deadline_for_a_failover_or_to_avert_an_abort(
 ):
     round_ = Round()
     round_.start_upload(range(committed_count))
-    round_.leader.presence.suspect_link("other", silent_since)
+    round_.leader.presence.suspend_link("other", silent_since)
 
     assert round_.find_closing_time() == expected_time
 
@@ -187,28 +187,6 @@ class TestMeasuredUploads:
         assert round_.now <= 57 + STEP_SECONDS
 
 
-@pytest.mark.parametrize(
-    ("departure", "age_seconds", "grace_seconds"),
-    [
-        (Departure.CLOSED, 0.1, 0.4),
-        (Departure.CLOSED, 8, 2),
-        (Departure.CLOSED, 500, 15),
-        (Departure.BROKEN, 8, 6),
-        (Departure.BROKEN, 500, 15),
-    ],
-)
-def test_grace_of_an_ended_connection_follows_the_attempts_age(
-    departure, age_seconds, grace_seconds
-):
-    presence = Presence(15.0, 0.0, is_takeover=False)
-    presence.attempt_opened_at = 0.0
-    presence.connect_site("link", 7, 0.0)
-    presence.disconnect_site("link", 7, departure, age_seconds)
-
-    assert presence.list_available_sites(age_seconds + grace_seconds - 0.01) == {7}
-    assert presence.list_available_sites(age_seconds + grace_seconds + 0.01) == set()
-
-
 def test_keys_phase_waits_for_a_killed_site_to_restart():
     round_ = Round(round_seconds=600)
     round_.start_keys(range(4))
@@ -218,21 +196,11 @@ def test_keys_phase_waits_for_a_killed_site_to_restart():
 
 
 @pytest.mark.parametrize(
-    ("departure", "expected_time"), [(Departure.SILENT, 5.0), (Departure.STOPPED, 0.0)]
+    ("departure", "expected_time"), [(Departure.LOST, 5.0), (Departure.STOPPED, 0.0)]
 )
 def test_upload_phase_waits_out_congestion_in_a_longer_round(departure, expected_time):
     round_ = Round(round_seconds=40)
     round_.start_upload(range(4))
-    round_.leader.presence.disconnect_site("other", LATE_SITE, departure, round_.now)
+    round_.leader.presence.disconnect_site("other", LATE_SITE, departure, round_.now, 2.0)
 
     assert round_.find_closing_time() == expected_time
-
-
-@pytest.mark.parametrize(("last_opened_at", "is_awaited"), [(5.0, True), (15.0, False)])
-def test_site_that_left_before_a_takeover_may_return_for_the_next_attempt(
-    last_opened_at, is_awaited
-):
-    presence = Presence(2.0, 10.0, is_takeover=True)
-    presence.await_returning_sites(last_opened_at, 20.0)
-
-    assert presence.is_awaited(7, 21.0) is is_awaited

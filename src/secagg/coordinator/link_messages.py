@@ -50,6 +50,8 @@ class SiteEvent(Document, frozen=True, array_like=True):
     index: int
     message: SiteMessage | None = None
     departure: Departure | None = None
+    silent_seconds: float = 0.0
+    """With `departure`: the age of the site's last message."""
 
 
 class EventBatch(Document, frozen=True):

@@ -27,11 +27,6 @@ class Settings(Document, frozen=True, kw_only=True):
         return self.silence_seconds / 5
 
     @property
-    def congestion_seconds(self) -> float:
-        """How long packet loss during the uploads may keep a live site from reconnecting."""
-        return min(self.round_seconds / 8, 6.0)
-
-    @property
     def upload_window_seconds(self) -> float:
         """Time from opening to the upload deadline. The rest is for unmasking and one failover."""
         reserve_seconds = max(self.round_seconds / 20, min(self.round_seconds * 0.4, 6.0))

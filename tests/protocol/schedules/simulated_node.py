@@ -178,7 +178,7 @@ class Term:
         for index in site_indexes - previous:
             presence.connect_site(node.name, index, now)
         for index in previous - site_indexes:
-            presence.disconnect_site(node.name, index, Departure.BROKEN, now)
+            presence.disconnect_site(node.name, index, Departure.LOST, now)
         self.links[node.name] = (now, site_indexes)
 
     def receive_answer(self, site_index, answer):

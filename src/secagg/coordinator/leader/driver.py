@@ -99,15 +99,17 @@ class Driver:
                     self.leader.receive_message(event.index, event.message)
                 elif event.departure is not None:
                     logger.debug("site index=%d departed: %s", event.index, event.departure)
-                    presence.disconnect_site(link.name, event.index, event.departure, now)
+                    presence.disconnect_site(
+                        link.name, event.index, event.departure, now, event.silent_seconds
+                    )
                 else:
                     presence.connect_site(link.name, event.index, now)
-            if now - link.last_received_at > max_silent_seconds or link in hub.closed_links:
-                presence.suspect_link(link.name, link.last_received_at)
+            if now - link.last_received_at > max_silent_seconds:
+                presence.suspend_link(link.name, link.last_received_at)
         while hub.closed_links:
             presence.disconnect_link(hub.closed_links.pop().name, now)
         if not self._services.follower.reaches_majority:  # The workers then refuse all sites.
-            presence.extend_waits(now)
+            presence.suspend_all_links(now)
 
     async def _apply_next_change(self) -> bool:
         if not self._changes:

@@ -49,22 +49,25 @@ class _Session:
         self.departure: Departure | None = None
         self.report: Report | None = None
         self.is_active = True
+        self.received_at = asyncio.get_running_loop().time()
         # What this connection has carried.
         self.status: Status | None = None
         self.endpoints: Endpoints | None = None
         self.step: tuple[bytes, Phase] | None = None
         self.member_keys_run = b""
 
-    def abort(self, departure: Departure = Departure.BROKEN) -> None:
+    def abort(self, departure: Departure = Departure.LOST) -> None:
         self.departure = departure
         self.transport.abort()
 
-    def classify_departure(self) -> Departure:
-        if self.departure is not None:
-            return self.departure
+    def create_departure_event(self) -> SiteEvent:
         # A site also abandons a handshake, without a close frame, when another node answers first.
         is_killed = self.transport.has_received_eof and self.report is not None
-        return Departure.CLOSED if is_killed else Departure.BROKEN
+        return SiteEvent(
+            self.index,
+            departure=self.departure or (Departure.CLOSED if is_killed else Departure.LOST),
+            silent_seconds=asyncio.get_running_loop().time() - self.received_at,
+        )
 
 
 class SessionHub:
@@ -73,7 +76,7 @@ class SessionHub:
         self._sessions: dict[int, _Session] = {}
         self._endpoints = Endpoints(())
         self._unanswered: set[_Session] = set()
-        follower.on_attached = self._introduce_sites
+        follower.on_attached = self._resend_sessions
 
     async def confirm_readiness(self, request: web.Request) -> web.Response:
         if not self._follower.is_ready:
@@ -97,12 +100,13 @@ class SessionHub:
         try:
             while (frame := await websocket.receive()).type is WSMsgType.BINARY:
                 session.watchdog.reset()
+                session.received_at = asyncio.get_running_loop().time()
                 session.connection.quota.consume_token()
                 name = session.connection.identity.name
                 self._receive_message(session, decode_message(frame.data, SiteMessage, name))
             if frame.type is WSMsgType.CLOSE:
                 has_stopped = frame.data == WSCloseCode.GOING_AWAY
-                session.departure = Departure.STOPPED if has_stopped else Departure.BROKEN
+                session.departure = Departure.STOPPED if has_stopped else Departure.LOST
         except SecaggError as error:
             warn_once(logger, f"closing session of {session.connection.identity.name}: {error}")
             session.departure = Departure.STOPPED
@@ -113,7 +117,7 @@ class SessionHub:
             sender.cancel()
             if self._sessions.get(index) is session:
                 del self._sessions[index]
-                self._follower.send_event(SiteEvent(index, departure=session.classify_departure()))
+                self._follower.send_event(session.create_departure_event())
         return websocket
 
     def _receive_message(self, session: _Session, message: SiteMessage) -> None:
@@ -142,7 +146,7 @@ class SessionHub:
         while self._unanswered:
             self._unanswered.pop().should_send.set()
 
-    def _introduce_sites(self) -> None:
+    def _resend_sessions(self) -> None:
         for session in self._sessions.values():
             self._follower.send_event(SiteEvent(session.index))
             if session.report is not None:
@@ -169,6 +173,8 @@ class SessionHub:
         if is_active != session.is_active:
             session.is_active = is_active
             session.watchdog.reset()
+            if is_active and session.report is not None:  # An idle site's reports are not sent.
+                self._follower.send_event(SiteEvent(session.index, session.report), is_urgent=False)
         settings = state.current_settings
         status = Status(
             head_version=state.head_manifest.version,
@@ -261,7 +267,7 @@ class SessionHub:
                 try:
                     session.watchdog.tick(_MAX_MISSED_HEARTBEATS * factor)
                 except UnavailableError:
-                    session.abort(Departure.SILENT)
+                    session.abort()
                 if not is_ready:
                     # The site then tries a node that does reach the leader.
-                    session.abort(Departure.LINK_LOST)
+                    session.abort()

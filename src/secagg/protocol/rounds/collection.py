@@ -95,11 +95,7 @@ class PhaseCollection:
         if position in self._withdrawals:
             return self._withdrawals[position]
         attempt, index = self.view.attempt, self.view.context.sample[position]
-        is_upload = self.view.run.phase is Phase.UPLOAD
-        may_be_congested = is_upload and self._presence.has_lost_connection_since(
-            index, now - attempt.settings.congestion_seconds
-        )
-        if not (may_be_congested or self._presence.is_awaited(index, now)):
+        if not self._presence.is_awaited(index, now):
             has_left = self._presence.has_departed_since(index, attempt.opened_at)
             is_known = has_left or self.view.run.phase is not Phase.KEYS
             return Exclusion.DISCONNECTED if is_known else Exclusion.NOT_CONNECTED

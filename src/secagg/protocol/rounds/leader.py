@@ -55,11 +55,8 @@ class UnmaskJob:
 
 class Leader:
     def __init__(self, view: StateView, generator: random.Random, now: float) -> None:
-        state = view.state
         self.view = view
-        self.presence = Presence(
-            state.current_settings.silence_seconds, now, is_takeover=state.attempt_count > 0
-        )
+        self.presence = Presence(view.state, now)
         self.scheduler = Scheduler(self.presence, generator)
         self.collection: PhaseCollection | None = None
         self.should_flush = False
@@ -70,8 +67,6 @@ class Leader:
 
     def _start_phase(self, now: float) -> None:
         run = self.view.run
-        self.presence.attempt_opened_at = run.attempt.opened_at if run else None
-        self.presence.is_collecting_keys = run is not None and run.run.phase is Phase.KEYS
         self.collection = PhaseCollection(run, self.presence, now) if run else None
         self.should_flush = self._is_unmasking = False
         self._tried_reveal_count = self._answer_count = 0
@@ -81,10 +76,8 @@ class Leader:
         self._flushing_since: float | None = None
 
     def adopt_view(self, view: StateView, now: float) -> None:
-        previous, self.view = self.view, view
-        self.presence.silence_seconds = view.state.current_settings.silence_seconds
-        if view.run and not previous.run and view.state.last_attempt:
-            self.presence.await_returning_sites(view.state.last_attempt.opened_at, now)
+        self.view = view
+        self.presence.adopt_state(view.state, now)
         if self.collection and view.run and view.run.step == self.collection.view.step:
             self.collection.update_view(view.run, now)
         else:
@@ -104,8 +97,8 @@ class Leader:
 
     def plan_step(self, now: float) -> Proposal | UnmaskJob | None:
         state, collection = self.view.state, self.collection
-        if now - self._planned_at > self.presence.silence_seconds / 2:
-            self.presence.suspect_all_links(now)  # This process or the store was stalled.
+        if now - self._planned_at > state.current_settings.silence_seconds / 2:
+            self.presence.suspend_all_links(now)  # This process or the store was stalled.
         self._planned_at = now
         if collection is None:
             sample = self.scheduler.select_sample(self.view, now)

@@ -1,65 +1,72 @@
-"""The leader's knowledge of which sites are connected, and how long to wait for the others.
+"""The leader's knowledge of which sites are connected, and one lease for each of the others.
 
-Sites are identified by roster index. A link is one worker's connection to the leader.
+A site is awaited while it is connected or its lease runs. The lease starts when its last
+connection ends. It is suspended while the coordinator cannot serve the site, and then lasts for
+one failover. Sites are identified by roster index. A link is one worker's connection to the leader.
 """
 
 from collections.abc import Collection
+from dataclasses import dataclass
 from enum import StrEnum
 
 from secagg.protocol.messages import Report
+from secagg.protocol.rounds.state import ClusterState, Phase
 
 _EMPTY_REPORT = Report()
+_NEVER = float("-inf")
+
+_LEASE_AGE_FRACTION = 0.25
+"""Of the attempt's age, so that killed sites do not dominate a short round."""
+_RECONNECT_SECONDS = 0.4
+"""The shortest lease. A live site whose proxy closed the connection needs a few round trips."""
+_RESTART_SECONDS = 3.0
+"""The shortest lease while keys are collected, because a restarted site can still take part."""
+_PACKET_LOSS_SECONDS = 6.0
+"""The shortest lease after a reset or a timeout, because that link may also lose packets."""
+_MAX_SILENT_FACTOR = 1.5
+"""Of `silence_seconds`: from a site's last message to the end of its lease."""
+_FAILOVER_FACTOR = 2.0
+"""Of `silence_seconds`: from a node's failure until its sites answer through another node."""
 
 
 class Departure(StrEnum):
     STOPPED = "stopped"
-    SILENT = "silent"
+    """The site has discarded its keys, so it gets no lease."""
     CLOSED = "closed"
     """The site's end sent a FIN without a close frame, as when its process is killed."""
-    BROKEN = "broken"
-    LINK_LOST = "link_lost"
+    LOST = "lost"
 
 
-# In units of `Settings.silence_seconds`. A site that stopped has lost its keys. A silent one has
-# already had one unit to reconnect. After a lost link, the site may still have to notice the loss.
-_GRACE_BY_DEPARTURE = {
-    Departure.STOPPED: 0.0,
-    Departure.SILENT: 0.5,
-    Departure.CLOSED: 1.0,
-    Departure.BROKEN: 1.0,
-    Departure.LINK_LOST: 2.0,
-}
-# A live site whose connection ended returns within a few round trips. The wait for it is limited
-# to this fraction of the attempt's age, so that killed sites do not dominate the round. A killed
-# site with unread data sends a reset, as a faulty link does, and that link may also lose packets.
-_GRACE_AGE_FRACTION = 0.25
-_MIN_GRACE_SECONDS_BY_DEPARTURE = {Departure.CLOSED: 0.4, Departure.BROKEN: 6.0}
-_RESTART_SECONDS = 3.0
-"""The minimum while keys are collected, because a restarted site can still take part."""
-_FAILOVER_SILENCES = 1.6
-"""From a node's last sign of life until even its idle sites have answered through another node."""
+@dataclass
+class _Lease:
+    departed_at: float
+    expires_at: float
 
 
 class Presence:
-    def __init__(self, silence_seconds: float, now: float, *, is_takeover: bool) -> None:
-        self.silence_seconds = silence_seconds
+    def __init__(self, state: ClusterState, now: float) -> None:
         self.last_arrival_at = now
-        self.attempt_opened_at: float | None = None
-        self.is_collecting_keys = False
+        self._settings, self._attempt = state.current_settings, state.attempt
         self._links_by_site: dict[int, set[str]] = {}
         self._sites_by_link: dict[str, set[int]] = {}
         self._reports: dict[int, Report] = {}
-        self._departed_at: dict[int, float] = {}
-        self._awaited_until: dict[int, float] = {}
-        self._departures: dict[int, Departure] = {}
-        # A new leader has not heard of any site yet.
-        grace = _GRACE_BY_DEPARTURE[Departure.LINK_LOST] if is_takeover else 0.0
-        self._unknown_awaited_until = now + grace * silence_seconds
-        self._takeover_at = now if is_takeover else float("-inf")
-        self._suspected_since: dict[str, float] = {}
-        self._displaced_at: dict[int, float] = {}
-        # The sites of the previous leader had the length of the election to notice its loss.
-        self._all_displaced_at = now - silence_seconds / 2 if is_takeover else float("-inf")
+        self._leases: dict[int, _Lease] = {}
+        self._suspended_at_by_link: dict[str, float] = {}
+        self._suspended_at_by_site: dict[int, float] = {}
+        # Every site that a new leader has not seen yet departed when the previous leader failed.
+        self._all_suspended_at = now if state.attempt_count else _NEVER
+        self._unknown_site_lease = _Lease(
+            self._all_suspended_at, self._get_failover_end(self._all_suspended_at)
+        )
+
+    def adopt_state(self, state: ClusterState, now: float) -> None:
+        """A new attempt renews the leases of the sites that departed during the previous one."""
+        has_opened = self._attempt is None and state.attempt is not None
+        self._settings, self._attempt = state.current_settings, state.attempt
+        if has_opened and state.last_attempt is not None:
+            for lease in (self._unknown_site_lease, *self._leases.values()):
+                if lease.departed_at >= state.last_attempt.opened_at:
+                    lease.expires_at = max(lease.expires_at, now + self._settings.silence_seconds)
 
     @property
     def connected(self) -> Collection[int]:
@@ -69,90 +76,84 @@ class Presence:
         return len(self._sites_by_link.get(link, ()))
 
     def connect_site(self, link: str, index: int, now: float) -> None:
-        if index not in self._links_by_site and index not in self._departed_at:
+        if index not in self._links_by_site and index not in self._leases:
             self.last_arrival_at = now
         self._links_by_site.setdefault(index, set()).add(link)
         self._sites_by_link.setdefault(link, set()).add(index)
 
-    def disconnect_site(self, link: str, index: int, departure: Departure, now: float) -> None:
+    def disconnect_site(
+        self, link: str, index: int, departure: Departure, now: float, silent_seconds: float = 0.0
+    ) -> None:
+        """`silent_seconds` is the age of the site's last message."""
         if index not in self._sites_by_link.get(link, ()):
             return
         self._sites_by_link[link].remove(index)
         self._links_by_site[index].remove(link)
         if not self._links_by_site[index]:
             del self._links_by_site[index]
-            self._departed_at[index], self._departures[index] = now, departure
-            self._awaited_until[index] = now + self._get_grace_seconds(departure, now)
+            expires_at = now + self._get_lease_seconds(departure, silent_seconds, now)
+            if departure is Departure.LOST:
+                expires_at = max(expires_at, self._get_failover_end(self._get_suspended_at(index)))
+            self._leases[index] = _Lease(now, expires_at)
 
-    def _get_grace_seconds(self, departure: Departure, now: float) -> float:
-        seconds = _GRACE_BY_DEPARTURE[departure] * self.silence_seconds
-        if departure not in _MIN_GRACE_SECONDS_BY_DEPARTURE or self.attempt_opened_at is None:
-            return seconds
-        limit_seconds = max(
-            _GRACE_AGE_FRACTION * (now - self.attempt_opened_at),
-            _MIN_GRACE_SECONDS_BY_DEPARTURE[departure],
-            _RESTART_SECONDS if self.is_collecting_keys else 0.0,
-        )
-        return min(seconds, limit_seconds)
+    def _get_lease_seconds(self, departure: Departure, silent_seconds: float, now: float) -> float:
+        if departure is Departure.STOPPED:
+            return 0.0
+        attempt, silence_seconds = self._attempt, self._settings.silence_seconds
+        max_seconds = min(silence_seconds, _MAX_SILENT_FACTOR * silence_seconds - silent_seconds)
+        if attempt is None:
+            return max_seconds
+        if departure is Departure.LOST:
+            min_seconds = _PACKET_LOSS_SECONDS
+            if attempt.run.phase is Phase.UPLOAD:  # The uploads may congest the link.
+                max_seconds = max(max_seconds, min(min_seconds, self._settings.round_seconds / 8))
+        else:
+            min_seconds = (
+                _RESTART_SECONDS if attempt.run.phase is Phase.KEYS else _RECONNECT_SECONDS
+            )
+        return min(max_seconds, max(min_seconds, _LEASE_AGE_FRACTION * (now - attempt.opened_at)))
 
     def disconnect_link(self, link: str, now: float) -> None:
-        for index in list(self._sites_by_link.get(link, ())):
-            self.disconnect_site(link, index, Departure.LINK_LOST, now)
+        self.suspend_link(link, now)
+        for index in sorted(self._sites_by_link.get(link, ())):
+            self.disconnect_site(link, index, Departure.LOST, now)
         self._sites_by_link.pop(link, None)
-        self._suspected_since.pop(link, None)
+        del self._suspended_at_by_link[link]
 
-    def suspect_link(self, link: str, last_received_at: float) -> None:
-        """`link` is silent since `last_received_at`, so its sites may have to change nodes."""
-        if self._suspected_since.get(link) != last_received_at:
-            self._suspected_since[link] = last_received_at
-            self._displaced_at.update(
-                dict.fromkeys(self._sites_by_link.get(link, ()), last_received_at)
-            )
+    def suspend_link(self, link: str, time: float) -> None:
+        """The node of `link` was silent or degraded at `time`, so its sites may have to move."""
+        if self._suspended_at_by_link.get(link) != time:
+            self._suspended_at_by_link[link] = time
+            self._suspended_at_by_site |= dict.fromkeys(self._sites_by_link.get(link, ()), time)
 
-    def suspect_all_links(self, now: float) -> None:
-        self._all_displaced_at = now
+    def suspend_all_links(self, now: float) -> None:
+        """The leader was stalled, or no node accepts connections."""
+        self._all_suspended_at = now
+        for lease in (self._unknown_site_lease, *self._leases.values()):
+            if now < lease.expires_at:
+                lease.expires_at = max(lease.expires_at, self._get_failover_end(now))
+
+    def _get_suspended_at(self, index: int) -> float:
+        return max(self._all_suspended_at, self._suspended_at_by_site.get(index, _NEVER))
+
+    def _get_failover_end(self, suspended_at: float) -> float:
+        return suspended_at + _FAILOVER_FACTOR * self._settings.silence_seconds
 
     def was_failing_over(self, index: int, since: float) -> bool:
-        """Whether a node's failure may have delayed the site's answers at or after `since`."""
-        displaced_at = max(self._all_displaced_at, self._displaced_at.get(index, float("-inf")))
-        return since < displaced_at + _FAILOVER_SILENCES * self.silence_seconds
-
-    def await_returning_sites(self, departed_since: float, now: float) -> None:
-        """Give sites that left during the last attempt a moment to return for the new one."""
-        if self._takeover_at >= departed_since:  # Only the previous leader saw some of them leave.
-            until = max(self._unknown_awaited_until, now + self.silence_seconds)
-            self._unknown_awaited_until = until
-        for index, departed_at in self._departed_at.items():
-            if departed_at >= departed_since:
-                until = max(self._awaited_until[index], now + self.silence_seconds)
-                self._awaited_until[index] = until
-
-    def extend_waits(self, now: float) -> None:
-        """No node accepts connections, so each awaited site starts its time to reconnect anew."""
-        until = now + _GRACE_BY_DEPARTURE[Departure.LINK_LOST] * self.silence_seconds
-        if now < self._unknown_awaited_until:
-            self._unknown_awaited_until = until
-        for index, awaited_until in self._awaited_until.items():
-            if now < awaited_until:
-                self._awaited_until[index] = until
+        """Whether a node's failure may have delayed the site at or after `since`."""
+        return since < self._get_failover_end(self._get_suspended_at(index))
 
     def is_awaited(self, index: int, now: float) -> bool:
-        return index in self._links_by_site or now < self._awaited_until.get(
-            index, self._unknown_awaited_until
-        )
+        lease = self._leases.get(index, self._unknown_site_lease)
+        return index in self._links_by_site or now < lease.expires_at
 
     def list_available_sites(self, now: float) -> set[int]:
         """Include reconnecting sites, or a draw would favor links with short round trips."""
-        reconnecting = (index for index, until in self._awaited_until.items() if now < until)
+        reconnecting = (index for index, lease in self._leases.items() if now < lease.expires_at)
         return {*self._links_by_site, *reconnecting}
 
     def has_departed_since(self, index: int, time: float) -> bool:
-        return self._departed_at.get(index, float("-inf")) >= time
-
-    def has_lost_connection_since(self, index: int, time: float) -> bool:
-        """Whether the site departed in a way that the network alone can cause."""
-        is_deliberate = self._departures.get(index) in (Departure.STOPPED, Departure.CLOSED)
-        return self.has_departed_since(index, time) and not is_deliberate
+        return index in self._leases and self._leases[index].departed_at >= time
 
     def set_report(self, index: int, report: Report) -> None:
         self._reports[index] = report

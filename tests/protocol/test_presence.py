@@ -1,0 +1,96 @@
+"""The lease of a disconnected site, in a 600 s round: `silence_seconds` is 15."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from secagg.protocol.rounds.presence import Departure, Presence
+from secagg.protocol.rounds.state import Phase
+from secagg.protocol.settings import Settings
+
+SITE = 7
+
+
+def create_state(phase=None, *, attempt_count=0, last_opened_at=None):
+    return SimpleNamespace(
+        current_settings=Settings(),
+        attempt=phase and SimpleNamespace(opened_at=0.0, run=SimpleNamespace(phase=phase)),
+        attempt_count=attempt_count,
+        last_attempt=last_opened_at and SimpleNamespace(opened_at=last_opened_at),
+    )
+
+
+def create_presence(phase):
+    presence = Presence(create_state(phase), 0.0)
+    presence.connect_site("link", SITE, 0.0)
+    return presence
+
+
+def assert_lease_expires_at(presence, expected_time):
+    assert presence.list_available_sites(expected_time - 0.01) == {SITE}
+    assert presence.is_awaited(SITE, expected_time - 0.01)
+    assert presence.list_available_sites(expected_time + 0.01) == set()
+    assert not presence.is_awaited(SITE, expected_time + 0.01)
+
+
+@pytest.mark.parametrize(
+    ("phase", "departure", "age_seconds", "silent_seconds", "expected_seconds"),
+    [
+        (Phase.UPLOAD, Departure.STOPPED, 8, 0, 0),
+        (Phase.UPLOAD, Departure.CLOSED, 0.1, 0, 0.4),
+        (Phase.UPLOAD, Departure.CLOSED, 8, 0, 2),
+        (Phase.UPLOAD, Departure.CLOSED, 500, 0, 15),
+        (Phase.KEYS, Departure.CLOSED, 0.1, 0, 3),
+        (Phase.UPLOAD, Departure.LOST, 8, 0, 6),
+        (Phase.UPLOAD, Departure.LOST, 500, 3, 15),
+        (Phase.UPLOAD, Departure.LOST, 500, 15, 7.5),
+        (None, Departure.CLOSED, 8, 0, 15),
+    ],
+)
+def test_lease_follows_the_age_of_the_attempt_and_of_the_last_message(
+    phase, departure, age_seconds, silent_seconds, expected_seconds
+):
+    presence = create_presence(phase)
+    presence.disconnect_site("link", SITE, departure, age_seconds, silent_seconds)
+
+    assert_lease_expires_at(presence, age_seconds + expected_seconds)
+
+
+def test_site_of_a_closed_link_gets_the_time_of_a_failover():
+    presence = create_presence(Phase.UPLOAD)
+    presence.disconnect_link("link", 1.0)
+
+    assert_lease_expires_at(presence, 31.0)
+    assert presence.was_failing_over(SITE, 0.0)
+    assert not presence.was_failing_over(SITE + 1, 0.0)
+
+
+@pytest.mark.parametrize(
+    ("departure", "expected_time"),
+    [(Departure.LOST, 31.0), (Departure.CLOSED, 2.5), (Departure.STOPPED, 2.0)],
+)
+def test_suspended_link_lengthens_no_wait_for_a_killed_site(departure, expected_time):
+    presence = create_presence(Phase.UPLOAD)
+    presence.suspend_link("link", 1.0)
+    presence.disconnect_site("link", SITE, departure, 2.0)
+
+    assert_lease_expires_at(presence, expected_time)
+
+
+@pytest.mark.parametrize(("suspended_at", "expected_time"), [(5.0, 35.0), (8.0, 7.0)])
+def test_suspension_extends_only_a_running_lease(suspended_at, expected_time):
+    presence = create_presence(Phase.UPLOAD)
+    presence.disconnect_site("link", SITE, Departure.LOST, 1.0)
+    presence.suspend_all_links(suspended_at)
+
+    assert_lease_expires_at(presence, expected_time)
+
+
+@pytest.mark.parametrize(("last_opened_at", "is_awaited"), [(5.0, True), (15.0, False)])
+def test_site_that_left_before_a_takeover_may_return_for_the_next_attempt(
+    last_opened_at, is_awaited
+):
+    presence = Presence(create_state(attempt_count=1), 10.0)
+    presence.adopt_state(create_state(Phase.KEYS, last_opened_at=last_opened_at), 100.0)
+
+    assert presence.is_awaited(SITE, 101.0) is is_awaited
