@@ -3,6 +3,7 @@
 Each survivor adds one random mask that the coordinator removes, so 600 sites cost milliseconds.
 """
 
+import functools
 import random
 from dataclasses import dataclass
 from fractions import Fraction
@@ -34,6 +35,15 @@ def read_upload(upload, offset=0):
 
 def get_mask_seed(position):
     return random.Random(position).randbytes(16)
+
+
+def create_ending(upload_format, update, seeds, vector_checksum):
+    trailer_format = upload_format.trailer
+    if upload_format.is_calibration:
+        trailer = trailer_format.encode_calibration(update)
+    else:
+        trailer = trailer_format.encode_update(update, vector_checksum)
+    return trailer_format.mask_trailer(trailer, seeds) + bytes(upload_format.bundle_size)
 
 
 @dataclass
@@ -85,13 +95,14 @@ class Aggregation:
         return UploadFormat(self.membership.create_context(), encode(encoding), self.base)
 
     def create_upload(self, upload_format, position):
+        seeds, update = MaskSeeds(added=get_mask_seed(position)), self.updates[position]
         return MaskedUpload(
             upload_format,
             position,
             self.base,
-            self.updates[position],
-            seeds=MaskSeeds(added=get_mask_seed(position)),
-            bundle=bytes(upload_format.bundle_size),
+            update,
+            seeds=seeds,
+            create_ending=functools.partial(create_ending, upload_format, update, seeds),
             private_seed=get_mask_seed(position)[::-1],
         )
 

@@ -95,15 +95,15 @@ def create_checkpoint(run, blobs, uploads, source="node", sequence_number=1):
     for position, upload in uploads.items():
         total.add_upload(position, upload)
     bundles = [run.upload_format.split_upload(item, uploads[item])[2] for item in positions]
-    members, attempt = pack_positions(positions, run.context.size), run.attempt.number
+    senders, attempt = pack_positions(positions, run.context.size), run.attempt.number
     table = store_blob(blobs, attempt, encode_share_table(bundles))
     return Checkpoint(
         source=source,
         sequence_number=sequence_number,
         run=run.run.digest,
-        members=members,
+        members=pack_positions(positions, run.upload_format.slot_count),
         partial_sum=store_blob(blobs, attempt, total.data),
-        self_mask_shares=(ShareTableRef(members, table),),
+        self_mask_shares=(ShareTableRef(senders, table),),
     )
 
 
@@ -224,7 +224,7 @@ class MemoryCoordinator:
         base, version = self.run.base_model, self.state.head_manifest.version
         return {
             item: read_upload(
-                self.participants[item].create_upload(base, create_update(item, version, base))
+                self.participants[item].create_uploads(base, create_update(item, version, base))[0]
             )
             for item in positions
         }

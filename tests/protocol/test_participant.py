@@ -127,7 +127,7 @@ def test_site_uploads_once_under_one_list_and_encoding(coordinator):
         with pytest.raises(ProtocolError, match="differs from the accepted one"):
             site.accept_upload_request(replace(request, **changes))
     with pytest.raises(ProtocolError, match="a run has one upload"):
-        site.create_upload(base, create_update(1, 0, base))
+        site.create_uploads(base, create_update(1, 0, base))
 
 
 @pytest.mark.parametrize("field", ["participants", "encoding"])
@@ -139,7 +139,7 @@ def test_site_shown_another_list_or_encoding_keeps_its_self_mask(coordinator, fi
     value = pack(0, 1, 2) if field == "participants" else encoding
     site.accept_upload_request(replace(request, **{field: value}))
     base = coordinator.run.base_model
-    upload = site.create_upload(base, create_update(0, 0, base))
+    [upload] = site.create_uploads(base, create_update(0, 0, base))
     data = memoryview(bytes(upload.read_from(0)) + upload.read_from(16))
     coordinator.close_upload([1, 2, 3, 4], extra_uploads={0: data})
     coordinator.close_confirm([1, 2, 3])

@@ -81,13 +81,20 @@ def compute_production_values():
         bundle = create_bundle(
             context, ShareKind.SELF_MASK, POSITION, SECRET, {2: OTHER_SECRET}, binding
         )
+        upload_format, update = UploadFormat(context, ENCODING, model), TrainedUpdate(model, result)
+        trailer_format = upload_format.trailer
+
+        def create_ending(checksum):
+            trailer = trailer_format.encode_update(update, checksum)
+            return trailer_format.mask_trailer(trailer, seeds) + bundle
+
         upload = MaskedUpload(
-            UploadFormat(context, ENCODING, model),
+            upload_format,
             POSITION,
             model,
-            TrainedUpdate(model, result),
+            update,
             seeds=seeds,
-            bundle=bundle,
+            create_ending=create_ending,
             private_seed=SECRET,
         )
         upload_bytes = bytes(read_upload(upload))

@@ -150,21 +150,32 @@ class Participant:
         self._upload_secrets = (MaskSeeds(pairwise.added + self_seed, pairwise.subtracted), bundle)
         self._upload_request = request
 
-    def create_upload(self, base_model: Model, update: Update) -> MaskedUpload:
+    def create_uploads(self, base_model: Model, update: Update) -> list[MaskedUpload]:
+        """Return the parts of the upload, in sending order."""
         if self._upload_request is None or self._upload_secrets is None or self._has_upload:
             raise ProtocolError("a run has one upload, which follows the upload request")
         upload_format = UploadFormat(self.context, self._upload_request.encoding, base_model)
         self._has_upload = True
         seeds, bundle = self._upload_secrets
-        return MaskedUpload(
+        trailer_format = upload_format.trailer
+
+        def create_ending(vector_checksum: int) -> bytes:
+            if upload_format.is_calibration:
+                trailer = trailer_format.encode_calibration(update)
+            else:
+                trailer = trailer_format.encode_update(update, vector_checksum)
+            return trailer_format.mask_trailer(trailer, seeds) + bundle
+
+        upload = MaskedUpload(
             upload_format,
             self.position,
             base_model,
             update,
             seeds=seeds,
-            bundle=bundle,
+            create_ending=create_ending,
             private_seed=os.urandom(SECRET_BYTES),
         )
+        return [upload]
 
     def accept_member_keys(self, message: MemberKeys) -> None:
         """Senders' keys need no signature here: a wrong key only makes decryption fail."""

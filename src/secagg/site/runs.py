@@ -239,7 +239,7 @@ class RunHandler:
         if (result := await asyncio.shield(run.training)) is None:
             return WithdrawalReason.TRAINING_FAILED
         try:
-            upload = run.participant.create_upload(*result)
+            [upload] = run.participant.create_uploads(*result)
             await self._audit_log.record_event(
                 "upload",
                 run.participant.context,

@@ -78,7 +78,7 @@ class Site:
         world, participant = self.world, self.participant
         if self.upload is None:
             update = create_update(self.index, run.context.descriptor.base_version, run.base_model)
-            self.upload = read_upload(participant.create_upload(run.base_model, update))
+            self.upload = read_upload(participant.create_uploads(run.base_model, update)[0])
         nodes = [self.node]
         if world.is_faulty and world.generator.random() < 0.25:
             nodes.append(world.generator.choice(world.nodes))

@@ -141,7 +141,7 @@ class _RunningSum:
             is_short = is_complete and upload.get_size() != self._format.get_upload_size(position)
             if run.committed[position] or is_counted or is_short:
                 upload.delete()
-            elif is_complete and len(positions) < _MAX_BATCH_COUNT:
+            elif is_complete and run.addable_slots[position] and len(positions) < _MAX_BATCH_COUNT:
                 positions.append(position)
         if positions:
             if not self._uncommitted:
@@ -209,7 +209,7 @@ class _RunningSum:
             source=self._source,
             sequence_number=self._sequence_number,
             run=self.run.run.digest,
-            members=pack_positions(self._members, size),
+            members=pack_positions(self._members, self._format.slot_count),
             partial_sum=sum_blob,
             self_mask_shares=(
                 *kept_tables,

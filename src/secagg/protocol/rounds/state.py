@@ -35,6 +35,7 @@ class Checkpoint(Document, frozen=True, kw_only=True):
     sequence_number: int
     run: bytes
     members: bytes
+    """A bitmap of upload slots."""
     partial_sum: BlobRef
     self_mask_shares: tuple[ShareTableRef, ...]
 
@@ -48,6 +49,8 @@ class Run(Document, frozen=True, kw_only=True):
     mask_key_shares: ShareTableRef | None = None
     """Its senders are the participant list."""
     encoding: bytes = b""
+    deferred: bytes = b""
+    """Participants whose uploads nodes hold but do not add; see `retry_rule`."""
     checkpoints: tuple[Checkpoint, ...] = ()
     """No two have a member in common. Their union is the survivor set."""
     statement: Statement | None = None

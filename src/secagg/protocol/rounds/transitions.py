@@ -41,6 +41,7 @@ from secagg.protocol.wire import (
     pack_flags,
     pack_indexes,
     pack_positions,
+    unpack_flags,
 )
 
 RETAINED_ATTEMPT_COUNT = 1000
@@ -58,7 +59,10 @@ class Proposal:
 
 
 class CheckpointRejectedError(SecaggError):
-    """`duplicates` are the members that another checkpoint holds; empty if the run is closed."""
+    """`duplicates` are the members that another checkpoint holds, or that came after the freeze.
+
+    It is empty if the run is closed.
+    """
 
     def __init__(self, duplicates: Sequence[int] = ()) -> None:
         super().__init__(f"checkpoint rejected: duplicate_count={len(duplicates)}")
@@ -181,21 +185,17 @@ def commit_checkpoint(view: StateView, checkpoint: Checkpoint) -> Proposal | Non
         for item in checkpoints
     ):
         return None
-    members = run_view.context.unpack(checkpoint.members)
-    if run_view.run.phase is not Phase.UPLOAD or (members & ~run_view.participants).any():
-        raise CheckpointRejectedError
+    slot_count = len(run_view.committed_slots)
+    new_members = unpack_flags(checkpoint.members, slot_count)
     others = [item for item in checkpoints if item.source != checkpoint.source]
     for item in checkpoints:
-        is_superseded = item.source == checkpoint.source
-        if is_superseded and (run_view.context.unpack(item.members) & ~members).any():
-            raise ProtocolError(f"checkpoint of source={item.source} omits a committed upload")
-    duplicates = [
-        position
-        for item in others
-        for position in list_positions(members & run_view.context.unpack(item.members))
-    ]
-    if duplicates:
-        raise CheckpointRejectedError(duplicates)
+        if item.source == checkpoint.source:
+            previous_members = unpack_flags(item.members, slot_count)
+            if (previous_members & ~new_members).any():
+                raise ProtocolError(f"checkpoint of source={item.source} omits a committed upload")
+            new_members = new_members & ~previous_members
+    if refused_slots := list_positions(new_members & ~run_view.addable_slots):
+        raise CheckpointRejectedError(refused_slots)
     return Proposal(_update_run(view.state, run_view, checkpoints=(*others, checkpoint)))
 
 

@@ -11,7 +11,7 @@ from secagg.protocol.rounds.state import Attempt, ClusterState, Phase, Run, Shar
 from secagg.protocol.sharing.shares import RevealTables, ShareTable
 from secagg.protocol.vector.encoding import UploadFormat
 from secagg.protocol.vector.model import Model
-from secagg.protocol.wire import BlobRef, BytesLike, Flags, unpack_indexes
+from secagg.protocol.wire import BlobRef, BytesLike, Flags, unpack_flags, unpack_indexes
 
 Blobs = Mapping[bytes, BytesLike]
 """Verified blob contents by digest."""
@@ -66,11 +66,39 @@ class RunView:
         return self._unpack_optional(self.participant_bitmap)
 
     @cached_property
-    def committed(self) -> Flags:
-        committed = self._unpack_optional(b"")
+    def committed_slots(self) -> Flags:
+        committed = np.zeros(2 * self.context.size, dtype=np.bool_)
         for checkpoint in self.run.checkpoints:
-            committed |= self.context.unpack(checkpoint.members)
+            committed |= unpack_flags(checkpoint.members, len(committed))
         return committed
+
+    @property
+    def committed(self) -> Flags:
+        """By position: whether the base part is committed, which makes the site a survivor."""
+        return self.committed_slots[: self.context.size]
+
+    @cached_property
+    def missing_extensions(self) -> Flags:
+        """By position: whether the site has an extension that no checkpoint holds."""
+        size = self.context.size
+        if not self.run.encoding:
+            return np.zeros(size, dtype=np.bool_)
+        part_counts = np.array([len(self.upload_format.list_slots(item)) for item in range(size)])
+        has_extension: Flags = part_counts > 1
+        return has_extension & ~self.committed_slots[size:]
+
+    @cached_property
+    def open_slots(self) -> Flags:
+        """The parts that a node may receive. Survivors' extensions stay open until the run ends."""
+        is_upload = self.run.phase is Phase.UPLOAD
+        senders = self.participants if is_upload else self.committed
+        return np.concatenate([senders & ~self.committed, senders & self.missing_extensions])
+
+    @cached_property
+    def addable_slots(self) -> Flags:
+        """The open parts that may enter a running sum now."""
+        deferred = self._unpack_optional(self.run.deferred)
+        return self.open_slots & np.concatenate([~deferred, self.committed])
 
     @cached_property
     def upload_format(self) -> UploadFormat:

@@ -45,7 +45,13 @@ class UploadFormat:
         self.checksum_seed = seeds[:SEED_BYTES]
         self.trailer = TrailerFormat(base_model.tensors, encoding.metric_names, seeds[SEED_BYTES:])
         self.bundle_size = get_bundle_size(len(context.committee))
+        self.slot_count = 2 * context.size
+        """The slot of a base part is its position; an extension's is that plus the sample size."""
         self.sum_size = 4 * self.word_count + self.trailer.size
+
+    def list_slots(self, position: int) -> list[int]:
+        """Return the slots of the parts of this site's upload, in sending order."""
+        return [position]
 
     def get_width(self, position: int) -> int:
         return self.encoding.modulus_bits - self.encoding.dropped_bits[position]

@@ -5,6 +5,7 @@ their difference, so a block whose source values changed is refused instead of s
 """
 
 import threading
+from collections.abc import Callable
 
 import numpy as np
 from blake3 import blake3
@@ -37,7 +38,12 @@ class UpdateChangedError(SecaggError):
 
 
 class MaskedUpload:
-    """`private_seed` is random, and unlike the self-mask secret it is never shared."""
+    """`private_seed` is random, and unlike the self-mask secret it is never shared.
+
+    `create_ending` returns the masked trailer and the share bundle for the vector's checksum.
+    """
+
+    part = 0
 
     def __init__(
         self,
@@ -47,12 +53,13 @@ class MaskedUpload:
         update: Update,
         *,
         seeds: MaskSeeds,
-        bundle: bytes,
+        create_ending: Callable[[int], bytes],
         private_seed: bytes,
     ) -> None:
         self._format, self._position = upload_format, position
         self._model, self._update = base_model, update
-        self._seeds, self._bundle, self._private_seed = seeds, bundle, private_seed
+        self._seeds, self._private_seed = seeds, private_seed
+        self._create_ending = create_ending
         self._width = upload_format.get_width(position)
         self._blocks = split_range(upload_format.word_count, BLOCK_WORDS)
         self._checksums: list[int] = []
@@ -138,14 +145,7 @@ class MaskedUpload:
         return compute_checksum(integers, start, self._format.checksum_seed)
 
     def _produce_ending(self) -> bytes:
-        trailer_format = self._format.trailer
-        if self._format.is_calibration:
-            factor_seed = self._derive_bytes("calibration factors", 32)
-            trailer = trailer_format.encode_calibration(self._update, factor_seed)
-        else:
-            checksum = (sum(self._checksums) + self._checksum_offset) % CHECKSUM_PRIME
-            trailer = trailer_format.encode_update(self._update, checksum)
-        ending = trailer_format.to_bytes(trailer_format.apply_masks(trailer, self._seeds))
-        ending += self._bundle
+        checksum = (sum(self._checksums) + self._checksum_offset) % CHECKSUM_PRIME
+        ending = self._create_ending(checksum)
         self._hasher.update(ending)
         return ending + self._hasher.digest()

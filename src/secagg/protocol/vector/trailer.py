@@ -86,14 +86,17 @@ class TrailerFormat:
                 fields += (0, 0)
         return self._join_fields([*fields, _blind_checksum(vector_checksum)])
 
-    def encode_calibration(self, update: Update, factor_seed: bytes) -> int:
-        """Multiply each value by its own private factor in [1, 2), drawn from `factor_seed`."""
-        fields = self._encode_scales(update)
-        factors = _expand_integers(factor_seed, len(fields))
-        scaled = [
-            value + (value * factor >> 64) for value, factor in zip(fields, factors, strict=True)
-        ]
+    def encode_calibration(self, update: Update) -> int:
+        """Multiply all values by one private factor in [1, 2).
+
+        With a factor for each field, the noise that hides one site would average out over them.
+        """
+        factor = int.from_bytes(os.urandom(8), "little")
+        scaled = [value + (value * factor >> 64) for value in self._encode_scales(update)]
         return self._join_fields([*scaled, *(0, 0) * len(self._metric_names), 0])
+
+    def mask_trailer(self, trailer: int, seeds: MaskSeeds) -> bytes:
+        return self.to_bytes(self.apply_masks(trailer, seeds))
 
     def apply_masks(self, trailer: int, seeds: MaskSeeds) -> int:
         return trailer + sum_trailer_masks(self.size, seeds)
