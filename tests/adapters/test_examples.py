@@ -16,7 +16,12 @@ EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
 
 @pytest.mark.parametrize(
     ("name", "module_name"),
-    [("numpy_regression", "numpy"), ("pytorch_classifier", "torch"), ("flower_client", "flwr")],
+    [
+        ("numpy_regression", "numpy"),
+        ("pytorch_classifier", "torch"),
+        ("flower_client", "flwr"),
+        ("flower_app", "flwr"),
+    ],
 )
 def test_example_trains_and_logs_each_round(name, module_name, tmp_path, monkeypatch):
     import_extra(module_name)

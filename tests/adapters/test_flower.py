@@ -83,3 +83,30 @@ def test_adapter_rejects_class_and_client_without_parameters(tmp_path):
         adapter.create_trainer(Client)
     with pytest.raises(SecaggError, match="get_parameters returned 0 arrays"):
         adapter.save_model(NumPyClient(), tmp_path / "model.safetensors")
+
+
+def test_metrics_of_array_and_tensor_types_are_retained(caplog):
+    torch = import_extra("torch")
+    numeric_metrics = {
+        "array": np.array(1.0),
+        "vector": np.ones(1, np.float16),
+        "flag": np.True_,
+        "tensor": torch.ones((), requires_grad=True) * 1,
+        "narrow": torch.ones(1, dtype=torch.bfloat16),
+    }
+    other_metrics = {"text": "1.0", "per_class": np.ones(3), "ragged": [[1], []], "absent": None}
+    client = Client()
+    client.fit = lambda parameters, config: (parameters, 1, numeric_metrics | other_metrics)
+    train = adapter.create_trainer(client)
+    for _ in range(2):
+        result = train({"parameter_0000": np.zeros(1)}, TrainContext("site-1", 0, 0.0))
+        assert result.metrics == dict.fromkeys(numeric_metrics, 1.0)
+    assert [record.args[0] for record in caplog.records] == ["per_class", "ragged", "absent"]
+
+
+def test_federation_config_overrides_site_config():
+    train = adapter.create_trainer(client := Client(), config={"rate": 1.0, "epochs": 3})
+    train({"parameter_0000": np.zeros(1)}, TrainContext("site-1", 0, 0.0, config={"rate": 0.5}))
+    assert client.configs == [{"server_round": 1, "current_round": 1, "rate": 0.5, "epochs": 3}]
+    with pytest.raises(SecaggError, match="no Context for run_config"):
+        adapter.create_trainer(client, run_config={"rate": 1.0})

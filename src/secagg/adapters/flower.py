@@ -1,29 +1,38 @@
-"""A Flower `NumPyClient` as a trainer.
+"""A Flower `ClientApp`, `client_fn` or `NumPyClient` as a trainer.
 
-The adapter calls the client's methods directly. It starts no part of Flower's runtime, which is
-what sends Flower's telemetry. A tensor's name holds its index in Flower's parameter list, because
-a safetensors file does not retain the order of its tensors.
+The adapter calls the app or the client directly. It starts no part of Flower's runtime, which is
+what sends Flower's telemetry. Only an app and an `ArrayRecord` need Flower to be installed.
 """
 
-import numbers
 import os
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
-from typing import Any, Protocol
+from typing import TYPE_CHECKING, Any, Protocol, cast
 
-import numpy as np
 from numpy.typing import NDArray
 from safetensors.numpy import save_file
 
+from secagg.adapters.flower_values import (
+    Arrays,
+    Config,
+    ConfigSource,
+    convert_metrics,
+    convert_to_arrays,
+    convert_to_model,
+    convert_trained_arrays,
+    create_round_config,
+    index_parameters,
+)
 from secagg.errors import ConfigurationError
 from secagg.protocol.vector.model import Model
 from secagg.site.training import InvalidResultError, TrainContext, Trainer, TrainResult
-from secagg.storage.blobs import map_file
+
+if TYPE_CHECKING:
+    from flwr.app import ArrayRecord
 
 # For client code that imports and starts Flower's runtime later, here or in a child process.
 os.environ.setdefault("FLWR_TELEMETRY_ENABLED", "0")
 
-Config = dict[str, bool | bytes | float | int | str]
 Parameters = list[NDArray[Any]]
 
 
@@ -34,31 +43,37 @@ class NumPyClient(Protocol):
 
 
 def create_trainer(
-    client: NumPyClient, *, config: Config | Callable[[int], Config] | None = None
+    client: NumPyClient | Callable[..., Any],
+    *,
+    config: ConfigSource = None,
+    run_config: Mapping[str, bool | float | int | str] | None = None,
+    node_config: Mapping[str, bool | float | int | str] | None = None,
 ) -> Trainer:
-    """Return a trainer that calls `client.fit`.
+    """Return a trainer that calls `client`: a `ClientApp`, a `client_fn` or a `NumPyClient`.
 
-    `config` is a dictionary or, like Flower's `on_fit_config_fn`, a function of the round number.
-    It extends the keys `server_round` and `current_round`, which are the base version plus 1.
+    `config` is sent with the model. It is a dictionary or, like Flower's `on_fit_config_fn`, a
+    function of the round number, which is the base version plus 1. `run_config` and `node_config`
+    fill an app's `Context`. `TrainContext.config` overrides entries of `config` and `run_config`.
     """
-    client = _unwrap_client(client)
+    if callable(client) and not isinstance(client, type) and not hasattr(client, "fit"):
+        from secagg.adapters.flower_app import create_app_trainer
+
+        return create_app_trainer(client, config, run_config or {}, node_config or {})
+    numpy_client = _unwrap_client(client)
+    if run_config or node_config:
+        raise ConfigurationError(
+            "a NumPyClient has no Context for run_config or node_config; pass its client_fn"
+        )
 
     def train(model: dict[str, NDArray[Any]], context: TrainContext) -> TrainResult:
-        round_number = context.version + 1
-        fit_config: Config = {"server_round": round_number, "current_round": round_number}
-        fit_config |= config(round_number) if callable(config) else config or {}
-        result = client.fit(_list_parameters(model), fit_config)
+        base = convert_to_arrays(model)
+        fit_config = create_round_config(["server_round", "current_round"], config, context)
+        result = numpy_client.fit(list(base.values()), fit_config)
         if not isinstance(result, tuple) or len(result) != 3:
             raise InvalidResultError("fit must return (parameters, num_examples, metrics)")
         parameters, sample_count, metrics = result
-        if len(parameters) != len(model):
-            raise InvalidResultError(
-                f"fit returned {len(parameters)} arrays, expected {len(model)}"
-            )
-        numeric_metrics = {
-            name: float(value) for name, value in metrics.items() if isinstance(value, numbers.Real)
-        }
-        return TrainResult(_copy_to_model(parameters), sample_count, numeric_metrics)
+        trained = convert_trained_arrays(index_parameters(parameters), base)
+        return TrainResult(trained, sample_count, convert_metrics(metrics))
 
     return train
 
@@ -75,39 +90,34 @@ def save_model(client: NumPyClient, path: str | os.PathLike[str]) -> None:
 
 def save_parameters(parameters: Sequence[NDArray[Any]], path: str | os.PathLike[str]) -> None:
     """Like `save_model`, from the `initial_parameters` of a Flower strategy as arrays."""
-    save_file(_copy_to_model(parameters), os.fspath(path))
+    save_file(convert_to_model(index_parameters(parameters)), os.fspath(path))
+
+
+def save_arrays(record: "ArrayRecord", path: str | os.PathLike[str]) -> None:
+    """Like `save_model`, from the `initial_arrays` of a Flower strategy."""
+    arrays = {key: array.numpy() for key, array in record.items()}
+    save_file(convert_to_model(arrays), os.fspath(path))
 
 
 def load_parameters(path: str | os.PathLike[str]) -> Parameters:
     """Return the parameter list in a file from `secagg model get`."""
-    return _list_parameters(Model(map_file(Path(path))).copy_arrays())
+    return list(_read_arrays(path).values())
 
 
-def _unwrap_client(client: NumPyClient) -> NumPyClient:
+def load_arrays(path: str | os.PathLike[str]) -> "ArrayRecord":
+    """Return a file from `secagg model get` with the keys and order that `save_arrays` received."""
+    from secagg.adapters.flower_app import create_array_record
+
+    return create_array_record(_read_arrays(path))
+
+
+def _read_arrays(path: str | os.PathLike[str]) -> Arrays:
+    return convert_to_arrays(Model(Path(path).read_bytes()).copy_arrays())
+
+
+def _unwrap_client(client: object) -> NumPyClient:
     """A `client_fn` returns `NumPyClient.to_client()`, which holds the client."""
     client = getattr(client, "numpy_client", client)
     if isinstance(client, type) or not callable(getattr(client, "fit", None)):
         raise ConfigurationError(f"client={client!r} is invalid: expected a NumPyClient instance")
-    return client
-
-
-def _list_names(parameters: Collection[object]) -> list[str]:
-    return [f"parameter_{index:04d}" for index in range(len(parameters))]
-
-
-def _copy_to_model(parameters: Sequence[NDArray[Any]]) -> dict[str, NDArray[Any]]:
-    """Clients often return views of live weights, and safetensors ignores strides."""
-    return {
-        name: np.array(array, order="C")
-        for name, array in zip(_list_names(parameters), parameters, strict=True)
-    }
-
-
-def _list_parameters(model: Mapping[str, NDArray[Any]]) -> Parameters:
-    names = _list_names(model)
-    if unknown_names := sorted(model.keys() - set(names)):
-        raise ConfigurationError(
-            f"the model has tensors {unknown_names[:5]}, expected {names[0]!r} and following; "
-            "create the federation from a file that secagg.adapters.flower.save_model wrote"
-        )
-    return [model[name] for name in names]
+    return cast(NumPyClient, client)

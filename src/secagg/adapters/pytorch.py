@@ -1,12 +1,16 @@
 """A `torch.nn.Module` as a trainer. Requires the extra `torch`.
 
 The federated tensors are those of `state_dict()`: parameters and persistent buffers. Tensors that
-occupy the same memory are tied, and the model file holds each such group once.
+occupy the same memory are tied, and the model file holds each such group once. Excluded entries
+are saved in the site's directory after each call.
 """
 
-import fnmatch
+import io
+import logging
 import os
+import pickle
 from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
 from typing import Any, TypeVar
 
 import ml_dtypes
@@ -15,9 +19,14 @@ import torch
 from numpy.typing import NDArray
 from safetensors.torch import load_file, save_file
 
+from secagg.adapters.local_state import StateFile, require_finite_model
+from secagg.adapters.pytorch_entries import ModuleEntries, is_dense_tensor
 from secagg.errors import ConfigurationError
 from secagg.site.training import InvalidResultError, TrainContext, Trainer, TrainResult
 
+logger = logging.getLogger(__name__)
+
+_STATE_FILE_NAME = "pytorch-state.bin"
 ModuleT = TypeVar("ModuleT", bound=torch.nn.Module)
 FitResult = int | tuple[int, Mapping[str, float]]
 """The sample count, or the sample count and the metrics."""
@@ -31,19 +40,40 @@ def create_trainer(
 ) -> Trainer:
     """Return a trainer that loads the base version into `module` and calls `fit` on it.
 
-    `module` may be on any device. Tensors whose names match a glob pattern of `exclude` are
-    neither loaded nor uploaded.
+    `module` may be on any device. Entries whose names match a glob pattern of `exclude` are not
+    federated. They are restored from `context.data_directory` after a restart or a failed call.
     """
+    state_file = StateFile(_STATE_FILE_NAME)
+    last_completed: TrainContext | None = None
 
     def train(model: dict[str, NDArray[Any]], context: TrainContext) -> TrainResult:
+        nonlocal last_completed
+        directory = context.data_directory
+        needs_restore = last_completed is None or last_completed.data_directory != directory
+        last_completed = None
         tensors = {name: _view_as_tensor(array) for name, array in model.items()}
-        _load_tensors(module, tensors, exclude)
-        result = fit(module, context)
-        sample_count, metrics = _unpack_fit_result(result)
+        entries = _load_tensors(module, tensors, exclude)
+        if needs_restore and entries.excluded:
+            if (data := state_file.read_state(directory)) is None:
+                state_file.write_state(directory, _serialize_entries(entries.excluded))
+            else:
+                _restore_excluded(module, exclude, data, state_file, directory)
+                entries = ModuleEntries(module, exclude)
+        nan_names = _find_nan_names(entries.excluded)
+
+        sample_count, metrics = _unpack_fit_result(fit(module, context))
+
+        entries = ModuleEntries(module, exclude)
+        entries.validate_model(tensors)
         # The copy lets the caller use `module` while the site uploads.
-        state = module.state_dict()
         for name, tensor in tensors.items():
-            tensor.copy_(state[name])
+            tensor.copy_(entries.federated[name].detach())
+        if entries.excluded:
+            require_finite_model(model)
+            if diverged_names := sorted(_find_nan_names(entries.excluded) - nan_names):
+                raise InvalidResultError(f"excluded tensors {diverged_names[:5]} hold NaN")
+            state_file.write_state(directory, _serialize_entries(entries.excluded))
+        last_completed = context
         return TrainResult(model, sample_count, metrics)
 
     return train
@@ -53,19 +83,31 @@ def save_model(
     module: torch.nn.Module, path: str | os.PathLike[str], *, exclude: Sequence[str] = ()
 ) -> None:
     """Write the model file for `secagg init --model`."""
-    state = _select_tensors(module, exclude)
+    entries = ModuleEntries(module, exclude)
     tensors = {
-        name: state[name].to("cpu").clone(memory_format=torch.contiguous_format)
-        for name, *_ in _group_tied_names(state)
+        name: entries.federated[name].to("cpu").clone(memory_format=torch.contiguous_format)
+        for name, *_ in entries.federated_groups
     }
     save_file(tensors, os.fspath(path))
 
 
 def load_model(
-    module: torch.nn.Module, path: str | os.PathLike[str], *, exclude: Sequence[str] = ()
+    module: torch.nn.Module,
+    path: str | os.PathLike[str],
+    *,
+    exclude: Sequence[str] = (),
+    data_directory: str | os.PathLike[str] | None = None,
 ) -> None:
-    """Load a file from `secagg model get` into `module`."""
+    """Load a file from `secagg model get` into `module`.
+
+    With a site's `TrainContext.data_directory`, also load the excluded entries that it trained.
+    """
     _load_tensors(module, load_file(os.fspath(path)), exclude)
+    if data_directory is not None:
+        state_file, directory = StateFile(_STATE_FILE_NAME), Path(data_directory)
+        if (data := state_file.read_state(directory)) is None:
+            raise ConfigurationError(f"data_directory={directory} holds no {_STATE_FILE_NAME}")
+        _restore_excluded(module, exclude, data, state_file, directory)
 
 
 def _unpack_fit_result(result: Any) -> tuple[int, Mapping[str, Any]]:
@@ -88,56 +130,103 @@ def _view_as_tensor(array: NDArray[Any]) -> torch.Tensor:
     return torch.from_numpy(array)
 
 
-def _select_tensors(module: torch.nn.Module, exclude: Sequence[str]) -> dict[str, torch.Tensor]:
-    """Excluding one name of a tied tensor excludes all, or the tensor would still be uploaded."""
-    state = {
-        name: value
-        for name, value in module.state_dict().items()
-        if isinstance(value, torch.Tensor)
-    }
-    excluded_names = set()
-    for pattern in [exclude] if isinstance(exclude, str) else exclude:
-        if not (matches := fnmatch.filter(state, pattern)):
-            raise ConfigurationError(f"exclude pattern {pattern!r} matches no key of state_dict()")
-        excluded_names.update(matches)
-    return {
-        name: state[name]
-        for names in _group_tied_names(state)
-        if excluded_names.isdisjoint(names)
-        for name in names
-    }
-
-
-def _group_tied_names(state: Mapping[str, torch.Tensor]) -> list[list[str]]:
-    groups: dict[object, list[str]] = {}
-    for name, tensor in state.items():
-        # Sorted axes also identify a transposed view. Empty tensors all have the address 0.
-        axes = tuple(sorted(zip(tensor.stride(), tensor.shape, strict=True)))
-        key = (tensor.device, tensor.data_ptr() or name, tensor.dtype, axes)
-        groups.setdefault(key, []).append(name)
-    return list(groups.values())
-
-
 def _load_tensors(
     module: torch.nn.Module, tensors: Mapping[str, torch.Tensor], exclude: Sequence[str]
-) -> None:
-    state = _select_tensors(module, exclude)
-    missing_names = [
-        names[0] for names in _group_tied_names(state) if tensors.keys().isdisjoint(names)
-    ]
-    unknown_names = sorted(tensors.keys() - state.keys())
-    if missing_names or unknown_names:
-        raise ConfigurationError(
-            f"the module differs from the federation's model: only the module has "
-            f"{missing_names[:5]}, only the model has {unknown_names[:5]}; use the architecture "
-            "and the `exclude` that were passed to save_model, without a torch.compile or "
-            "DataParallel wrapper"
-        )
-    for name, tensor in tensors.items():
-        # load_state_dict casts silently, and the rounding error would enter the update.
-        if (state[name].dtype, state[name].shape) != (tensor.dtype, tensor.shape):
+) -> ModuleEntries:
+    entries = ModuleEntries(module, exclude)
+    entries.validate_model(tensors)
+    entries = _replace_entries(module, entries, tensors, exclude)
+    for name, expected in tensors.items():
+        # Overlapping views are averaged separately, so their last bits may differ.
+        has_views = len(tensors.keys() & entries.list_views(name)) > 1
+        if not has_views and not _is_equal_tensor(entries.state[name], expected):
             raise ConfigurationError(
-                f"tensor {name!r} of the module has dtype {state[name].dtype} and shape "
-                f"{tuple(state[name].shape)}, expected {tensor.dtype} and {tuple(tensor.shape)}"
+                f"tensor {name!r} differs from the value that load_state_dict received; "
+                "a hook or an override of the module changes or ignores it"
             )
-    module.load_state_dict(tensors, strict=False)
+    return entries
+
+
+def _replace_entries(
+    module: torch.nn.Module,
+    entries: ModuleEntries,
+    values: Mapping[str, Any],
+    exclude: Sequence[str],
+) -> ModuleEntries:
+    """Pass `load_state_dict` every entry, in the dictionary that `state_dict()` returned.
+
+    That dictionary holds each submodule's version. Without it, or without one of its entries, a
+    submodule assumes an old checkpoint and substitutes defaults.
+    """
+    entries.state.update(values)
+    module.load_state_dict(entries.state, strict=False)
+    return ModuleEntries(module, exclude)
+
+
+def _is_equal_tensor(actual: Any, expected: Any) -> bool:
+    if not (is_dense_tensor(actual) and is_dense_tensor(expected)):
+        return False
+    if (actual.dtype, actual.shape) != (expected.dtype, expected.shape):
+        return False
+    actual, expected = actual.cpu(), expected.cpu()
+    return bool(
+        torch.equal(actual, expected)
+        or ((actual == expected) | (actual.isnan() & expected.isnan())).all()
+    )
+
+
+def _find_nan_names(entries: Mapping[str, Any]) -> set[str]:
+    return {
+        name for name, value in entries.items() if is_dense_tensor(value) and value.isnan().any()
+    }
+
+
+def _save_bytes(value: Any) -> bytes:
+    torch.save(value, buffer := io.BytesIO())
+    return buffer.getvalue()
+
+
+def _load_bytes(data: bytes) -> Any:
+    return torch.load(io.BytesIO(data), map_location="cpu", weights_only=True)
+
+
+def _serialize_entries(entries: Mapping[str, Any]) -> bytes:
+    """Refuse an entry now if it would fail to load after a restart."""
+    for name, value in entries.items():
+        if type(value) is not torch.Tensor:
+            try:
+                _load_bytes(_save_bytes(value))
+            except (pickle.PickleError, AttributeError, TypeError):
+                raise ConfigurationError(
+                    f"excluded entry {name!r} cannot be saved; use tensors and built-in types, or "
+                    "register its classes with torch.serialization.add_safe_globals"
+                ) from None
+    return _save_bytes(entries)
+
+
+def _restore_excluded(
+    module: torch.nn.Module,
+    exclude: Sequence[str],
+    data: bytes,
+    state_file: StateFile,
+    directory: Path | None,
+) -> None:
+    entries, saved = ModuleEntries(module, exclude), _load_bytes(data)
+    if unknown_names := sorted(saved.keys() - entries.excluded.keys()):
+        raise state_file.create_error(directory, f"{unknown_names[:5]} are no longer excluded")
+    # An expanded tensor cannot be written, so a constant one is not.
+    changed = {
+        name: value
+        for name, value in saved.items()
+        if not _is_equal_tensor(entries.excluded[name], value)
+    }
+    try:
+        entries = _replace_entries(module, entries, changed, exclude)
+    except RuntimeError as error:
+        raise state_file.create_error(directory, " ".join(str(error).split())) from error
+    for name, value in changed.items():
+        if is_dense_tensor(value) and not _is_equal_tensor(entries.state[name], value):
+            raise state_file.create_error(
+                directory, f"the module changes the dtype, shape or values of {name!r}"
+            )
+    logger.info("restored %d excluded entries of the module", len(saved))

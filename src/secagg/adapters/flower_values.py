@@ -1,0 +1,101 @@
+"""Flower's arrays, configuration and metrics as those of a trainer. Needs no Flower.
+
+A safetensors file does not retain the order of its tensors, so a tensor's name holds its index:
+`parameter_0003` in a parameter list, and `parameter_0003:KEY` in an `ArrayRecord` with names.
+"""
+
+import functools
+import logging
+import numbers
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from secagg.errors import ConfigurationError
+from secagg.site.training import InvalidResultError, TrainContext
+
+logger = logging.getLogger(__name__)
+
+Config = dict[str, bool | bytes | float | int | str]
+ConfigSource = Config | Callable[[int], Config] | None
+Arrays = dict[str, NDArray[Any]]
+"""The content of an `ArrayRecord`, in its order. The keys of a list are "0", "1" and so on."""
+
+
+def index_parameters(parameters: Sequence[NDArray[Any]]) -> Arrays:
+    return {str(index): array for index, array in enumerate(parameters)}
+
+
+def convert_to_model(arrays: Arrays) -> dict[str, NDArray[Any]]:
+    """Copy, because clients often return views of live weights and safetensors ignores strides."""
+    return {
+        _format_name(index, key): np.array(array, order="C")
+        for index, (key, array) in enumerate(arrays.items())
+    }
+
+
+def convert_to_arrays(model: Mapping[str, NDArray[Any]]) -> Arrays:
+    names = {name.partition(":")[0]: name for name in model}
+    prefixes = [_format_name(index, str(index)) for index in range(len(model))]
+    if names.keys() != set(prefixes):
+        unknown_names = sorted(model.keys() - {names.get(prefix) for prefix in prefixes})
+        raise ConfigurationError(
+            f"the model has tensors {unknown_names[:5]}, expected {prefixes[0]!r} and following; "
+            "create the federation from a file that secagg.adapters.flower wrote"
+        )
+    arrays = {}
+    for index, prefix in enumerate(prefixes):
+        _, separator, key = names[prefix].partition(":")
+        arrays[key if separator else str(index)] = model[names[prefix]]
+    return arrays
+
+
+def convert_trained_arrays(trained: Arrays, base: Arrays) -> dict[str, NDArray[Any]]:
+    """Match a list by index, and other arrays by key."""
+    if trained.keys() == base.keys():
+        return convert_to_model({key: trained[key] for key in base})
+    if list(trained) != [str(index) for index in range(len(trained))]:
+        raise InvalidResultError(
+            f"the reply lacks arrays {sorted(base.keys() - trained.keys())[:5]} and has unknown "
+            f"arrays {sorted(trained.keys() - base.keys())[:5]}"
+        )
+    if len(trained) != len(base):
+        raise InvalidResultError(f"fit returned {len(trained)} arrays, expected {len(base)}")
+    return convert_to_model(dict(zip(base, trained.values(), strict=True)))
+
+
+def create_round_config(
+    round_keys: Sequence[str], config: ConfigSource, context: TrainContext
+) -> Config:
+    round_number = context.version + 1
+    return {
+        **dict.fromkeys(round_keys, round_number),
+        **(config(round_number) if callable(config) else config or {}),
+        **context.config,
+    }
+
+
+def convert_metrics(metrics: Mapping[str, Any]) -> dict[str, float]:
+    """Retain each metric that is one number, also in an array or a tensor."""
+    converted = {}
+    for name, value in metrics.items():
+        try:
+            number = np.asarray(value.tolist() if hasattr(value, "tolist") else value).item()
+        except ValueError:
+            number = None
+        if isinstance(number, numbers.Real):
+            converted[name] = float(number)
+        elif not isinstance(value, str | bytes):
+            _warn_once(name, type(value).__name__)
+    return converted
+
+
+@functools.cache
+def _warn_once(name: str, type_name: str) -> None:
+    logger.warning("metric %r of type %s is not one number, so it is not sent", name, type_name)
+
+
+def _format_name(index: int, key: str) -> str:
+    return f"parameter_{index:04d}" + ("" if key == str(index) else f":{key}")

@@ -1,0 +1,201 @@
+import random
+import re
+from unittest import mock
+
+import ml_dtypes
+import numpy as np
+import pytest
+
+from secagg import TrainContext
+from secagg.adapters import flower as adapter
+from secagg.errors import SecaggError
+from tests.support.commands import read_json_output, run_command
+from tests.support.extras import import_extra
+from tests.support.site_runs import run_sites, run_small_cluster
+
+flower = import_extra("flwr.app")
+flower_client = import_extra("flwr.client")
+strategy_utils = import_extra("flwr.serverapp.strategy.strategy_utils")
+telemetry = import_extra("flwr.supercore.telemetry")
+CONTEXT = TrainContext("site-1", 0, 0.0)
+
+
+def create_record(arrays):
+    return flower.ArrayRecord({key: flower.Array(array) for key, array in arrays.items()})
+
+
+def create_content(record, metrics):
+    return flower.RecordDict({"model": record, "metrics": flower.MetricRecord(metrics)})
+
+
+def create_app(create_reply):
+    app = flower_client.ClientApp()
+
+    @app.train()
+    def train(message, context):
+        return flower.Message(create_reply(message.content, context), reply_to=message)
+
+    return app
+
+
+def create_initial_record():
+    """Neither name order nor file order is the record's order."""
+    return create_record(
+        {"z.weight": np.ones((2, 3), np.float32), "b:0": np.zeros(2), "a": np.ones(2, np.float32)}
+    )
+
+
+def train_record(record, number):
+    arrays = {
+        key: array.numpy() + number * index for index, (key, array) in enumerate(record.items(), 1)
+    }
+    return create_content(create_record(arrays), {"num-examples": 10 * number, "loss": number})
+
+
+def test_cluster_matches_flower_federated_averaging(tmp_path, monkeypatch):
+    monkeypatch.setattr(telemetry, "create_event", create_event := mock.Mock())
+    app = create_app(
+        lambda content, context: train_record(content["arrays"], context.node_config["number"])
+    )
+    trainers = [adapter.create_trainer(app, node_config={"number": number}) for number in (1, 2, 3)]
+    adapter.save_arrays(expected := create_initial_record(), path := tmp_path / "model.safetensors")
+    with run_small_cluster(tmp_path / "federation", path, max_versions=2) as federation:
+        run_sites(federation, trainers, until_version=2)
+        run_command("model", "get", federation.path, "--output", path)
+        metrics = read_json_output("model", "list", federation.path)[2]["metrics"]
+
+    for _ in range(2):
+        replies = [train_record(expected, number) for number in (1, 2, 3)]
+        expected = strategy_utils.aggregate_arrayrecords(replies, "num-examples")
+    actual = adapter.load_arrays(path)
+    assert list(actual) == ["z.weight", "b:0", "a"]
+    for key, array in actual.items():
+        np.testing.assert_allclose(array.numpy(), expected[key].numpy(), rtol=1e-5, strict=True)
+    assert metrics == {"loss": pytest.approx(14 / 6)}
+    create_event.assert_not_called()
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_model_file_retains_keys_and_order(seed, tmp_path):
+    keys = [*map(str, range(12)), "", ":", "a:b", "parameter_0001", "é"]
+    keys = random.Random(seed).sample(keys, seed + 5)
+    record = create_record({key: np.array(index) for index, key in enumerate(keys)})
+    adapter.save_arrays(record, path := tmp_path / "model.safetensors")
+    assert list(adapter.load_arrays(path).items()) == list(record.items())
+
+
+def count_call(context):
+    """Return the number of completed calls, which `context.state` holds."""
+    counter = context.state.setdefault("counter", flower.ConfigRecord({"count": 0}))
+    counter["count"] += 1
+    context.state["head"] = flower.ArrayRecord([np.full(2, counter["count"], np.float16)])
+    return counter["count"]
+
+
+def create_client(kind, calls):
+    """Each kind reports `count_call` as its loss, and adds `step` to the model."""
+
+    def fit(parameters, config, context):
+        calls.append((dict(config), context))
+        count = count_call(context)
+        return [array + context.run_config["step"] for array in parameters], 5, {"loss": count}
+
+    def create_reply(content, context):
+        arrays, _, metrics = fit(content["arrays"].to_numpy_ndarrays(), content["config"], context)
+        return create_content(flower.ArrayRecord(arrays), metrics | {"num-examples": 5})
+
+    def client_fn(context):
+        class Client(flower_client.NumPyClient):
+            def fit(self, parameters, config):
+                return fit(parameters, config, context)
+
+        return Client().to_client()
+
+    if kind == "message":
+        return create_app(create_reply)
+    return client_fn if kind == "client_fn" else flower_client.ClientApp(client_fn=client_fn)
+
+
+@pytest.mark.parametrize("kind", ["message", "client_fn", "client_fn_app"])
+def test_app_receives_configuration_and_state_after_restart(kind, tmp_path):
+    calls, model = [], {"parameter_0000:weight": np.zeros(2), "parameter_0001:bias": np.ones(1)}
+
+    def restart_and_train(version, step):
+        train = adapter.create_trainer(
+            create_client(kind, calls),
+            config=lambda number: {"rate": 1 / number},
+            run_config={"step": 1, "epochs": 3},
+            node_config={"partition-id": 7},
+        )
+        return train(model, TrainContext("site-1", version, 0.0, tmp_path, {"step": step}))
+
+    assert restart_and_train(0, 2).metrics == {"loss": 1}
+    with pytest.raises(SecaggError, match="NaN"):
+        restart_and_train(1, np.nan)
+    result = restart_and_train(1, 4)
+
+    assert (result.sample_count, result.metrics) == (5, {"loss": 2})
+    np.testing.assert_equal(result.model, {name: array + 4 for name, array in model.items()})
+    config, context = calls[-1]
+    round_keys = ["server-round"] if kind == "message" else ["server_round", "current_round"]
+    assert config == {**dict.fromkeys(round_keys, 2), "rate": 0.5, "step": 4}
+    assert context.run_config == {"step": 4, "epochs": 3}
+    assert context.node_config == {"partition-id": 7}
+    assert context.node_id == calls[0][1].node_id
+
+
+def test_state_is_held_in_memory_without_data_directory():
+    train = adapter.create_trainer(create_client("message", []), run_config={"step": 1})
+    losses = [train({"parameter_0000": np.zeros(1)}, CONTEXT).metrics["loss"] for _ in range(2)]
+    assert losses == [1, 2]
+
+
+def test_mods_and_lifespan_run_and_reply_is_matched_by_key():
+    events = []
+
+    def record_call(message, context, call_next):
+        events.append("mod")
+        return call_next(message, context)
+
+    app = flower_client.ClientApp(mods=[record_call])
+
+    @app.lifespan()
+    def record_lifespan(context):
+        events.append("enter")
+        yield
+        events.append("exit")
+
+    @app.train()
+    def reverse_keys(message, context):
+        record = flower.ArrayRecord(dict(reversed(list(message.content["arrays"].items()))))
+        return flower.Message(create_content(record, {"num-examples": 1}), reply_to=message)
+
+    model = {"parameter_0000:b": np.zeros(1), "parameter_0001:a": np.ones(1)}
+    np.testing.assert_equal(adapter.create_trainer(app)(model, CONTEXT).model, model)
+    assert events == ["enter", "mod", "exit"]
+
+
+@pytest.mark.parametrize(
+    ("reply", "expected_message"),
+    [
+        (flower.RecordDict(), "expected one of each"),
+        (create_content(flower.ArrayRecord([np.zeros(1)]), {}), "lacks 'num-examples'"),
+        (
+            create_content(create_record({"other": np.zeros(1)}), {"num-examples": 1}),
+            "lacks arrays ['weight'] and has unknown arrays ['other']",
+        ),
+        (flower.Error(2, "no records"), "replied with an error: no records"),
+    ],
+)
+def test_invalid_reply_is_refused(reply, expected_message):
+    train = adapter.create_trainer(create_app(lambda *_: reply))
+    with pytest.raises((SecaggError, RuntimeError), match=re.escape(expected_message)):
+        train({"parameter_0000:weight": np.zeros(1)}, CONTEXT)
+
+
+def test_client_without_fit_and_bfloat16_model_are_refused():
+    train = adapter.create_trainer(lambda context: flower_client.Client())
+    with pytest.raises(RuntimeError, match="does not implement `fit`"):
+        train({"parameter_0000": np.zeros(1)}, CONTEXT)
+    with pytest.raises(SecaggError, match="'weight' has dtype bfloat16"):
+        train({"parameter_0000:weight": np.zeros(1, ml_dtypes.bfloat16)}, CONTEXT)
