@@ -38,7 +38,7 @@ def plant_lost_versions(history):
 
 def plant_wrong_average(history):
     result = history.list_events("comparison")[0]["tensors"]["membership"]
-    result["error"] = 2 * promises.ACCURACY_FLOOR * result["magnitude"]
+    result["error"] = result["error_beyond_ulp"] = 2 * promises.ACCURACY_FLOOR * result["magnitude"]
 
 
 def plant_duplicate_survivor(history):

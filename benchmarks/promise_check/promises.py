@@ -64,9 +64,10 @@ def check_average(history):
         for name, result in record["tensors"].items():
             previous = comparisons.get(version - 1, {}).get(name, result)
             magnitude = max(result["magnitude"], previous["magnitude"])
-            limit = min(entries[version]["error_bound"], ACCURACY_FLOOR * magnitude) + result["ulp"]
-            if not result["error"] <= (limit if result["magnitude"] else 0):
-                yield f"version {version}, tensor {name}: error {result['error']} > {limit}"
+            limit = entries[version]["error_bound"] if result["magnitude"] else 0
+            for key, bound in (("error", limit), ("error_beyond_ulp", ACCURACY_FLOOR * magnitude)):
+                if not result[key] <= bound:
+                    yield f"version {version}, tensor {name}: {key} {result[key]} > {bound}"
 
 
 def get_revealed_sets(history):

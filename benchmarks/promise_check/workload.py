@@ -57,11 +57,15 @@ def compare_with_average(base, published, base_version, survivors, seed):
             update = trained[name].astype(np.float64) - tensor
             sums[name] += sample_count * update
             magnitudes[name] += sample_count * float(np.abs(update).max())
+    errors = {
+        name: np.abs(tensor + sums[name] / total_count - published[name])
+        for name, tensor in base.items()
+    }
     return {
         name: {
-            "error": float(np.abs(tensor + sums[name] / total_count - published[name]).max()),
+            "error": float(error.max()),
+            "error_beyond_ulp": float((error - np.spacing(np.abs(published[name]))).max()),
             "magnitude": magnitudes[name] / total_count,
-            "ulp": float(np.spacing(np.abs(published[name]).max())),
         }
-        for name, tensor in base.items()
+        for name, error in errors.items()
     }

@@ -9,7 +9,7 @@ from secagg.coordinator import unmasking
 from secagg.coordinator.unmasking import PieceQueue
 from secagg.protocol.kernel import add_masks
 from secagg.protocol.sharing.keys import MaskSeeds
-from secagg.protocol.vector.delta import BLOCK_VALUES
+from secagg.protocol.vector.model import BLOCK_VALUES
 
 WORD_COUNT = 6 * BLOCK_VALUES + 12_345
 SEEDS = MaskSeeds(bytes(range(32)), bytes(range(32, 48)))

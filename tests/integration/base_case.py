@@ -41,7 +41,7 @@ def assert_version(deployment, version, expected_survivors=None, expected_mean=N
         assert sorted(record.survivor_ids) == sorted(expected_survivors)
     mean = compute_mean(record.survivor_ids) if expected_mean is None else expected_mean
     base, weight = (deployment.read_model(item)["weight"] for item in (version - 1, version))
-    error = np.abs(weight.astype(np.float64) - base - np.resize(mean, weight.shape)).max()
-    assert error <= record.manifest.error_bound
-    assert error <= 1e-5 * 7 + np.spacing(np.abs(weight).max())
+    errors = np.abs(weight.astype(np.float64) - base - np.resize(mean, weight.shape))
+    assert errors.max() <= record.manifest.error_bound
+    assert np.all(errors <= 1e-5 * 7 + np.spacing(np.abs(weight)))
     return record

@@ -6,6 +6,7 @@ import pytest
 from secagg import TrainResult
 from secagg.protocol.operations import AbortReason
 from tests.integration.base_case import get_update
+from tests.protocol.membership_fixtures import create_model
 
 
 class RecordingTrainer:
@@ -27,6 +28,8 @@ def assert_weighted_mean(deployment, trainer, version):
     assert sorted(record.survivor_ids) == sorted(deployment.site_ids)
     base, model = deployment.read_model(version - 1), deployment.read_model(version)
     assert model.keys() == base.keys()
+    names = [tensor.name for tensor in create_model(model).tensors]
+    bounds = dict(zip(names, record.manifest.list_tensor_error_bounds() or [], strict=False))
 
     def compute_mean(base_version, transform):
         results = [trainer.results[base_version, site_id] for site_id in record.survivor_ids]
@@ -40,15 +43,17 @@ def assert_weighted_mean(deployment, trainer, version):
     for name, actual in model.items():
         assert (actual.dtype, actual.shape) == (base[name].dtype, base[name].shape)
         expected = compute_mean(version - 1, lambda array: array.astype(np.float64))
-        error = np.abs(actual - expected).max(initial=0)
+        errors = np.abs(actual - expected)
         if compute_magnitude(version - 1) == 0:
             assert actual.tobytes() == base[name].tobytes(), name
         elif actual.dtype.kind == "f":
             magnitude = max(map(compute_magnitude, range(max(0, version - 2), version)))
-            assert error <= record.manifest.error_bound, name
-            assert error <= 1e-5 * magnitude + np.spacing(np.abs(actual).max()), name
+            ulps = np.spacing(np.abs(actual)).astype(np.float64)
+            assert np.all(errors <= record.manifest.error_bound), name
+            assert np.all(errors <= bounds[name] + ulps), name
+            assert np.all(errors <= 1e-5 * magnitude + ulps), name
         else:
-            assert error <= 0.5, name
+            assert np.all(errors <= 0.5), name
 
 
 def create_generator(context):
@@ -142,6 +147,12 @@ def test_frozen_tensor_is_unchanged_and_can_be_unfrozen(create_deployment, dtype
     scales = {"head": [0.01] * 5, "body": [0, 0, 0.01, 0, 0.01], "bias": [0, 0, 0.01, 0, 0]}
 
     assert train_with_scales(create_deployment, model, scales) == []
+
+
+def test_large_constant_does_not_hide_updates_of_other_values(create_deployment):
+    model = {"transitions": np.float32([-1e12, -1e9, -1e6, 0, 0.5])}
+
+    assert train_with_scales(create_deployment, model, {"transitions": [0.004] * 2}) == []
 
 
 def test_version_in_which_no_site_changes_anything(create_deployment):

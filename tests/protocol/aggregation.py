@@ -17,8 +17,9 @@ from secagg.protocol.sharing.keys import MaskSeeds
 from secagg.protocol.vector.decoding import DecodedVersion, decode_calibration
 from secagg.protocol.vector.delta import apply_delta
 from secagg.protocol.vector.encoding import Encoding, UploadFormat
+from secagg.protocol.vector.error_bounds import decode_tensor_bounds
 from secagg.protocol.vector.masking import MaskedUpload
-from secagg.protocol.vector.precision import Scales, measure_largest_values, plan_steps
+from secagg.protocol.vector.precision import Scales, plan_steps
 from secagg.protocol.vector.summation import PartialSum
 from secagg.protocol.wire import encode
 from secagg.site.training import TrainedUpdate, TrainResult
@@ -79,8 +80,7 @@ class Aggregation:
 
     def create_format(self, scales):
         steps = plan_steps(
-            self.base.tensors,
-            measure_largest_values(self.base),
+            self.base,
             scales,
             modulus_bits=self.modulus_bits,
             sample_size=len(self.results),
@@ -138,7 +138,6 @@ class Aggregation:
             total.words,
             trailer,
             self.base,
-            largest_values=measure_largest_values(self.base),
             previous_scales=scales,
             survivor_positions=self.survivors,
             has_slow_downloads=self.has_slow_downloads,
@@ -168,18 +167,24 @@ class Aggregation:
         assert isinstance(version, DecodedVersion), version
         assert bytes(apply_delta(self.base, version.delta).data) == bytes(version.model.data)
         magnitudes = self.compute_scales(factor).magnitudes
+        overall_bound, frames = version.error_bounds.overall, version.error_bounds.encoded_by_tensor
+        bounds = decode_tensor_bounds(frames) if frames else [0.0] * len(magnitudes)
         for index, tensor in enumerate(self.base.tensors):
-            error = np.abs(self.compute_errors(version, tensor.name)).max(initial=0.0)
+            errors = np.abs(self.compute_errors(version, tensor.name))
             if tensor.is_integer:
-                assert error <= version.error_bound + 0.5, tensor.name
-                assert error <= tolerance * magnitudes[index] + 1, tensor.name
+                assert np.all(errors <= min(bounds[index], overall_bound) + 0.5), tensor.name
+                assert np.all(errors <= tolerance * magnitudes[index] + 1), tensor.name
                 continue
-            limits = ml_dtypes.finfo(tensor.dtype)
-            values = np.concatenate([version.model.get_values(index), self.base.get_values(index)])
-            largest = np.abs(values.astype(np.float64)).max(initial=float(limits.smallest_normal))
-            ulp = 2.0 ** (np.floor(np.log2(largest)) - limits.nmant)
-            assert error <= version.error_bound, tensor.name
-            assert error <= tolerance * magnitudes[index] + ulp, tensor.name
+            ulps = compute_ulps(version.model.get_values(index))
+            assert np.all(errors <= overall_bound), tensor.name
+            assert np.all(errors <= bounds[index] + ulps), tensor.name
+            assert np.all(errors <= tolerance * magnitudes[index] + ulps), tensor.name
+
+
+def compute_ulps(values):
+    limits = ml_dtypes.finfo(values.dtype)
+    magnitudes = np.maximum(np.abs(values.astype(np.float64)), float(limits.smallest_normal))
+    return np.ldexp(1.0, np.frexp(magnitudes)[1] - 1 - limits.nmant)
 
 
 def create_gaussian_results(base_arrays, site_count, scale, seed, *, is_identical=False):

@@ -30,7 +30,7 @@ def print_accuracy_table():
         errors = aggregation.compute_errors(version, "weight") / magnitude
         print(
             f"| {name} | {np.abs(errors).max():.1e} | {errors.std():.1e} "
-            f"| {version.error_bound / magnitude:.1e} "
+            f"| {version.error_bounds.overall / magnitude:.1e} "
             f"| {8 * len(version.delta) / VALUE_COUNT:.1f} |"
         )
 

@@ -27,7 +27,7 @@ from secagg.protocol.sharing.recovery import (
 from secagg.protocol.sharing.shares import encode_share_table
 from secagg.protocol.vector.decoding import DecodedVersion, decode_calibration
 from secagg.protocol.vector.encoding import Encoding
-from secagg.protocol.vector.precision import Scales, measure_largest_values
+from secagg.protocol.vector.precision import Scales
 from secagg.protocol.vector.summation import PartialSum
 from secagg.protocol.wire import (
     compute_digest,
@@ -131,7 +131,6 @@ def unmask_sum(view, reveals):
         total.words,
         trailer,
         run.base_model,
-        largest_values=measure_largest_values(run.base_model),
         previous_scales=view.state.scales,
         survivor_positions=list_positions(survivors),
         has_slow_downloads=False,
@@ -150,7 +149,7 @@ def propose_outcome(state, run, blobs, outcome, now):
         state,
         run,
         tuple(store_blob(blobs, run.attempt.number, data) for data in parts),
-        error_bound=outcome.error_bound,
+        error_bounds=outcome.error_bounds,
         metrics=outcome.metrics,
         scales=outcome.scales,
         now=now,

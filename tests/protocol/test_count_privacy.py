@@ -8,7 +8,8 @@ from fractions import Fraction
 import numpy as np
 import pytest
 
-from secagg.protocol.vector.delta import BLOCK_VALUES, Delta, decompress_block
+from secagg.protocol.vector.delta import Delta
+from secagg.protocol.vector.model import BLOCK_VALUES
 from secagg.protocol.wire import decode
 from secagg.site.training import TrainResult
 from tests.protocol.aggregation import Aggregation, create_gaussian_results
@@ -26,10 +27,11 @@ def test_histogram_of_delta_has_no_spectral_peak_at_total_sample_count(site_coun
     scales = aggregation.compute_scales()
     [step] = aggregation.create_format(scales).encoding.steps
 
-    delta = decode(aggregation.aggregate(scales).delta, Delta)
+    version = aggregation.aggregate(scales)
 
-    divisor = scales.sample_count * delta.steps[0] / step
-    first, second = (decompress_block(frames, BLOCK_VALUES) for frames in delta.blocks)
+    [[delta_step]] = decode(version.delta, Delta).grids
+    divisor = scales.sample_count * delta_step / step
+    first, second = version.model.get_values(0).astype(np.float64).reshape(2, -1) / delta_step
     # A dither that repeats in each block would cancel in the difference.
     for integers in (first, second, first - second):
         amplitude = abs(np.exp(2j * np.pi * divisor * integers).mean())

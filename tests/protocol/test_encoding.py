@@ -10,9 +10,9 @@ from hypothesis import strategies as st
 
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.vector.decoding import DecodedVersion, DecodingFailure
-from secagg.protocol.vector.delta import BLOCK_VALUES
+from secagg.protocol.vector.error_bounds import decode_tensor_bounds
 from secagg.protocol.vector.masking import BLOCK_WORDS, UpdateChangedError
-from secagg.protocol.vector.model import DTYPE_NAMES
+from secagg.protocol.vector.model import BLOCK_VALUES, DTYPE_NAMES, MAX_TENSOR_COUNT
 from secagg.protocol.vector.precision import get_headroom, get_max_dropped_bits
 from secagg.protocol.vector.summation import PartialSum
 from secagg.site.training import TrainResult
@@ -74,6 +74,40 @@ def test_float_mean_meets_floor(dtype, exponent, base_exponent, site_count, is_c
     aggregation.assert_accurate(version, 1e-5)
 
 
+@pytest.mark.parametrize("dtype", FLOAT_DTYPES)
+@pytest.mark.parametrize("constant_exponent", [0.3, 0.6, 1.0])
+@pytest.mark.parametrize("dropped_bits", [bytes(4), bytes([5, 0, 0, 0])], ids=["full", "narrow"])
+@pytest.mark.parametrize("history", ["steady", "frozen", "calibrated"])
+def test_large_constant_does_not_coarsen_other_values(
+    dtype, constant_exponent, dropped_bits, history
+):
+    constant = -(float(ml_dtypes.finfo(dtype).max) ** constant_exponent)
+    base = {"transitions": np.zeros((8, 8), dtype)}
+    results = create_gaussian_results(base, 4, 0.004, 0)
+    for arrays in (base, *(result.model for result in results)):
+        arrays["transitions"][0] = constant
+    aggregation = Aggregation(base, results, dropped_bits=dropped_bits)
+    scales = aggregation.compute_scales(float(history == "steady"))
+
+    version = aggregation.aggregate(aggregation.calibrate() if history == "calibrated" else scales)
+
+    aggregation.assert_accurate(version, 1e-4 if any(dropped_bits) else 1e-5)
+    [bound] = decode_tensor_bounds(version.error_bounds.encoded_by_tensor)
+    assert bound < 1e-5
+
+
+def test_error_bounds_follow_each_tensor_and_take_under_one_byte_each():
+    scales = 10.0 ** np.random.default_rng(0).uniform(-6, 0, MAX_TENSOR_COUNT)
+    base = {f"{index:04d}": np.zeros(1, np.float32) for index in range(MAX_TENSOR_COUNT)}
+    trained = {name: np.float32([scale]) for name, scale in zip(base, scales, strict=True)}
+
+    version = Aggregation(base, [TrainResult(trained, 1000)] * 3).aggregate()
+
+    frames = version.error_bounds.encoded_by_tensor
+    assert sum(map(len, frames)) < MAX_TENSOR_COUNT
+    assert np.all((decode_tensor_bounds(frames) / scales - 5e-6) ** 2 < 5e-6**2)
+
+
 @pytest.mark.parametrize("dtype", FLOAT_DTYPES[1:])
 def test_mean_of_largest_finite_values_stays_finite(dtype):
     limit = ml_dtypes.finfo(dtype).max
@@ -105,7 +139,7 @@ def test_small_integer_changes_at_extremes_give_rounded_mean(dtype, seed):
         for quotient, remainder in (divmod(value, count) for value in total)
     ]
     assert version.model.get_values(0).tolist() == expected
-    assert version.error_bound == 0
+    assert version.error_bounds.overall == 0
 
 
 @pytest.mark.parametrize("dtype", INTEGER_DTYPES, ids=str)

@@ -7,7 +7,6 @@ import math
 
 import numpy as np
 import pytest
-import zstandard
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
@@ -19,7 +18,7 @@ from secagg.protocol.kernel import CHECKSUM_PRIME
 from secagg.protocol.membership import verify_policy, verify_roster
 from secagg.protocol.messages import NodeMessage, RevealRequest, SiteMessage
 from secagg.protocol.rounds.state import ClusterState
-from secagg.protocol.vector.delta import Delta, apply_delta, compress_block, decompress_block
+from secagg.protocol.vector.delta import apply_delta
 from secagg.protocol.vector.encoding import Encoding, UploadFormat
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.trailer import TrailerFormat
@@ -175,31 +174,6 @@ def test_invalid_descriptor_is_refused(changes, site_changes, expected_message):
 
     with pytest.raises(ProtocolError, match=expected_message):
         RunContext(MEMBERSHIP.encode_descriptor(**changes), MEMBERSHIP.policy, roster)
-
-
-@seeded
-@given(st.lists(st.integers(-(2**63), 2**63 - 1), min_size=1, max_size=50))
-def test_delta_block_round_trips(values):
-    frames = compress_block(np.array(values, np.int64))
-
-    assert decompress_block(frames, len(values)).tolist() == values
-
-
-@pytest.mark.parametrize(
-    "delta",
-    [
-        Delta((1.0, 1.0), ((),)),
-        Delta((1.0,), ()),
-        Delta((math.nan,), ((),)),
-        Delta((1.0,), ((zstandard.compress(bytes(10**6)),),)),
-        Delta((1.0,), ((zstandard.compress(bytes(4)),) * 9,)),
-        Delta((1.0,), ((zstandard.compress(bytes(4))[:-1],),)),
-    ],
-    ids=["step_count", "block_count", "nan_step", "plane_size", "plane_count", "truncated_frame"],
-)
-def test_invalid_delta_is_refused(delta):
-    with pytest.raises(ProtocolError, match="delta"):
-        apply_delta(MODEL, encode(delta))
 
 
 TRAILER = TrailerFormat(MODEL.tensors, ("loss", "accuracy"), bytes(16))

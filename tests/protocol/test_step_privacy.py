@@ -52,7 +52,6 @@ def test_fine_step_that_overflows_other_sites_does_not_expose_the_smallest():
         words,
         trailer,
         aggregation.base,
-        largest_values=[0.0],
         previous_scales=aggregation.compute_scales(),
         survivor_positions=aggregation.survivors,
         has_slow_downloads=False,

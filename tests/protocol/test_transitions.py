@@ -13,6 +13,7 @@ from secagg.protocol.rounds.requests import accept_answer
 from secagg.protocol.rounds.scheduling import find_retry_conflict
 from secagg.protocol.rounds.transitions import CheckpointRejectedError
 from secagg.protocol.signatures import sign_payload
+from secagg.protocol.vector.error_bounds import ErrorBounds
 from tests.protocol.membership_fixtures import derive_signing_key, get_membership
 from tests.protocol.memory_run import MemoryCoordinator, create_checkpoint
 
@@ -68,7 +69,7 @@ def test_publication_after_deadline_becomes_abort(coordinator):
         state,
         run,
         (state.head_manifest.model,) * 3,
-        error_bound=0.0,
+        error_bounds=ErrorBounds(0.0, ()),
         metrics={},
         scales=state.scales,
         now=run.attempt.deadline,

@@ -21,7 +21,7 @@ from secagg.protocol.messages import (
 from secagg.protocol.rounds.requests import build_requests
 from secagg.protocol.sharing.shamir import SHARE_BYTES
 from secagg.protocol.sharing.shares import CIPHERTEXT_BYTES, ShareTable
-from secagg.protocol.vector.delta import Delta
+from secagg.protocol.vector.delta import Delta, DeltaBlock
 from secagg.protocol.wire import decode, encode, pack_indexes, pack_positions
 from tests.protocol.membership_fixtures import derive_signing_key
 from tests.protocol.memory_run import MemoryCoordinator, compute_mean, store_blob
@@ -295,7 +295,8 @@ def test_delta_that_rebuilds_another_model_is_refused(scenario):
         await scenario.exchange_phase()
         await wait_until(lambda: scenario.trained_models)
         rounds.complete_round()
-        scenario.change_head(delta=store_blob(rounds.blobs, 1, encode(Delta((0.0,), ((),)))))
+        empty_delta = Delta(((),), (DeltaBlock((), ()),))
+        scenario.change_head(delta=store_blob(rounds.blobs, 1, encode(empty_delta)))
         await scenario.exchange_phase()
         await scenario.wait_for_log("rebuilt model of version 1 does not match")
 

@@ -61,6 +61,7 @@ def _print_versions_as_json(directory: Path, start: int, timeout_seconds: float)
             "size_bytes": version.manifest.model.size,
             "survivors": version.survivor_ids,
             "error_bound": version.manifest.error_bound,
+            "tensor_error_bounds": version.manifest.list_tensor_error_bounds(),
             "metrics": version.manifest.metrics,
             "published_at": version.manifest.published_at,
         }

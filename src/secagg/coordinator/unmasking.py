@@ -19,8 +19,7 @@ from secagg.errors import SecaggError
 from secagg.protocol.kernel import add_masks
 from secagg.protocol.sharing.keys import MaskSeeds, join_seeds
 from secagg.protocol.sharing.recovery import DroppedSite, derive_pairwise_mask_removal
-from secagg.protocol.vector.delta import BLOCK_VALUES
-from secagg.protocol.vector.model import split_range
+from secagg.protocol.vector.model import BLOCK_VALUES, split_range
 from secagg.protocol.vector.trailer import sum_trailer_masks
 from secagg.protocol.wire import Document, decode, encode
 

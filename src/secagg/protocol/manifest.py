@@ -1,5 +1,6 @@
 """The version chain: one small manifest for each version, linked by digests."""
 
+from secagg.protocol.vector.error_bounds import decode_tensor_bounds
 from secagg.protocol.wire import BlobRef, Count, Digest, Document, encode
 
 
@@ -16,12 +17,21 @@ class Manifest(Document, frozen=True, kw_only=True):
     survivor_count: Count = 0
     error_bound: float = 0.0
     """Worst-case absolute error of any value; an integer is then rounded, which adds up to 0.5."""
+    error_exponents: tuple[bytes, ...] = ()
+    """See `list_tensor_error_bounds`."""
     metrics: dict[str, float] = {}  # noqa: RUF012 - msgspec copies the default
     published_at: float = 0.0
 
     @property
     def blobs(self) -> list[BlobRef]:
         return [blob for blob in (self.model, self.delta, self.evidence) if blob is not None]
+
+    def list_tensor_error_bounds(self) -> list[float] | None:
+        """Return each tensor's worst-case absolute error before the rounding to its dtype.
+
+        None means that `error_bound` applies to all: it is 0, or the manifest is of format 1.
+        """
+        return decode_tensor_bounds(self.error_exponents) if self.error_exponents else None
 
 
 class Statement(Document, frozen=True):

@@ -27,7 +27,7 @@ from secagg.protocol.rounds.state import Phase
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import RunView, StateView
 from secagg.protocol.vector.encoding import Encoding
-from secagg.protocol.vector.precision import measure_largest_values, plan_steps
+from secagg.protocol.vector.precision import plan_steps
 from secagg.protocol.wire import Flags, encode, list_positions, pack_indexes, pack_positions
 
 _SETUP_PHASE_FRACTION = 0.2
@@ -49,7 +49,6 @@ class UnmaskJob:
     run: RunView
     reveals: dict[int, bytes] = field(repr=False)
     """By member index."""
-    largest_values: list[float]
     has_slow_downloads: bool
 
 
@@ -62,7 +61,6 @@ class Leader:
         self.should_flush = False
         """Whether nodes should checkpoint at once, because no other upload is on its way."""
         self._generator, self._planned_at = generator, now
-        self._largest_values: tuple[bytes, list[float]] = (b"", [])
         self._start_phase(now)
 
     def _start_phase(self, now: float) -> None:
@@ -178,8 +176,7 @@ class Leader:
             seconds_left=view.attempt.upload_deadline - now,
         )
         steps = plan_steps(
-            view.base_model.tensors,
-            self._get_largest_values(),
+            view.base_model,
             scales,
             modulus_bits=settings.modulus_bits,
             sample_size=context.size,
@@ -262,7 +259,6 @@ class Leader:
             self.view,
             view,
             {index: answer.shares for index, answer in reveals.items()},
-            self._get_largest_values(),
             has_slow_downloads(reports, view.attempt.settings, len(view.base_model.data)),
         )
 
@@ -312,12 +308,6 @@ class Leader:
         return transitions.abort_attempt(
             self.view.state, view, reason, message, now, exclusions=exclusions
         )
-
-    def _get_largest_values(self) -> list[float]:
-        if self._largest_values[0] != self.view.state.head_digest:
-            values = measure_largest_values(self.view.head_model)
-            self._largest_values = (self.view.state.head_digest, values)
-        return self._largest_values[1]
 
 
 def _select_answers(collection: PhaseCollection, answer_type: type[AnswerT]) -> dict[int, AnswerT]:

@@ -30,6 +30,7 @@ from secagg.protocol.rounds.view import RunView, StateView
 from secagg.protocol.settings import Settings
 from secagg.protocol.sharing.keys import SIGNED_KEYS_BYTES
 from secagg.protocol.sharing.shares import encode_share_table
+from secagg.protocol.vector.error_bounds import ErrorBounds
 from secagg.protocol.vector.precision import Scales
 from secagg.protocol.wire import (
     BlobRef,
@@ -255,7 +256,7 @@ def publish_version(
     view: RunView,
     blobs: tuple[BlobRef, BlobRef, BlobRef],
     *,
-    error_bound: float,
+    error_bounds: ErrorBounds,
     metrics: dict[str, float],
     scales: Scales,
     now: float,
@@ -270,7 +271,8 @@ def publish_version(
         delta=blobs[1],
         evidence=blobs[2],
         survivor_count=int(view.committed.sum()),
-        error_bound=error_bound,
+        error_bound=error_bounds.overall,
+        error_exponents=error_bounds.encoded_by_tensor,
         metrics=metrics,
         published_at=now,
     )

@@ -10,14 +10,11 @@ from numpy.typing import NDArray
 from secagg.protocol.kernel import CHECKSUM_PRIME, add_masks, compute_checksum
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.sharing.keys import derive_key
-from secagg.protocol.vector.delta import (
-    BLOCK_VALUES,
-    apply_block,
-    encode_block,
-    encode_delta_header,
-)
+from secagg.protocol.vector.delta import encode_block, encode_delta_header
 from secagg.protocol.vector.encoding import UploadFormat
-from secagg.protocol.vector.model import Model, split_range
+from secagg.protocol.vector.error_bounds import ErrorBounds
+from secagg.protocol.vector.grid import Grid
+from secagg.protocol.vector.model import BLOCK_VALUES, Model, split_range
 from secagg.protocol.vector.precision import (
     Rounding,
     Scales,
@@ -37,7 +34,7 @@ _METRIC_DIGITS = 7
 
 @dataclass(frozen=True)
 class DecodedVersion:
-    error_bound: float
+    error_bounds: ErrorBounds
     metrics: dict[str, float]
     scales: Scales
 
@@ -76,7 +73,6 @@ def plan_decoding(
     trailer: int,
     base: Model,
     *,
-    largest_values: Sequence[float],
     previous_scales: Scales,
     survivor_positions: Sequence[int],
     has_slow_downloads: bool,
@@ -88,8 +84,7 @@ def plan_decoding(
     if names := _list_tensors_above(base, upload_format, totals, _MAX_SUMMED_STEPS):
         return _create_scale_failure("large", names, totals, len(survivor_positions))
     rounding = plan_rounding(
-        base.tensors,
-        largest_values,
+        base,
         upload_format.encoding,
         totals,
         previous_scales,
@@ -129,7 +124,11 @@ class VersionDecoder:
         self._result = base.allocate_successor()
         self.block_ranges = split_range(base.parameter_count, BLOCK_VALUES)
         self.model_header = self._result.data[: base.header_bytes]
-        self.delta_header = encode_delta_header(rounding.delta_steps, len(self.block_ranges))
+        self._grids = tuple(
+            (step,) if step and not tensor.is_integer else ()
+            for tensor, step in zip(base.tensors, rounding.delta_steps, strict=True)
+        )
+        self.delta_header = encode_delta_header(self._grids, len(self.block_ranges))
 
     def decode_block(self, words: NDArray[np.uint32], block_index: int) -> DecodedBlock:
         """`words` is the whole vector. Only the range of this block must be unmasked."""
@@ -139,21 +138,22 @@ class VersionDecoder:
         integers = _extend_sign(words[start:stop], encoding.modulus_bits)
         checksum = compute_checksum(integers, start, self._format.checksum_seed)
         for segment in base.iterate_segments(start, stop):
-            index, offset = segment.tensor_index, segment.vector_offset - start
-            part = integers[offset : offset + segment.stop - segment.start]
+            index, part = segment.tensor_index, integers[segment.get_slice(start)]
+            base_values, output = base.get_segment(segment), self._result.get_segment(segment)
             if delta_steps[index] == 0:
-                part[:] = 0
+                output[:] = base_values
             elif base.tensors[index].is_integer:
-                base_values = base.get_values(index)[segment.start : segment.stop]
                 means = (part - self._bias) * encoding.steps[index] / sample_count
-                part[:] = _round_integer_means(means, base_values)
+                changes = _round_integer_means(means, base_values)
+                np.copyto(output, base_values.astype(np.int64) + changes, casting="unsafe")
             else:
-                values = _add_dither(part, segment.vector_offset, self._dither_seed)
-                values -= self._bias
-                values *= encoding.steps[index] / delta_steps[index] / sample_count
-                np.copyto(part, np.rint(values, out=values), casting="unsafe")
-        apply_block(base, self._result, delta_steps, start, integers)
-        return DecodedBlock(checksum, self._result.get_bytes(start, stop), encode_block(integers))
+                means = _add_dither(part, segment.vector_offset, self._dither_seed)
+                means -= self._bias
+                means *= encoding.steps[index] / sample_count
+                grid = Grid(base.tensors[index], delta_steps[index])
+                output[:] = grid.add_changes(base_values, means)
+        delta_bytes = encode_block(base, self._result, self._grids, start, stop)
+        return DecodedBlock(checksum, self._result.get_bytes(start, stop), delta_bytes)
 
     def verify_blocks(self, blocks: Iterable[DecodedBlock]) -> DecodedVersion | DecodingFailure:
         totals, survivor_count = self._totals, len(self._dropped_bits)
@@ -164,7 +164,7 @@ class VersionDecoder:
                 return _create_scale_failure("large", names, totals, survivor_count)
             return _CHECKSUM_FAILURE
         return DecodedVersion(
-            error_bound=self._rounding.error_bound,
+            error_bounds=self._rounding.error_bounds,
             metrics={name: _round_metric(mean) for name, mean in totals.metrics.items()},
             scales=derive_scales(totals, survivor_count, is_published=True),
         )

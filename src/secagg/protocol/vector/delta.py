@@ -1,104 +1,181 @@
-"""The exact difference between two versions.
+"""The exact difference between two versions, which need not be consecutive.
 
-A version is defined as `base + step * integer` for each value, so that the integers rebuild it
-bit for bit. A step has at most four significant bits, which makes the product exact in float64;
-the one addition and the casts are correctly rounded on every IEEE 754 processor.
+A delta is computed from the two models and the steps of their grids alone, so it discloses nothing
+that the rounding to the dtype hid. A changed value lies on the grid of the version that last
+changed it. It is coded as its distance, in indexes of that grid, from the base value.
 """
 
-import math
+from collections.abc import Sequence
+from typing import Any
 
 import msgspec
 import numpy as np
-import zstandard
 from numpy.typing import NDArray
 
 from secagg.errors import ProtocolError
-from secagg.protocol.vector.model import Model, split_range
+from secagg.protocol.vector.byte_planes import (
+    Codes,
+    compress_planes,
+    decode_zigzag,
+    decompress_planes,
+    encode_zigzag,
+)
+from secagg.protocol.vector.grid import Grid, fit_grid_step, view_bits
+from secagg.protocol.vector.legacy_delta import LegacyDelta, apply_legacy_delta
+from secagg.protocol.vector.model import BLOCK_VALUES, Model, Tensor, split_range
 from secagg.protocol.wire import BytesLike, Document, decode, encode
 
-BLOCK_VALUES = 2**18
-# The planes have no repeats to find, so only zstd's Huffman stage is needed.
-_COMPRESSION = zstandard.ZstdCompressionParameters.from_level(1, hash_log=6, min_match=7)
+MAX_GRID_COUNT = 64
+
+GridSteps = tuple[tuple[float, ...], ...]
+"""For each tensor, the steps of its grids, newest first. Integer tensors have none."""
+
+
+class DeltaBlock(Document, frozen=True, array_like=True):
+    codes: tuple[bytes, ...]
+    """Byte planes. Code 0 copies the base value."""
+    selectors: tuple[bytes, ...]
+    """Byte planes of each value's index into its tensor's grids. After the last come raw bits."""
 
 
 class Delta(Document, frozen=True):
-    steps: tuple[float, ...]
-    """One for each tensor; 0 copies the base."""
-    blocks: tuple[tuple[bytes, ...], ...]
-    """For each block of the flat vector, one zstd frame for each byte plane, lowest first."""
+    grids: GridSteps
+    blocks: tuple[DeltaBlock, ...]
+    """One for each `BLOCK_VALUES` of the flat vector."""
 
 
-def encode_delta_header(steps: tuple[float, ...], block_count: int) -> bytes:
-    """Return the bytes of an encoded `Delta` that precede its first block."""
-    # `blocks` is the last field, and MessagePack encodes an empty array in one byte.
-    encoded = encode(Delta(steps, ((),) * block_count))
-    return encoded[: len(encoded) - block_count]
+class _DeltaHeader(Document, frozen=True):
+    grids: GridSteps | None = None
+    """None in a `LegacyDelta`."""
 
 
-def encode_block(integers: NDArray[np.int64]) -> bytes:
-    """Return one element of `Delta.blocks`, as it appears in the encoded document."""
-    return msgspec.msgpack.encode(compress_block(integers))
+def create_delta(base: Model, target: Model, stored_deltas: Sequence[BytesLike]) -> bytes:
+    """Return one delta that rebuilds `target` from `base`, bit for bit.
 
-
-def compress_block(integers: NDArray[np.int64]) -> tuple[bytes, ...]:
-    zigzag = ((integers << 1) ^ (integers >> 63)).view(np.uint64)
-    planes = zigzag.view(np.uint8).reshape(-1, 8)
-    compressor = zstandard.ZstdCompressor(compression_params=_COMPRESSION)
-    plane_count = (int(zigzag.max()).bit_length() + 7) // 8
-    return tuple(
-        compressor.compress(np.ascontiguousarray(planes[:, index]).data)
-        for index in range(plane_count)
+    `stored_deltas` are those of the versions after `base`, in ascending order. Only their steps
+    are read. A value on none of their grids is coded by its raw bits, so omitted deltas and those
+    of format version 1 make the result larger, never wrong.
+    """
+    if base.data[: base.header_bytes] != target.data[: target.header_bytes]:
+        raise ProtocolError("cannot create a delta between models with different headers")
+    headers = [decode(delta, _DeltaHeader) for delta in reversed(stored_deltas)]
+    histories = [header.grids for header in headers if header.grids is not None]
+    for history in histories:
+        _validate_grids(base, history)
+    grids = tuple(
+        tuple(dict.fromkeys(step for item in histories for step in item[index]))[:MAX_GRID_COUNT]
+        for index in range(len(base.tensors))
     )
+    ranges = split_range(base.parameter_count, BLOCK_VALUES)
+    blocks = (encode_block(base, target, grids, start, stop) for start, stop in ranges)
+    return b"".join([encode_delta_header(grids, len(ranges)), *blocks])
 
 
-def decompress_block(frames: tuple[bytes, ...], count: int) -> NDArray[np.int64]:
-    planes = np.zeros((count, 8), dtype=np.uint8)
-    decompressor = zstandard.ZstdDecompressor()
-    try:
-        for index, frame in enumerate(frames):
-            if index >= 8 or zstandard.frame_content_size(frame) != count:
-                raise ProtocolError(f"plane {index} of a delta block does not hold {count} values")
-            planes[:, index] = np.frombuffer(decompressor.decompress(frame), dtype=np.uint8)
-    except zstandard.ZstdError as error:
-        raise ProtocolError(f"cannot decompress delta block: {error}") from None
-    zigzag = planes.view(np.uint64).reshape(count)
-    return (zigzag >> np.uint64(1)).view(np.int64) ^ -(zigzag.view(np.int64) & 1)
+def encode_delta_header(grids: GridSteps, block_count: int) -> bytes:
+    """Return the bytes of an encoded `Delta` that precede its first block."""
+    empty_block = DeltaBlock((), ())
+    encoded = encode(Delta(grids, (empty_block,) * block_count))
+    # `blocks` is the last field.
+    return encoded[: len(encoded) - block_count * len(msgspec.msgpack.encode(empty_block))]
 
 
-def apply_block(
-    base: Model, result: Model, steps: tuple[float, ...], start: int, integers: NDArray[np.int64]
-) -> None:
-    """Write the values from `start` of the flat vector of `result`."""
-    for segment in base.iterate_segments(start, start + len(integers)):
-        index, offset = segment.tensor_index, segment.vector_offset - start
-        tensor = base.tensors[index]
-        base_values = base.get_values(index)[segment.start : segment.stop]
-        output = result.get_values(index)[segment.start : segment.stop]
-        part = integers[offset : offset + len(output)]
-        if steps[index] == 0:
-            output[:] = base_values
-        elif tensor.is_integer:
-            np.copyto(output, base_values.astype(np.int64) + part, casting="unsafe")
-        else:
-            values = part * steps[index]
-            values += base_values
-            limit = float(tensor.float_limits.max)
-            np.clip(values, -limit, limit, out=values)
-            is_half = tensor.dtype.itemsize == 2
-            np.copyto(output, values.astype(np.float32) if is_half else values, casting="unsafe")
+def encode_block(base: Model, target: Model, grids: GridSteps, start: int, stop: int) -> bytes:
+    """Return one element of `Delta.blocks`, as it appears in the encoded document."""
+    codes = np.zeros(stop - start, dtype=f"<u{_get_code_size(base, start, stop)}")
+    selectors = np.zeros(stop - start, dtype=np.uint8)
+    for segment in base.iterate_segments(start, stop):
+        part = segment.get_slice(start)
+        codes[part], selectors[part] = _encode_values(
+            base.tensors[segment.tensor_index],
+            grids[segment.tensor_index],
+            base.get_segment(segment),
+            target.get_segment(segment),
+        )
+    return msgspec.msgpack.encode(DeltaBlock(compress_planes(codes), compress_planes(selectors)))
 
 
 def apply_delta(base: Model, encoded_delta: BytesLike) -> Model:
+    if decode(encoded_delta, _DeltaHeader).grids is None:
+        return apply_legacy_delta(base, decode(encoded_delta, LegacyDelta))
     delta = decode(encoded_delta, Delta)
-    blocks = split_range(base.parameter_count, BLOCK_VALUES)
-    if len(delta.steps) != len(base.tensors) or len(delta.blocks) != len(blocks):
-        raise ProtocolError(
-            f"delta has {len(delta.steps)} steps and {len(delta.blocks)} blocks, "
-            f"expected {len(base.tensors)} and {len(blocks)}"
-        )
-    if not all(math.isfinite(step) for step in delta.steps):
-        raise ProtocolError("delta has a step that is not finite")
+    _validate_grids(base, delta.grids)
+    ranges = split_range(base.parameter_count, BLOCK_VALUES)
+    if len(delta.blocks) != len(ranges):
+        raise ProtocolError(f"delta has {len(delta.blocks)} blocks, expected {len(ranges)}")
     result = base.allocate_successor()
-    for (start, stop), frames in zip(blocks, delta.blocks, strict=True):
-        apply_block(base, result, delta.steps, start, decompress_block(frames, stop - start))
+    for (start, stop), block in zip(ranges, delta.blocks, strict=True):
+        codes = decompress_planes(block.codes, stop - start, _get_code_size(base, start, stop))
+        selectors = decompress_planes(block.selectors, stop - start, 1)
+        for segment in base.iterate_segments(start, stop):
+            tensor, part = base.tensors[segment.tensor_index], segment.get_slice(start)
+            view_bits(result.get_segment(segment))[:] = _decode_bits(
+                tensor,
+                delta.grids[segment.tensor_index],
+                base.get_segment(segment),
+                codes[part].astype(f"<u{tensor.dtype.itemsize}", copy=False),
+                selectors[part],
+            )
     return result
+
+
+def _get_code_size(model: Model, start: int, stop: int) -> int:
+    segments = model.iterate_segments(start, stop)
+    return max(model.tensors[segment.tensor_index].dtype.itemsize for segment in segments)
+
+
+def _validate_grids(model: Model, grids: GridSteps) -> None:
+    if len(grids) != len(model.tensors):
+        raise ProtocolError(
+            f"delta has grids of {len(grids)} tensors, expected {len(model.tensors)}"
+        )
+    for tensor, steps in zip(model.tensors, grids, strict=True):
+        if len(steps) > (0 if tensor.is_integer else MAX_GRID_COUNT) or not all(
+            step > 0 and step == fit_grid_step(tensor, step) for step in steps
+        ):
+            raise ProtocolError(f"delta has invalid steps={steps[:3]} for tensor {tensor.name!r}")
+
+
+def _encode_values(
+    tensor: Tensor, steps: Sequence[float], base: NDArray[Any], target: NDArray[Any]
+) -> tuple[Codes, Codes | int]:
+    """Return the codes and the selectors. Each value takes the first grid that holds it."""
+    target_bits = view_bits(target)
+    if not steps:
+        return encode_zigzag(target_bits - view_bits(base)), 0
+    grid = Grid(tensor, steps[0])
+    is_changed = target_bits != view_bits(base)
+    indexes = grid.compute_indexes(target)
+    is_missed = view_bits(grid.compute_values(indexes)) != target_bits
+    indexes -= grid.compute_indexes(base)
+    codes = encode_zigzag(indexes)
+    codes += 1
+    is_missed |= codes == 0  # The largest zigzag code wraps.
+    is_missed &= is_changed
+    codes *= is_changed
+    if not is_missed.any():
+        return codes, 0
+    missed, selectors = np.flatnonzero(is_missed), np.zeros(len(codes), dtype=np.uint8)
+    codes[missed], later_selectors = _encode_values(tensor, steps[1:], base[missed], target[missed])
+    selectors[missed] = later_selectors + 1
+    return codes, selectors
+
+
+def _decode_bits(
+    tensor: Tensor, steps: Sequence[float], base: NDArray[Any], codes: Codes, selectors: Codes
+) -> NDArray[Any]:
+    base_bits = view_bits(base)
+    if not steps:
+        if selectors.any():
+            raise ProtocolError(f"delta selects a grid that tensor {tensor.name!r} lacks")
+        return base_bits + decode_zigzag(codes)
+    grid = Grid(tensor, steps[0])
+    bits = view_bits(grid.compute_values(grid.compute_indexes(base) + decode_zigzag(codes - 1)))
+    bits ^= base_bits
+    bits *= codes != 0
+    bits ^= base_bits
+    if selectors.any():
+        later = np.flatnonzero(selectors)
+        bits[later] = _decode_bits(
+            tensor, steps[1:], base[later], codes[later], selectors[later] - 1
+        )
+    return bits

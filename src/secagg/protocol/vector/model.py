@@ -9,6 +9,7 @@ import json
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -17,6 +18,8 @@ from numpy.typing import NDArray
 from secagg.errors import ProtocolError
 from secagg.protocol.wire import BytesLike
 
+BLOCK_VALUES = 2**18
+"""The flat vector is masked, summed, decoded and compressed in blocks of this many values."""
 MAX_TENSOR_COUNT = 4096
 _MAX_DIMENSION_COUNT = 32
 _MAX_TENSOR_SIZE = 2**48
@@ -80,6 +83,15 @@ class Segment:
     stop: int
     vector_offset: int
 
+    @property
+    def size(self) -> int:
+        return self.stop - self.start
+
+    def get_slice(self, array_offset: int) -> slice:
+        """Return the segment's range in an array that holds the flat vector from `array_offset`."""
+        start = self.vector_offset - array_offset
+        return slice(start, start + self.size)
+
 
 class Model:
     """Views into `data`, which are writable if `data` is."""
@@ -95,6 +107,17 @@ class Model:
         """Return the flattened tensor."""
         tensor = self.tensors[tensor_index]
         return np.frombuffer(self.data, tensor.dtype, tensor.size, tensor.byte_offset)
+
+    def get_segment(self, segment: Segment) -> NDArray[Any]:
+        return self.get_values(segment.tensor_index)[segment.start : segment.stop]
+
+    @cached_property
+    def magnitude_ranges(self) -> list[tuple[float, float]]:
+        """The smallest and the largest absolute value of each tensor; zeros for integers."""
+        return [
+            (0.0, 0.0) if tensor.is_integer else measure_magnitude_range(self.get_values(index))
+            for index, tensor in enumerate(self.tensors)
+        ]
 
     def get_bytes(self, start: int, stop: int) -> memoryview:
         """Return the part of the file that holds the non-empty range of the flat vector."""
@@ -127,6 +150,19 @@ class Model:
 
 def split_range(size: int, block_size: int) -> list[tuple[int, int]]:
     return [(start, min(start + block_size, size)) for start in range(0, size, block_size)]
+
+
+def measure_magnitude_range(values: NDArray[Any]) -> tuple[float, float]:
+    """Return the smallest and the largest absolute value of floating-point `values`."""
+    if len(values) == 0:
+        return 0.0, 0.0
+    # Without the sign, bits are ordered like values, and NumPy is much faster on 16-bit integers.
+    bits, extremes = values.view(f"<i{values.itemsize}"), []
+    for start, stop in split_range(len(bits), BLOCK_VALUES):
+        magnitudes = bits[start:stop] & np.iinfo(bits.dtype).max
+        extremes += [magnitudes.min(), magnitudes.max()]
+    smallest, largest = np.array([min(extremes), max(extremes)]).view(values.dtype)
+    return float(smallest), float(largest)
 
 
 def _is_valid_shape(shape: tuple[Any, ...]) -> bool:

@@ -12,6 +12,8 @@ from dataclasses import dataclass
 import numpy as np
 
 from secagg.protocol.vector.encoding import MAX_STEP, MIN_STEP, MIN_WIDTH_BITS, Encoding
+from secagg.protocol.vector.error_bounds import ErrorBounds, create_error_bounds
+from secagg.protocol.vector.grid import fit_grid_step, round_mantissa
 from secagg.protocol.vector.model import Model, Tensor
 from secagg.protocol.vector.trailer import Totals
 from secagg.protocol.wire import Document
@@ -60,18 +62,6 @@ def derive_calibrated_scales(totals: Totals, site_count: int) -> Scales:
     )
 
 
-def measure_largest_values(model: Model) -> list[float]:
-    """Return the largest absolute value of each floating-point tensor; 0 for the others."""
-    largest_values = []
-    for index, tensor in enumerate(model.tensors):
-        if tensor.is_integer or tensor.size == 0:
-            largest_values.append(0.0)
-        else:
-            values = model.get_values(index)
-            largest_values.append(max(float(values.max()), -float(values.min())))
-    return largest_values
-
-
 def get_headroom(modulus_bits: int, sample_size: int) -> float:
     """Return the growth in weighted update size that is published without an abort."""
     headroom = max(4.0, _HEADROOM * 2 ** ((modulus_bits - 32) / 3))
@@ -113,15 +103,12 @@ def get_max_dropped_bits(
     return 0
 
 
-def _round_mantissa(value: float, mantissa_bits: int, *, upward: bool) -> float:
-    mantissa, exponent = math.frexp(min(max(value, MIN_STEP), MAX_STEP))
-    scaled = math.ldexp(mantissa, mantissa_bits)
-    return math.ldexp(math.ceil(scaled) if upward else math.floor(scaled), exponent - mantissa_bits)
+def _round_step(value: float, mantissa_bits: int, *, upward: bool) -> float:
+    return round_mantissa(min(max(value, MIN_STEP), MAX_STEP), mantissa_bits, upward=upward)
 
 
 def plan_steps(
-    tensors: Sequence[Tensor],
-    largest_values: Sequence[float],
+    base: Model,
     scales: Scales,
     *,
     modulus_bits: int,
@@ -134,26 +121,28 @@ def plan_steps(
     step_per_error = scales.sample_count / get_expected_noise(dropped_bits)
     changed_magnitudes = [
         magnitude
-        for tensor, magnitude in zip(tensors, scales.magnitudes, strict=True)
+        for tensor, magnitude in zip(base.tensors, scales.magnitudes, strict=True)
         if magnitude and not tensor.is_integer
     ]
     typical_magnitude = statistics.median(changed_magnitudes or [1e-2])
 
     steps = []
-    for tensor, largest, magnitude in zip(tensors, largest_values, scales.magnitudes, strict=True):
+    for index, (tensor, magnitude) in enumerate(zip(base.tensors, scales.magnitudes, strict=True)):
         if tensor.is_integer:
             # Powers of two up to 1 represent `sample_count * update` exactly.
-            finest = _round_mantissa(_INTEGER_NOISE * step_per_error, 1, upward=False)
+            finest = _round_step(_INTEGER_NOISE * step_per_error, 1, upward=False)
             step = magnitude * step_per_magnitude
-            step = _round_mantissa(step, 1 if step <= 1 else 4, upward=True)
+            step = _round_step(step, 1 if step <= 1 else 4, upward=True)
             steps.append(max(step, finest, MIN_STEP if any(dropped_bits) else 1.0))
             continue
-        finest = largest * _RELATIVE_NOISE_BY_ITEMSIZE[tensor.dtype.itemsize] * step_per_error
+        # Only the smallest value's unit in the last place is spare precision for every value.
+        smallest, _ = base.magnitude_ranges[index]
+        finest = smallest * _RELATIVE_NOISE_BY_ITEMSIZE[tensor.dtype.itemsize] * step_per_error
         finest_range = finest / sample_count * 2.0 ** (modulus_bits - 1)
         if magnitude == 0 and finest_range < 4 * typical_magnitude:
-            # The dtype alone leaves too little range to unfreeze a zero or float64 tensor.
+            # The dtype alone leaves too little range to unfreeze this tensor.
             magnitude = typical_magnitude / 4
-        steps.append(_round_mantissa(max(magnitude * step_per_magnitude, finest), 4, upward=True))
+        steps.append(_round_step(max(magnitude * step_per_magnitude, finest), 4, upward=True))
     return tuple(steps)
 
 
@@ -163,14 +152,13 @@ class Rounding:
 
     delta_steps: tuple[float, ...]
     """0 for a tensor that no survivor changed."""
-    error_bound: float
+    error_bounds: ErrorBounds
     coarse_tensor_names: tuple[str, ...]
     """Tensors whose step misses the accuracy floor. The version must not be published."""
 
 
 def plan_rounding(
-    tensors: Sequence[Tensor],
-    largest_values: Sequence[float],
+    base: Model,
     encoding: Encoding,
     totals: Totals,
     previous: Scales,
@@ -191,10 +179,12 @@ def plan_rounding(
         NARROW_TOLERANCE if is_narrow else min(FULL_TOLERANCE * count_fall, NARROW_TOLERANCE),
         _MIN_NOISE_MARGIN * relative_step * get_expected_noise([0] * len(dropped_bits)),
     )
-    delta_steps, bounds, coarse_names = [], [0.0], []
-    for index, (tensor, magnitude) in enumerate(zip(tensors, totals.magnitudes, strict=True)):
+    delta_steps, bounds, storage_errors, coarse_names = [], [], [], []
+    for index, (tensor, magnitude) in enumerate(zip(base.tensors, totals.magnitudes, strict=True)):
         if magnitude == 0:
             delta_steps.append(0.0)
+            bounds.append(0.0)
+            storage_errors.append(0.0)
             continue
         unit = encoding.steps[index] / totals.sample_count
         reference = max(magnitude, previous.magnitudes[index] if previous.is_published else 0.0)
@@ -202,26 +192,28 @@ def plan_rounding(
             is_exact = encoding.steps[index] <= 1 and not any(dropped_bits)
             delta_step, excess_error = 1.0, 0.0 if is_exact else expected_noise * unit - 0.5
             bounds.append(0.0 if is_exact else worst_noise * unit)
+            storage_errors.append(0.0)
         else:
             noise = math.hypot(expected_noise, _DITHER_NOISE) * unit
-            delta_step = _round_mantissa(noise / 2, 1, upward=False)
+            delta_step = _round_step(noise / 2, 1, upward=False)
             if has_slow_downloads:
                 allowance = 2 * (0.97 * NARROW_TOLERANCE * magnitude - noise)
-                delta_step = max(delta_step, _round_mantissa(allowance, 4, upward=False))
-            excess_noise = noise - _get_ulp(tensor, largest_values[index]) * 0.49
+                delta_step = max(delta_step, _round_step(allowance, 4, upward=False))
+            smallest, largest = base.magnitude_ranges[index]
+            excess_noise = noise - _get_ulp(tensor, max(0.0, smallest - magnitude)) * 0.49
             if excess_noise + delta_step / 2 > tolerance * reference:
                 # Four more bits a value in this delta cost less than an abort.
-                delta_step = _round_mantissa(noise / 32, 1, upward=False)
+                delta_step = _round_step(noise / 32, 1, upward=False)
             excess_error = excess_noise + delta_step / 2
-            storage_error = _get_ulp(tensor, largest_values[index] + magnitude) * 0.51
-            worst_error = (worst_noise + _WORST_DITHER_NOISE) * unit
-            bounds.append(worst_error + delta_step / 2 + storage_error)
+            bounds.append((worst_noise + _WORST_DITHER_NOISE) * unit + delta_step / 2)
+            storage_errors.append(_get_ulp(tensor, largest + magnitude + bounds[-1]) * 0.51)
+            delta_step = fit_grid_step(tensor, delta_step)
         delta_steps.append(delta_step)
         # At the smallest step a retry could do no better.
         if excess_error > tolerance * reference and encoding.steps[index] > MIN_STEP:
             coarse_names.append(tensor.name)
-    error_bound = max(bounds) and _round_mantissa(max(bounds), 1, upward=True)
-    return Rounding(tuple(delta_steps), error_bound, tuple(coarse_names))
+    error_bounds = create_error_bounds(bounds, storage_errors)
+    return Rounding(tuple(delta_steps), error_bounds, tuple(coarse_names))
 
 
 def _get_ulp(tensor: Tensor, value: float) -> float:

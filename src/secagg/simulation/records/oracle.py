@@ -24,7 +24,8 @@ class TensorComparison(msgspec.Struct, frozen=True):
     """The result for one tensor over a subset of its values."""
 
     max_abs_error: float
-    unit_in_last_place: float
+    excess_error: float
+    """The largest error beyond one unit in the last place of its own value."""
     site_magnitudes: bytes
     """For each survivor, the largest absolute update value, as float64."""
 
@@ -32,13 +33,9 @@ class TensorComparison(msgspec.Struct, frozen=True):
         magnitudes = [np.frombuffer(item.site_magnitudes) for item in (self, other)]
         return TensorComparison(
             max(self.max_abs_error, other.max_abs_error),
-            max(self.unit_in_last_place, other.unit_in_last_place),
+            max(self.excess_error, other.excess_error),
             np.maximum(*magnitudes).tobytes(),
         )
-
-    @property
-    def excess_error(self) -> float:
-        return max(0.0, self.max_abs_error - self.unit_in_last_place)
 
     def get_mean_magnitude(self, weights: NDArray[np.float64]) -> float:
         return float(np.average(np.frombuffer(self.site_magnitudes), weights=weights))
@@ -74,9 +71,9 @@ def compare_with_average(
                 average, magnitudes = _compute_average(updates, segment)
                 expected = base.get_slice(name)[first_row:stop_row].ravel() + average
                 actual = published.get_slice(name)[first_row:stop_row].ravel()
-                error = np.nan_to_num(np.abs(actual - expected).max(), nan=_MAX_REPORTED_ERROR)
-                unit = np.spacing(actual.dtype.type(np.abs(expected).max()))
-                comparison = TensorComparison(float(error), float(unit), magnitudes)
+                errors = np.nan_to_num(np.abs(actual - expected), nan=_MAX_REPORTED_ERROR)
+                excess = (errors - np.spacing(np.abs(expected).astype(actual.dtype))).max(initial=0)
+                comparison = TensorComparison(float(errors.max()), float(excess), magnitudes)
             comparisons.append(comparison)
             vector_offset += row_count * row_size
     return comparisons

@@ -1,0 +1,90 @@
+"""The values to which a version rounds one floating-point tensor, and their integer indexes.
+
+With m mantissa bits, index k stands for `k * step`, rounded to the dtype, up to |k| = 2^m. Beyond
+that the dtype is at least half as coarse as the step, and each index is the next value of the
+dtype. Distinct indexes therefore have distinct values: an index discloses nothing but its value.
+
+A step has at most four significant bits, and one for float64, so `k * step` is exact in float64.
+Every other operation is correctly rounded on each IEEE 754 processor.
+"""
+
+import math
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from secagg.protocol.vector.model import Tensor
+
+
+def round_mantissa(value: float, mantissa_bits: int, *, upward: bool) -> float:
+    mantissa, exponent = math.frexp(value)
+    scaled = math.ldexp(mantissa, mantissa_bits)
+    return math.ldexp(math.ceil(scaled) if upward else math.floor(scaled), exponent - mantissa_bits)
+
+
+def fit_grid_step(tensor: Tensor, step: float) -> float:
+    """Return the largest valid step up to `step`, or the dtype's smallest positive value."""
+    limits = tensor.float_limits
+    step = max(step, float(limits.smallest_subnormal))
+    step = min(step, math.ldexp(float(limits.max), -int(limits.nmant)))
+    return round_mantissa(step, 1 if tensor.dtype.itemsize == 8 else 4, upward=False)
+
+
+def view_bits(values: NDArray[Any]) -> NDArray[np.signedinteger[Any]]:
+    """Return the same memory as signed integers of the same size."""
+    return values.view(f"<i{values.itemsize}")
+
+
+class Grid:
+    """`step` must be a result of `fit_grid_step`. Indexes are as wide as the dtype, and signed."""
+
+    def __init__(self, tensor: Tensor, step: float) -> None:
+        self._dtype, self._step = tensor.dtype, step
+        self._max_value = float(tensor.float_limits.max)
+        self._max_multiple = 1 << int(tensor.float_limits.nmant)
+        self._boundary = step * self._max_multiple
+        self._boundary_bits = view_bits(np.array([self._boundary]).astype(tensor.dtype))[0]
+
+    def add_changes(self, base: NDArray[Any], changes: NDArray[np.float64]) -> NDArray[Any]:
+        """Return the grid values nearest to `base + changes`, or `base` within half a step."""
+        is_changed = np.abs(changes) > self._step / 2
+        with np.errstate(over="ignore"):
+            values = changes + base
+        np.clip(values, -self._max_value, self._max_value, out=values)
+        inner_values = np.clip(values, -self._boundary, self._boundary)
+        corrections = inner_values / self._step
+        np.rint(corrections, out=corrections)
+        corrections *= self._step
+        corrections -= inner_values
+        values += corrections
+        if self._dtype.itemsize == 2:
+            values = values.astype(np.float32)
+        result: NDArray[Any] = values.astype(self._dtype, copy=False)
+        # Selection by arithmetic has no branch, and is several times faster than `np.where`.
+        bits, base_bits = view_bits(result), view_bits(base)
+        bits ^= base_bits
+        bits *= is_changed
+        bits ^= base_bits
+        return result
+
+    def compute_indexes(self, values: NDArray[Any]) -> NDArray[np.signedinteger[Any]]:
+        """Return the index of each value that is on the grid, and of a neighbor for the others."""
+        bits = view_bits(values)
+        magnitudes = bits & np.iinfo(bits.dtype).max
+        inner_bits = np.minimum(magnitudes, self._boundary_bits)
+        multiples = np.divide(inner_bits.view(self._dtype), self._step, dtype=np.float64)
+        magnitudes -= inner_bits
+        magnitudes += np.rint(multiples, out=multiples).astype(bits.dtype)
+        signs = bits >> 8 * bits.itemsize - 1
+        magnitudes ^= signs
+        magnitudes -= signs
+        return magnitudes
+
+    def compute_values(self, indexes: NDArray[np.signedinteger[Any]]) -> NDArray[Any]:
+        multiples = np.clip(indexes, -self._max_multiple, self._max_multiple)
+        values: NDArray[Any] = (multiples * self._step).astype(self._dtype, copy=False)
+        multiples -= indexes
+        bits = view_bits(values)
+        bits += np.abs(multiples, out=multiples)
+        return values
