@@ -23,6 +23,19 @@ def get_core_count() -> int:
     return len(os.sched_getaffinity(0))
 
 
+def get_monotonic_time() -> float:
+    """Return the time of the running event loop, which is virtual in a simulation.
+
+    uvloop rounds its `time()` to milliseconds, too coarse for a rate, and a thread has no loop.
+    Both get the system's monotonic clock, on which uvloop's is based.
+    """
+    try:
+        loop = asyncio.get_running_loop()
+    except RuntimeError:
+        return time.monotonic()
+    return loop.time() if isinstance(loop, asyncio.BaseEventLoop) else time.monotonic()
+
+
 class Notifier:
     """Wakes every task that waits for a condition on some shared state."""
 
@@ -128,8 +141,8 @@ async def retry_until_available(
         try:
             return await operation()
         except UnavailableError as error:
-            first_failure_time = first_failure_time or time.monotonic()
-            if (seconds := time.monotonic() - first_failure_time) > warning_seconds:
+            first_failure_time = first_failure_time or get_monotonic_time()
+            if (seconds := get_monotonic_time() - first_failure_time) > warning_seconds:
                 logger.warning("still retrying after %.0f s: %s", seconds, error)
                 warning_seconds = 4 * seconds
             delay_seconds = interval_seconds

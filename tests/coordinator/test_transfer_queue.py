@@ -16,7 +16,7 @@ def set_refusal_time(monkeypatch, seconds):
 def request_turn(monkeypatch, rates, attempt_age_seconds=0.0):
     """Ask for a turn after transfers have run for one second at `rates`, in bytes a second."""
     now = [0.0]
-    monkeypatch.setattr(transfer_queue, "time", type("Clock", (), {"monotonic": lambda: now[0]}))
+    monkeypatch.setattr(transfer_queue, "get_monotonic_time", lambda: now[0])
     set_refusal_time(monkeypatch, 0.05)
     queue = transfer_queue.TransferQueue(window_fraction=0.5)
     with contextlib.ExitStack() as stack:
@@ -52,7 +52,7 @@ def test_nothing_waits_late_in_the_upload_window(monkeypatch, fraction, expected
 
 
 def test_end_of_a_transfer_grants_a_turn_without_a_poll(monkeypatch):
-    monkeypatch.setattr(transfer_queue, "time", type("Clock", (), {"monotonic": lambda: 0.0}))
+    monkeypatch.setattr(transfer_queue, "get_monotonic_time", lambda: 0.0)
     monkeypatch.setattr(transfer_queue, "_POLL_SECONDS", 3600)
     set_refusal_time(monkeypatch, 120)
 
@@ -69,7 +69,7 @@ def test_end_of_a_transfer_grants_a_turn_without_a_poll(monkeypatch):
 
 
 def test_turns_that_have_not_started_count_less_than_transfers(monkeypatch):
-    monkeypatch.setattr(transfer_queue, "time", type("Clock", (), {"monotonic": lambda: 0.0}))
+    monkeypatch.setattr(transfer_queue, "get_monotonic_time", lambda: 0.0)
     set_refusal_time(monkeypatch, 0.05)
 
     async def request_turns():

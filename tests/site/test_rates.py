@@ -6,7 +6,7 @@ from secagg.site import rates
 @pytest.fixture
 def transfer(monkeypatch):
     now, meter = [1.0], rates.RateMeter()
-    monkeypatch.setattr(rates.time, "monotonic", lambda: now[0])
+    monkeypatch.setattr(rates, "get_monotonic_time", lambda: now[0])
 
     def run_transfer(byte_count, seconds):
         meter.start_transfer()
@@ -36,10 +36,10 @@ def test_long_transfer_follows_a_link_that_became_slower(transfer):
 def test_only_an_unfinished_download_raises_the_rate(monkeypatch, is_download, expected_rate):
     meter = rates.RateMeter(is_download=is_download)
     meter.rate = 90_000
-    monkeypatch.setattr(rates.time, "monotonic", lambda: 1.0)
+    monkeypatch.setattr(rates, "get_monotonic_time", lambda: 1.0)
     meter.start_transfer()
 
-    monkeypatch.setattr(rates.time, "monotonic", lambda: 2.0)
+    monkeypatch.setattr(rates, "get_monotonic_time", lambda: 2.0)
     meter.add_bytes(1_000_000)
 
     assert meter.rate == expected_rate

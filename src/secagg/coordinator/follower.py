@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NoReturn
@@ -11,6 +10,7 @@ import aiohttp
 
 from secagg.concurrency import (
     Notifier,
+    get_monotonic_time,
     repeat_forever,
     run_until_first_raises,
     run_until_first_returns,
@@ -66,7 +66,7 @@ class Follower:
         self._peers, self._blobs = peers, blobs
         self._hello = Hello(peers.config.address, is_worker)
         self._leader_link: _Link | None = None
-        self._started_at, self._leader_lost_at = time.monotonic(), float("-inf")
+        self._started_at, self._leader_lost_at = get_monotonic_time(), float("-inf")
         self._followed_epochs: dict[str, int] = {}
         """`LeaderUpdate.followed_epoch` of each other replica whose link is alive."""
 
@@ -95,11 +95,11 @@ class Follower:
         if not self.reaches_majority:
             return False
         grace_seconds = max(2.0, self.view.state.current_settings.silence_seconds / 2)
-        return self.has_leader or time.monotonic() < self._leader_lost_at + grace_seconds
+        return self.has_leader or get_monotonic_time() < self._leader_lost_at + grace_seconds
 
     async def wait_for_first_leader(self) -> None:
         """Delay a site during start-up: each refusal would cost another TLS handshake."""
-        if (timeout_seconds := self._started_at + _START_UP_SECONDS - time.monotonic()) > 0:
+        if (timeout_seconds := self._started_at + _START_UP_SECONDS - get_monotonic_time()) > 0:
             await self.changed.wait_until(lambda: self.epoch and self.view, timeout_seconds)
 
     def get_loaded_state(self) -> ClusterState:
@@ -219,7 +219,7 @@ class Follower:
     def _detach(self, link: _Link) -> None:
         if link is self._leader_link:
             self._leader_link = self._peers.leader_name = None
-            self._leader_lost_at = time.monotonic()
+            self._leader_lost_at = get_monotonic_time()
             # Until a new leader says otherwise, the lost one is the last peer worth asking.
             self._peers.connected_nodes = [
                 node for node in self._peers.connected_nodes if node.name != link.replica.name

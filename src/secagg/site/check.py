@@ -17,6 +17,7 @@ from datetime import UTC, datetime, timedelta
 from enum import StrEnum
 from pathlib import Path
 
+from secagg.concurrency import get_monotonic_time
 from secagg.configuration import ClientDirectory
 from secagg.errors import ConfigurationError, ProtocolError, SecaggError
 from secagg.identity.certificates import load_certificate, parse_subject
@@ -118,7 +119,7 @@ class SiteCheck:
         seen_version = read_guard_state(self.directory.data_directory).version
 
         async def check_node(endpoint: Endpoint) -> tuple[str, str | None]:
-            proxy, started_at = select_proxy(endpoint, self.proxy), time.monotonic()
+            proxy, started_at = select_proxy(endpoint, self.proxy), get_monotonic_time()
             route = f" through proxy {proxy.host}:{proxy.port}" if proxy else ""
             try:
                 body = await client.request(
@@ -127,7 +128,7 @@ class SiteCheck:
                 head = decode(decode(body, bytes), Manifest)
             except SecaggError as error:
                 return f"{error}{route}", _select_node_remedy(error, endpoint, bool(proxy))
-            heads.append((head, seconds := time.monotonic() - started_at, endpoint))
+            heads.append((head, seconds := get_monotonic_time() - started_at, endpoint))
             address = f"{endpoint.name} at {endpoint.host}:{endpoint.port}{route}"
             return f"{address} has version {head.version} ({1000 * seconds:.0f} ms)", None
 
@@ -188,7 +189,7 @@ class SiteCheck:
     async def _check_training(
         self, model: Model, version: int, estimate: DeadlineEstimate, trainer_directory: Path
     ) -> float:
-        settings, started_at = estimate.settings, time.monotonic()
+        settings, started_at = estimate.settings, get_monotonic_time()
         budget_seconds = estimate.safe_seconds - estimate.get_transfer_total(settings.modulus_bits)
         context = TrainContext(
             self.directory.config.name, version, time.time() + budget_seconds, trainer_directory
@@ -203,7 +204,7 @@ class SiteCheck:
         except Exception as error:
             remedy = "fix the trainer; docs/site-guide.md states its contract"
             raise _CheckFailedError("training", _describe_exception(error), remedy) from None
-        seconds = time.monotonic() - started_at
+        seconds = get_monotonic_time() - started_at
         changed_count = sum(magnitude > 0 for magnitude in update.magnitudes)
         self._report_result(
             "training",

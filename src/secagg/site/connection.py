@@ -5,13 +5,17 @@ import contextlib
 import logging
 import random
 import socket
-import time
 from collections.abc import Callable, Coroutine
 from typing import Any, NoReturn, TypeVar
 
 import aiohttp
 
-from secagg.concurrency import Notifier, run_until_first_returns, sleep_excluding_stalls
+from secagg.concurrency import (
+    Notifier,
+    get_monotonic_time,
+    run_until_first_returns,
+    sleep_excluding_stalls,
+)
 from secagg.errors import ProtocolError, UnavailableError
 from secagg.protocol.messages import (
     Endpoint,
@@ -114,7 +118,7 @@ class Connection:
 
     def move_to_next_node(self) -> None:
         """Choose the node that has gone longest without failing or being reported absent."""
-        self._suspected_at[self._endpoint.name] = time.monotonic()
+        self._suspected_at[self._endpoint.name] = get_monotonic_time()
         self._move_to(self._list_nodes_by_suspicion()[0])
 
     def _list_nodes_by_suspicion(self) -> list[Endpoint]:
@@ -156,8 +160,8 @@ class Connection:
                 failure_count = 0
                 continue
             # Failures far apart are link resets, which another node would not cure.
-            is_recent = time.monotonic() - failed_at < 2 * self.heartbeat_seconds
-            failure_count, failed_at = failure_count * is_recent + 1, time.monotonic()
+            is_recent = get_monotonic_time() - failed_at < 2 * self.heartbeat_seconds
+            failure_count, failed_at = failure_count * is_recent + 1, get_monotonic_time()
             if failure_count > _MAX_REQUEST_FAILURES:
                 failure_count = 0
                 self.move_to_next_node()
@@ -171,13 +175,13 @@ class Connection:
     async def run(self) -> NoReturn:
         failure_count, refusal_count = 0, 0
         while True:
-            move_count, started_at = self._move_count, time.monotonic()
+            move_count, started_at = self._move_count, get_monotonic_time()
             try:
                 websocket = await self._connect()
                 move_count = self._move_count
                 await self._use_node(self._endpoint, websocket)
                 # A connection that merely broke is tried again first, to keep the staged upload.
-                if time.monotonic() - started_at > self.heartbeat_seconds / 5:
+                if get_monotonic_time() - started_at > self.heartbeat_seconds / 5:
                     failure_count = refusal_count = 0
                     continue
                 cause = f"{self._endpoint.name} closed the connection"
@@ -187,7 +191,7 @@ class Connection:
                     raise
             except (UnavailableError, ProtocolError) as error:
                 cause = str(error)
-            if time.monotonic() - started_at > 10 * self.heartbeat_seconds:
+            if get_monotonic_time() - started_at > 10 * self.heartbeat_seconds:
                 failure_count = 0
             failure_count += 1
             if move_count == self._move_count:
@@ -247,7 +251,7 @@ class Connection:
             for _, unused_websocket in sessions:
                 await _close_websocket(unused_websocket, aiohttp.WSCloseCode.OK)
         if endpoint != self._endpoint:
-            self._suspected_at[first.name] = time.monotonic()
+            self._suspected_at[first.name] = get_monotonic_time()
             self._move_to(endpoint)
         return websocket
 
@@ -315,7 +319,7 @@ class Connection:
                 "that versions were lost, run `secagg accept-loss`"
             )
         previous, self.status = self.status, status
-        self._suspected_at.update(dict.fromkeys(self._absent_names, time.monotonic()))
+        self._suspected_at.update(dict.fromkeys(self._absent_names, get_monotonic_time()))
         is_between_rounds = previous is not None and status.head_version > previous.head_version
         if status.run is None or is_between_rounds:
             self._rebalance()

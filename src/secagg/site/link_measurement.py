@@ -1,9 +1,9 @@
 """The transfers of the self-test. They are short, because a running site shares the link."""
 
 import contextlib
-import time
 from collections.abc import Callable
 
+from secagg.concurrency import get_monotonic_time
 from secagg.configuration import ClientDirectory
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.messages import MAX_PROBE_BYTES, Endpoint
@@ -46,14 +46,14 @@ async def fetch_model(
     async with client.open_response(
         endpoint, "GET", f"/v1/versions/{head.version}/model"
     ) as response:
-        started_at = time.monotonic()
+        started_at = get_monotonic_time()
         async for chunk in response.content.iter_any():
             data += chunk
             report_progress(len(data), head.model.size)
-            is_measured = time.monotonic() - started_at > _MEASURING_SECONDS
+            is_measured = get_monotonic_time() - started_at > _MEASURING_SECONDS
             if len(data) > head.model.size or (held_data and is_measured):
                 break
-        rate = max(1, int(len(data) / (time.monotonic() - started_at)))
+        rate = max(1, int(len(data) / (get_monotonic_time() - started_at)))
     if held_data is None:
         verify_digest(data, head.model.digest, f"model of version {head.version}")
     return Model(held_data or data), rate if head.model.size >= MIN_PACED_BYTES else 0

@@ -1,7 +1,6 @@
 """Measured link rates, from which the leader paces the round."""
 
-import time
-
+from secagg.concurrency import get_monotonic_time
 from secagg.protocol.rounds.pacing import MIN_PACED_BYTES
 
 _MIN_PARTIAL_SECONDS = 1.0
@@ -20,11 +19,11 @@ class RateMeter:
         self._is_download, self._started_at, self._measured_byte_count = is_download, 0.0, 0
 
     def start_transfer(self) -> None:
-        self._started_at, self.byte_count = time.monotonic(), 0
+        self._started_at, self.byte_count = get_monotonic_time(), 0
 
     def add_bytes(self, byte_count: int) -> None:
         self.byte_count += byte_count
-        seconds = time.monotonic() - self._started_at
+        seconds = get_monotonic_time() - self._started_at
         if seconds >= _MIN_PARTIAL_SECONDS and self.byte_count >= MIN_PACED_BYTES:
             rate = max(1, int(self.byte_count / seconds))
             is_reliable = self._is_download if rate > self.rate else seconds >= MIN_SLOWDOWN_SECONDS
@@ -32,7 +31,7 @@ class RateMeter:
                 self.rate = rate
 
     def finish_transfer(self) -> None:
-        rate = max(1, int(self.byte_count / (time.monotonic() - self._started_at)))
+        rate = max(1, int(self.byte_count / (get_monotonic_time() - self._started_at)))
         # Latency dominates a short transfer, such as a resumed tail: it is only a lower bound.
         min_byte_count = max(MIN_PACED_BYTES, self._measured_byte_count / 4)
         if self.byte_count >= min_byte_count or 0 < self.rate < rate:

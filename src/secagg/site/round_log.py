@@ -4,6 +4,7 @@ import contextlib
 import logging
 import time
 
+from secagg.concurrency import get_monotonic_time
 from secagg.errors import ProtocolError
 from secagg.protocol.descriptor import Descriptor, RunKind
 from secagg.protocol.messages import KeysRequest, NodeMessage, Status, UploadState
@@ -31,13 +32,13 @@ class RoundLog(SiteObserver):
         self._has_trained = False
 
     async def produce_update(self, model: Model, context: TrainContext) -> Update:
-        started_at, self._has_trained = time.monotonic(), False
+        started_at, self._has_trained = get_monotonic_time(), False
         update = await self._produce_update(model, context)
         self._has_trained = True
         logger.info(
             "trained on version %d in %.1f s, %.0f s before the trainer's deadline",
             context.version,
-            time.monotonic() - started_at,
+            get_monotonic_time() - started_at,
             context.deadline - time.time(),
         )
         return update

@@ -3,10 +3,9 @@
 import asyncio
 import contextlib
 import math
-import time
 from typing import NoReturn
 
-from secagg.concurrency import wait_for_event
+from secagg.concurrency import get_monotonic_time, wait_for_event
 from secagg.errors import ProtocolError
 from secagg.protocol.messages import MAX_PROBE_BYTES, Endpoint
 from secagg.protocol.rounds.pacing import MIN_PACED_BYTES
@@ -32,9 +31,9 @@ _PROBE_INTERVAL_FRACTION = 0.005
 
 async def time_probe(client: HttpClient, endpoint: Endpoint, size: int) -> float:
     """Return the seconds that a request with a body of `size` bytes takes."""
-    started_at = time.monotonic()
+    started_at = get_monotonic_time()
     await client.request(endpoint, "POST", "/v1/probe", body=bytes(size), timeout_seconds=120)
-    return time.monotonic() - started_at
+    return get_monotonic_time() - started_at
 
 
 def subtract_latency(seconds: float, latency_seconds: float) -> float:

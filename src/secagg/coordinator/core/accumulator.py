@@ -7,13 +7,17 @@ committed checkpoint holds it, so that it can be subtracted if another node comm
 import asyncio
 import logging
 import secrets
-import time
 from collections.abc import Iterable, Sequence
 from typing import NoReturn
 
 from aiohttp import web
 
-from secagg.concurrency import retry_until_available, run_until_first_returns, wait_for_event
+from secagg.concurrency import (
+    get_monotonic_time,
+    retry_until_available,
+    run_until_first_returns,
+    wait_for_event,
+)
 from secagg.coordinator.link_messages import CheckpointResult
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.staging import get_max_uncommitted_count
@@ -145,7 +149,7 @@ class _RunningSum:
                 positions.append(position)
         if positions:
             if not self._uncommitted:
-                self._uncommitted_since = time.monotonic()
+                self._uncommitted_since = get_monotonic_time()
             self._uncommitted |= self._add_uploads(positions)
             self._members.update(positions)
         return len(positions) == _MAX_BATCH_COUNT and not self._is_at_uncommitted_limit()
@@ -176,7 +180,7 @@ class _RunningSum:
             max(size / _CHECKPOINT_BYTES_PER_SECOND, _MIN_CHECKPOINT_SECONDS),
             self.run.attempt.settings.silence_seconds,
         )
-        return self._uncommitted_since + interval_seconds - time.monotonic()
+        return self._uncommitted_since + interval_seconds - get_monotonic_time()
 
     async def commit_checkpoint(self) -> None:
         checkpoint = await retry_until_available(self._replicate_checkpoint, 0.1)

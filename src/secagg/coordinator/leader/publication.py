@@ -3,10 +3,9 @@
 import asyncio
 import itertools
 import logging
-import time
 from collections.abc import Callable
 
-from secagg.concurrency import retry_until_available
+from secagg.concurrency import get_monotonic_time, retry_until_available
 from secagg.coordinator.blob_stream import BlobStream
 from secagg.coordinator.leader.fault_gate import pass_gate
 from secagg.coordinator.services import NodeServices
@@ -95,7 +94,7 @@ class Publication:
 
     async def _enter_step(self, run: RunView, step: str) -> None:
         await pass_gate(run, step)
-        self._started_at_by_step[step] = time.monotonic()
+        self._started_at_by_step[step] = get_monotonic_time()
 
     async def _unmask(self, job: UnmaskJob) -> Outcome:
         run = job.run

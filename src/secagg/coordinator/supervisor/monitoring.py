@@ -8,13 +8,13 @@ import asyncio
 import contextlib
 import logging
 import shutil
-import time
 from typing import NoReturn
 
 from aiohttp import web
 from prometheus_client import generate_latest
 
 from secagg.cluster.status import SupervisorState, read_supervisor_status
+from secagg.concurrency import get_monotonic_time
 from secagg.configuration import MonitoringAddress, NodeDirectory
 from secagg.coordinator.gauges import MetricList, create_gauge, create_labelled_gauge
 from secagg.coordinator.peers import Peers
@@ -43,12 +43,12 @@ class _CachedProbe:
     async def fetch_body(self) -> bytes | None:
         """Return None if the process refuses or does not answer."""
         async with self._lock:
-            if time.monotonic() >= self._expires_at:
+            if get_monotonic_time() >= self._expires_at:
                 self._body = None
                 with contextlib.suppress(SecaggError, TimeoutError):
                     async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
                         self._body = await self._client.request(self._endpoint, "GET", self._path)
-                self._expires_at = time.monotonic() + CACHE_SECONDS
+                self._expires_at = get_monotonic_time() + CACHE_SECONDS
             return self._body
 
 

@@ -5,7 +5,6 @@ Limits apply to each client in each worker process.
 
 import asyncio
 import logging
-import time
 from dataclasses import dataclass, field
 from typing import Any, cast
 
@@ -13,6 +12,7 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler, Middleware
 
+from secagg.concurrency import get_monotonic_time
 from secagg.coordinator.follower import Follower
 from secagg.coordinator.http import HANDLER_OPTIONS
 from secagg.errors import ProtocolError, UnavailableError
@@ -36,11 +36,11 @@ class ClientQuota:
 
     transports: list[asyncio.Transport] = field(default_factory=list)
     tokens: float = MAX_REQUEST_BURST
-    refilled_at: float = field(default_factory=time.monotonic)
+    refilled_at: float = field(default_factory=get_monotonic_time)
     query_allowed_at: float = float("-inf")
 
     def consume_token(self) -> None:
-        now = time.monotonic()
+        now = get_monotonic_time()
         refill = (now - self.refilled_at) * MAX_REQUESTS_PER_SECOND
         self.tokens, self.refilled_at = min(self.tokens + refill, MAX_REQUEST_BURST), now
         if self.tokens < 1:
@@ -51,11 +51,11 @@ class ClientQuota:
 
     async def wait_for_query_budget(self) -> None:
         """Delay instead of refusing, because a site that reads a long chain must get all of it."""
-        while (delay_seconds := self.query_allowed_at - time.monotonic()) > 0:
+        while (delay_seconds := self.query_allowed_at - get_monotonic_time()) > 0:
             await asyncio.sleep(delay_seconds)
 
     def charge_query(self, byte_count: int) -> None:
-        earliest = time.monotonic() - MAX_QUERY_BURST_BYTES / MAX_QUERY_BYTES_PER_SECOND
+        earliest = get_monotonic_time() - MAX_QUERY_BURST_BYTES / MAX_QUERY_BYTES_PER_SECOND
         self.query_allowed_at = max(self.query_allowed_at, earliest)
         self.query_allowed_at += byte_count / MAX_QUERY_BYTES_PER_SECOND
 

@@ -6,12 +6,11 @@ import functools
 import logging
 import math
 import os
-import time
 from collections.abc import Iterator
 
 from aiohttp import web
 
-from secagg.concurrency import run_until_first_returns, wait_for_event
+from secagg.concurrency import get_monotonic_time, run_until_first_returns, wait_for_event
 from secagg.configuration import NodeAddress
 from secagg.coordinator.http import create_response, get_content_length, parse_digest, parse_integer
 from secagg.coordinator.request_body import iterate_body
@@ -90,12 +89,12 @@ class Mirroring:
     async def _mirror(self, run: RunView, position: int, has_ended: asyncio.Event) -> None:
         upload = self._services.staging.get_upload(run, position)
         size, settings = run.upload_format.get_upload_size(position), run.attempt.settings
-        started_at, initial_size = time.monotonic(), upload.get_size() or 0
+        started_at, initial_size = get_monotonic_time(), upload.get_size() or 0
         is_slow, is_last_pass, mirrored_size = False, False, 0
         while not is_last_pass:
             await wait_for_event(has_ended, settings.heartbeat_seconds)
             is_last_pass, staged_size = has_ended.is_set(), upload.get_size() or 0
-            elapsed_seconds = time.monotonic() - started_at
+            elapsed_seconds = get_monotonic_time() - started_at
             repeat_seconds = elapsed_seconds * size / ((staged_size - initial_size) or math.inf)
             seconds_left = run.attempt.upload_deadline - self._follower.clock.get_time()
             is_slow |= elapsed_seconds >= settings.heartbeat_seconds and (
@@ -147,10 +146,10 @@ class Mirroring:
 
         async def wait_for_size_or_timeout() -> None:
             upload_seconds = self._follower.clock.get_time() - run.run.phase_started_at
-            stop_at = time.monotonic() + _RECOVERY_WAIT_FRACTION * upload_seconds
+            stop_at = get_monotonic_time() + _RECOVERY_WAIT_FRACTION * upload_seconds
             while True:
                 await asyncio.sleep(run.attempt.settings.heartbeat_seconds)
-                if has_prefix or any(sizes.values()) or time.monotonic() > stop_at:
+                if has_prefix or any(sizes.values()) or get_monotonic_time() > stop_at:
                     return
 
         async def query_all_nodes() -> None:

@@ -7,11 +7,10 @@ rate up to a cap, so slow and stalled ones leave room for many others.
 
 import asyncio
 import contextlib
-import time
 from collections import deque
 from collections.abc import Callable, Iterator
 
-from secagg.concurrency import Notifier
+from secagg.concurrency import Notifier, get_monotonic_time
 from secagg.protocol.settings import Settings
 from secagg.transport.errors import ErrorCode, RequestError
 
@@ -36,7 +35,7 @@ def is_slow_transfer(size: int, rate: int, settings: Settings) -> bool:
 
 class Transfer:
     def __init__(self) -> None:
-        self._sampled_at, self._byte_count, self._load = time.monotonic(), 0, 1.0
+        self._sampled_at, self._byte_count, self._load = get_monotonic_time(), 0, 1.0
 
     def add_bytes(self, byte_count: int) -> None:
         self._byte_count += byte_count
@@ -75,12 +74,12 @@ class TransferQueue:
             async with asyncio.timeout(min(wait_seconds, seconds_left)), self._head_of_queue:
                 while self._measure_load() >= _MAX_FAST_TRANSFERS or has_backlog():
                     await self._transfer_ended.wait(_POLL_SECONDS)
-                self._granted_at.append(time.monotonic())
+                self._granted_at.append(get_monotonic_time())
         except TimeoutError:
             raise RequestError(ErrorCode.BUSY, "other transfers are ahead; try again") from None
 
     def _measure_load(self) -> float:
-        now = time.monotonic()
+        now = get_monotonic_time()
         while self._granted_at and self._granted_at[0] < now - _SAMPLE_SECONDS:
             self._granted_at.popleft()
         running_load = sum(item.measure_load(now) for item in self._transfers)
