@@ -22,7 +22,8 @@ def apply_command(view: StateView, command: OperatorCommand) -> Proposal:
             }
             return Proposal(replace(view.state, settings=replace(view.state.settings, **changes)))
         case AllowRetry():
-            return Proposal(replace(view.state, revealed_sets=(), abort_count=1))
+            abort_count = min(view.state.abort_count, 1)  # Ends a backoff, but not the cadence.
+            return Proposal(replace(view.state, revealed_sets=(), abort_count=abort_count))
         case ChangeMembership():
             return _change_membership(view, command)
 

@@ -98,7 +98,8 @@ class RunView:
     def addable_slots(self) -> Flags:
         """The open parts that may enter a running sum now."""
         deferred = self._unpack_optional(self.run.deferred)
-        return self.open_slots & np.concatenate([~deferred, self.committed])
+        is_ready: Flags = np.concatenate([~deferred, self.committed])
+        return self.open_slots & is_ready
 
     @cached_property
     def upload_format(self) -> UploadFormat:
