@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import threading
 from types import SimpleNamespace
 
 import numpy as np
@@ -17,6 +18,7 @@ from secagg.protocol.messages import Endpoint
 from secagg.protocol.wire import create_blob_ref
 from secagg.storage.blobs import BlobStore
 from secagg.transport.client import HttpClient
+from tests.support.corruption import CORRUPTIONS
 from tests.support.federations import create_small_federation
 from tests.support.polling import wait_until
 from tests.support.tls_servers import serve_tls
@@ -156,6 +158,56 @@ def test_one_copy_is_not_a_majority(tmp_path):
             await wait_until(lambda: len(requests) >= 3 or task.done())
             assert not task.done()
             task.cancel()
+
+    asyncio.run(check())
+
+
+def test_hedged_local_write_stores_the_bytes_from_before_the_call_returned(tmp_path):
+    async def check():
+        async with start_replicas(tmp_path) as (replicator, stores):
+            data, is_disk_healed = bytearray(HEADER + BODY), threading.Event()
+            write_blob, written_blobs = stores[0].write_known_blob, []
+
+            def write_after_stall(blob, content):
+                is_disk_healed.wait()
+                write_blob(blob, content)
+                written_blobs.append(blob)
+
+            stores[0].write_known_blob = write_after_stall
+            try:
+                await replicator.store_on_majority(EXPECTED_BLOB, data, copy_to_all=False)
+                data[0] ^= 1
+            finally:
+                is_disk_healed.set()
+            await wait_until(lambda: written_blobs)
+            assert all(map(is_stored, stores))
+
+    asyncio.run(check())
+
+
+def test_load_for_a_view_does_not_wait_for_a_stalled_disk(tmp_path):
+    async def check():
+        async with start_replicas(tmp_path) as (replicator, stores):
+            blob = stores[1].write_blob(ATTEMPT, HEADER)
+            async with stores[0].lock_blob(blob):  # Another process waits for its fsync.
+                assert await replicator.load_despite_disk_errors(blob) == HEADER
+            await wait_until(lambda: stores[0].has_blob(blob))
+
+    asyncio.run(check())
+
+
+@pytest.mark.parametrize("corrupt_file", CORRUPTIONS)
+def test_fetch_skips_a_peer_whose_file_changed_after_it_was_served(tmp_path, corrupt_file):
+    async def check():
+        async with start_replicas(tmp_path) as (replicator, stores):
+            stores[1].write_known_blob(EXPECTED_BLOB, HEADER + BODY)
+            await replicator.load_blob(EXPECTED_BLOB)
+            stores[2].write_known_blob(EXPECTED_BLOB, HEADER + BODY)
+            for store in stores[:2]:
+                corrupt_file(store.get_path(ATTEMPT, EXPECTED_BLOB.digest), len(HEADER))
+
+            assert await replicator.load_blob(EXPECTED_BLOB) == HEADER + BODY
+            assert [store.has_blob(EXPECTED_BLOB) for store in stores] == [True, False, True]
 
     asyncio.run(check())
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import Any, NoReturn, cast
 
 import aiohttp
@@ -13,7 +13,8 @@ from secagg.coordinator.request_body import close_after_bypass
 from secagg.errors import ConfigurationError, SecaggError, UnavailableError
 from secagg.identity.server_tls import ServerCredentials
 from secagg.protocol.wire import DIGEST_BYTES, BytesLike, encode
-from secagg.transport.client import CHUNK_BYTES, iterate_chunks, read_limited
+from secagg.storage.blobs import PIECE_BYTES
+from secagg.transport.client import CHUNK_BYTES, read_limited
 from secagg.transport.errors import HTTP_STATUS_BY_CODE, ErrorCode, RequestError
 from secagg.transport.tls_server import accept_forever, create_listener
 
@@ -28,8 +29,6 @@ HANDLER_OPTIONS: dict[str, Any] = {
 }
 MAX_COMMAND_BYTES = 32 * 2**20
 _BODY_TIMEOUT_SECONDS = 60.0
-_RESPONSE_CHUNK_BYTES = 2**20
-"""The server's transport does not copy a chunk, so a large one only saves calls."""
 
 
 @web.middleware
@@ -116,29 +115,54 @@ def create_response(document: object) -> web.Response:
     return web.Response(body=encode(document))
 
 
-async def send_bytes(
-    request: web.Request, data: BytesLike, on_sent: Callable[[int], None] = lambda size: None
+async def send_bytes(request: web.Request, data: BytesLike) -> web.StreamResponse:
+    async def read_piece(offset: int) -> memoryview:
+        await asyncio.sleep(0)  # A write to a fast peer never suspends; let heartbeats run.
+        return memoryview(data)[offset : offset + PIECE_BYTES]
+
+    return await _send_range(request, len(data), read_piece, lambda size: None)
+
+
+async def send_file(
+    request: web.Request,
+    size: int,
+    read_piece: Callable[[int], memoryview],
+    on_sent: Callable[[int], None] = lambda size: None,
 ) -> web.StreamResponse:
-    """Stream `data`, or the part that a Range header selects."""
+    """`read_piece` runs in a thread, and returns at least one byte from the given offset."""
+    return await _send_range(
+        request, size, lambda offset: asyncio.to_thread(read_piece, offset), on_sent
+    )
+
+
+async def _send_range(
+    request: web.Request,
+    size: int,
+    read_piece: Callable[[int], Awaitable[memoryview]],
+    on_sent: Callable[[int], None],
+) -> web.StreamResponse:
+    """Stream all `size` bytes, or the part that a Range header selects."""
     try:
-        start, stop, _ = request.http_range.indices(len(data))
+        start, stop, _ = request.http_range.indices(size)
     except ValueError as error:
         raise RequestError(ErrorCode.BAD_REQUEST, f"invalid Range header: {error}") from None
     response = web.StreamResponse()
     if "Range" in request.headers:
         if start >= stop:
             return web.json_response(
-                {"code": ErrorCode.BAD_REQUEST, "message": f"Range exceeds size={len(data)}"},
+                {"code": ErrorCode.BAD_REQUEST, "message": f"Range exceeds size={size}"},
                 status=416,
-                headers={"Content-Range": f"bytes */{len(data)}"},
+                headers={"Content-Range": f"bytes */{size}"},
             )
         response.set_status(206)
-        response.headers["Content-Range"] = f"bytes {start}-{stop - 1}/{len(data)}"
+        response.headers["Content-Range"] = f"bytes {start}-{stop - 1}/{size}"
     response.content_length = stop - start
     if request.method == "HEAD":  # `web.get` routes it here, and `write` would send a body.
         return response
-    await response.prepare(request)
-    async for chunk in iterate_chunks(memoryview(data)[start:stop], _RESPONSE_CHUNK_BYTES):
-        await response.write(chunk)
-        on_sent(len(chunk))
+    while start < stop:
+        piece = (await read_piece(start))[: stop - start]
+        await response.prepare(request)
+        await response.write(piece)
+        on_sent(len(piece))
+        start += len(piece)
     return response

@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 import functools
 import logging
-from collections.abc import AsyncIterator, Coroutine, Iterator, Sequence
-from typing import Any
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
+from typing import Any, TypeVar, cast
+from weakref import WeakValueDictionary
 
 import aiohttp
+import numpy as np
 
 from secagg.concurrency import retry_until_available, run_in_thread_to_completion
 from secagg.configuration import NodeAddress
@@ -17,7 +19,7 @@ from secagg.errors import ProtocolError, SecaggError, UnavailableError
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.view import StateView, list_required_blobs
 from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, decode, encode
-from secagg.storage.blobs import BlobStore
+from secagg.storage.blobs import BlobReader, BlobStore
 from secagg.transport.client import Body
 
 logger = logging.getLogger(__name__)
@@ -29,6 +31,8 @@ _MAX_PARALLEL_BYTES = 2**20
 _WRITE_BATCH_BYTES = 2 * 2**20
 _TRANSFER_ERRORS = (SecaggError, OSError, aiohttp.ClientError)
 
+ContentT = TypeVar("ContentT")
+
 
 def get_blob_path(attempt: int, digest: bytes) -> str:
     return f"/v1/blobs/{attempt}/{digest.hex()}"
@@ -37,32 +41,53 @@ def get_blob_path(attempt: int, digest: bytes) -> str:
 class BlobReplicator:
     def __init__(self, local: BlobStore, peers: Peers) -> None:
         self.local, self._peers = local, peers
-        self._loads: dict[BlobRef, asyncio.Task[memoryview]] = {}
+        self._loads: dict[tuple[object, BlobRef], asyncio.Task[object]] = {}
+        # The leader's view and the follower's view in one process share their copies.
+        self._view_blobs: WeakValueDictionary[bytes, memoryview] = WeakValueDictionary()
         self._background_tasks: set[asyncio.Task[None]] = set()
 
     async def load_view(self, state: ClusterState, previous: StateView | None) -> StateView:
-        known = previous.blobs if previous else {}
         required = list_required_blobs(state)
-        blobs = {blob.digest: known[blob.digest] for blob in required if blob.digest in known}
+        blobs = {
+            blob.digest: data
+            for blob in required
+            if (data := self._view_blobs.get(blob.digest)) is not None
+        }
         missing = [blob for blob in required if blob.digest not in blobs]
         contents = await asyncio.gather(*map(self.load_despite_disk_errors, missing))
         for blob, data in zip(missing, contents, strict=True):
-            blobs[blob.digest] = data
+            blobs[blob.digest] = self._view_blobs[blob.digest] = data
         return StateView(state, blobs, self._peers.config.authority_key, previous)
 
     async def load_blob(self, blob: BlobRef) -> memoryview:
-        """Return verified bytes, after repairing the local copy if it is missing or corrupt."""
-        if (task := self._loads.get(blob)) is None:
-            task = self._loads[blob] = asyncio.create_task(self._read_or_fetch_blob(blob))
-            task.add_done_callback(lambda _: self._loads.pop(blob))
+        """Return a verified copy, after repairing the local file if it is missing or corrupt."""
+        return await self._read_once(self.local.read_blob, blob)
+
+    async def open_blob(self, blob: BlobRef) -> BlobReader:
+        """Like `load_blob`, for a caller that needs one piece at a time."""
+        return await self._read_once(self.local.open_blob, blob)
+
+    async def verify_blob(self, blob: BlobRef) -> None:
+        """Read the whole local file, and repair it if it is missing or corrupt."""
+        await self._read_once(self.local.verify_blob, blob)
+
+    async def _read_once(
+        self, read: Callable[[int, bytes], ContentT | None], blob: BlobRef
+    ) -> ContentT:
+        """Concurrent callers share one result."""
+        key = (read, blob)
+        if (task := self._loads.get(key)) is None:
+            task = self._loads[key] = asyncio.create_task(self._read_or_fetch_blob(read, blob))
+            task.add_done_callback(lambda _: self._loads.pop(key))
             task.add_done_callback(_consume_exception)
-        return await asyncio.shield(task)
+        return cast(ContentT, await asyncio.shield(task))
 
     async def load_despite_disk_errors(self, blob: BlobRef) -> memoryview:
-        """Like `load_blob`, but keep the bytes only in memory if the local disk refuses them."""
-        with contextlib.suppress(UnavailableError, OSError):
-            return await self.load_blob(blob)
-        bodies = []
+        """Like `load_blob`, but keep the bytes only in memory if the local disk fails or stalls."""
+        bodies: list[BytesLike] = []
+
+        async def load() -> None:
+            bodies.append(await self.load_blob(blob))
 
         async def fetch(node: NodeAddress) -> None:
             body = await self._peers.client.request(
@@ -75,7 +100,9 @@ class BlobReplicator:
                 raise ProtocolError(f"received bytes do not match blob {blob.digest.hex()}")
             bodies.append(body)
 
-        await self._run_hedged(blob, map(fetch, self._list_other_replicas()), 1)
+        sources = [load, *(functools.partial(fetch, node) for node in self._list_other_replicas())]
+        # `load` may include a hedged fetch, whereas each process of the node would repeat `fetch`.
+        await self._run_hedged(blob, (source() for source in sources), 1, transfer_count=4)
         return memoryview(bodies[0])
 
     async def fetch_batch(self, blobs: list[BlobRef]) -> list[BlobRef]:
@@ -96,15 +123,17 @@ class BlobReplicator:
         name = self._peers.config.name
         return [node for node in self._peers.list_replicas() if node.name != name]
 
-    async def _read_or_fetch_blob(self, blob: BlobRef) -> memoryview:
-        data = await asyncio.to_thread(self.local.read_blob, blob.attempt, blob.digest)
+    async def _read_or_fetch_blob(
+        self, read: Callable[[int, bytes], ContentT | None], blob: BlobRef
+    ) -> ContentT:
+        data = await asyncio.to_thread(read, blob.attempt, blob.digest)
         if data is None:
             # One process fetches while the others, which need the same blob, wait for the file.
             async with self.local.lock_blob(blob):
-                if not self.local.has_blob(blob):
+                if not await asyncio.to_thread(self.local.has_blob, blob):
                     sources = self._list_other_replicas()
                     await self._run_hedged(blob, (self._fetch(node, blob) for node in sources), 1)
-            data = await asyncio.to_thread(self.local.read_blob, blob.attempt, blob.digest)
+            data = await asyncio.to_thread(read, blob.attempt, blob.digest)
         if data is None:
             raise UnavailableError(f"blob {blob.digest.hex()} was deleted")
         return data
@@ -131,7 +160,8 @@ class BlobReplicator:
         batches: AsyncIterator[Sequence[BytesLike]],
     ) -> BlobRef:
         """A thread hashes and writes each batch while the next one arrives."""
-        with self.local.create_writer(attempt, expected_digest) as writer:
+        writer = await asyncio.to_thread(self.local.create_writer, attempt, expected_digest)
+        try:
             batch = await anext(batches, None)
             while batch is not None:
                 write = functools.partial(writer.write_chunks, batch)
@@ -141,12 +171,17 @@ class BlobReplicator:
                 finally:
                     await writing
             return await run_in_thread_to_completion(writer.commit)
+        finally:
+            await run_in_thread_to_completion(writer.close)
 
     async def store_on_majority(self, blob: BlobRef, data: BytesLike, *, copy_to_all: bool) -> None:
         """Return once a majority of replicas has fsynced `data`.
 
-        With `copy_to_all`, the remaining copies continue afterwards, so `data` must never change.
+        Writes may outlive this call, so writable `data` is copied, and read-only `data` must never
+        change. With `copy_to_all`, the remaining replicas get their copies afterwards.
         """
+        if not memoryview(data).readonly:
+            data = (await asyncio.to_thread(np.frombuffer(data, np.uint8).copy)).data
         copies = (self._store(replica, blob, data) for replica in self._peers.list_replicas())
         await self._run_hedged(blob, copies, self._peers.majority_size, run_all=copy_to_all)
 
@@ -225,11 +260,12 @@ class BlobReplicator:
         required_count: int,
         *,
         run_all: bool = False,
+        transfer_count: int = 1,
     ) -> None:
-        """Start the next operation whenever one fails or the running ones are slow."""
+        """Start the next operation whenever one fails, or `transfer_count` transfers would end."""
         running: set[asyncio.Task[None]] = set()
         errors: list[str] = []
-        hedge_seconds = _HEDGE_SECONDS + blob.size / _HEDGE_BYTES_PER_SECOND
+        hedge_seconds = _HEDGE_SECONDS + transfer_count * blob.size / _HEDGE_BYTES_PER_SECOND
 
         # Large copies share this process's core, so those that a commit waits for go first.
         is_parallel = run_all and blob.size <= _MAX_PARALLEL_BYTES

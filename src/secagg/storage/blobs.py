@@ -1,7 +1,7 @@
 """Immutable files named by their digest: `ATTEMPT/DIGEST` under one directory.
 
-Invariant: a file gets its name only after its bytes are fsynced, and is read only after its digest
-was verified. Every process of a node opens the same directory.
+Invariant: a file gets its name only after its bytes are fsynced, and a reader gets only private
+copies that were verified after the read. Every process of a node opens the same directory.
 """
 
 import asyncio
@@ -12,44 +12,61 @@ import mmap
 import os
 import shutil
 import tempfile
-import time
 from collections.abc import AsyncIterator, Collection, Iterable, Mapping
+from dataclasses import dataclass
 from pathlib import Path
 from types import TracebackType
 from typing import Self
-from weakref import WeakValueDictionary
 
+import numpy as np
 from blake3 import blake3
+from xxhash import xxh3_64_intdigest
 
-from secagg.errors import ProtocolError
+from secagg.concurrency import run_in_thread_to_completion
+from secagg.errors import ProtocolError, UnavailableError
 from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, create_blob_ref
 from secagg.storage.files import TEMPORARY_SUFFIX, start_writeback, sync_directory, write_durably
 
 logger = logging.getLogger(__name__)
 
-VERIFICATION_VALID_SECONDS = 60.0
-MAX_VERIFICATION_COUNT = 1024
-_HASH_WINDOW_BYTES = 16 * 2**20
-_FileKey = tuple[bytes, int, int, int]
+PIECE_BYTES = 2**20
+_MAX_READER_COUNT = 1024
 
 
 def map_file(path: Path) -> memoryview:
-    """Return the file's bytes, read-only. The mapping ends with the last reference to it."""
+    """Return the file's bytes, read-only. They change with the file, and so cannot be verified."""
     with path.open("rb") as file:
         if os.fstat(file.fileno()).st_size == 0:
             return memoryview(b"")
         return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
 
 
-def _compute_mapped_digest(data: memoryview) -> bytes:
-    """Hash a result of `map_file` without leaving its pages in this process's resident set."""
-    if len(data) <= _HASH_WINDOW_BYTES or not isinstance(data.obj, mmap.mmap):
-        return compute_digest(data)
-    hasher = blake3(max_threads=4)
-    for start in range(0, len(data), _HASH_WINDOW_BYTES):
-        hasher.update(data[start : start + _HASH_WINDOW_BYTES])
-        data.obj.madvise(mmap.MADV_DONTNEED, start, _HASH_WINDOW_BYTES)
-    return hasher.digest()
+def _quarantine_file(path: Path, inode: int) -> None:
+    """The corrupt copy may be the last one, so it is kept for manual recovery."""
+    logger.error("blob %s is corrupt; it will be fetched from a peer", path)
+    # Another process may have renamed it and stored a correct copy meanwhile.
+    with contextlib.suppress(FileNotFoundError):
+        if path.stat().st_ino == inode:
+            path.replace(path.with_suffix(".corrupt"))
+
+
+@dataclass(frozen=True)
+class BlobReader:
+    """Reads a blob in constant memory. `checksums` were computed together with its digest."""
+
+    path: Path
+    size: int
+    checksums: list[int]
+
+    def read_piece(self, offset: int) -> memoryview:
+        """Return the verified bytes from `offset` to the next multiple of `PIECE_BYTES`."""
+        index, skipped_size = divmod(offset, PIECE_BYTES)
+        with contextlib.suppress(FileNotFoundError), self.path.open("rb", buffering=0) as file:
+            piece = os.pread(file.fileno(), PIECE_BYTES, index * PIECE_BYTES)
+            if xxh3_64_intdigest(piece) == self.checksums[index]:
+                return memoryview(piece)[skipped_size:]
+            _quarantine_file(self.path, os.fstat(file.fileno()).st_ino)
+        raise UnavailableError(f"blob {self.path.name} is missing or corrupt at offset={offset}")
 
 
 class BlobWriter:
@@ -64,7 +81,7 @@ class BlobWriter:
         self._directory.mkdir(parents=True, exist_ok=True)
         descriptor, name = tempfile.mkstemp(TEMPORARY_SUFFIX, ".", self._directory)
         self._temporary_path = Path(name)
-        self._file = open(descriptor, "wb")  # noqa: SIM115 - closed by __exit__
+        self._file = open(descriptor, "wb")  # noqa: SIM115 - see `close`
         fcntl.flock(descriptor, fcntl.LOCK_EX)  # Protects the file from `prune_attempt`.
         self._hasher = blake3()
 
@@ -72,6 +89,9 @@ class BlobWriter:
         return self
 
     def __exit__(self, kind: object, error: object, traceback: TracebackType | None) -> None:
+        self.close()
+
+    def close(self) -> None:
         self._temporary_path.unlink(missing_ok=True)
         self._file.close()
 
@@ -102,9 +122,7 @@ class BlobWriter:
 class BlobStore:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
-        self._verified_at: dict[_FileKey, float] = {}
-        # Concurrent readers share one mapping, and so its page faults.
-        self._mappings: WeakValueDictionary[_FileKey, mmap.mmap] = WeakValueDictionary()
+        self._readers: dict[Path, BlobReader] = {}
 
     def get_path(self, attempt: int, digest: bytes) -> Path:
         return self.directory / str(attempt) / digest.hex()
@@ -163,8 +181,8 @@ class BlobStore:
     async def lock_blob(self, blob: BlobRef) -> AsyncIterator[None]:
         """Exclude the other processes of this node. The lock ends with its holder."""
         path = self.get_path(blob.attempt, blob.digest).with_suffix(".lock")
-        path.parent.mkdir(parents=True, exist_ok=True)
-        with path.open("wb") as file:
+        await asyncio.to_thread(path.parent.mkdir, parents=True, exist_ok=True)
+        with await asyncio.to_thread(path.open, "wb") as file:
             while True:
                 try:
                     fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -174,34 +192,40 @@ class BlobStore:
             try:
                 yield
             finally:
-                path.unlink(missing_ok=True)
+                await run_in_thread_to_completion(lambda: path.unlink(missing_ok=True))
 
     def read_blob(self, attempt: int, digest: bytes) -> memoryview | None:
-        """Return the verified bytes, or None if missing. A corrupt file is renamed."""
+        """Return a verified, read-only copy, or None if missing. A corrupt file is renamed."""
         path = self.get_path(attempt, digest)
-        try:
-            status = path.stat()
-            key = (digest, status.st_ino, status.st_size, status.st_ctime_ns)
-            mapping = self._mappings.get(key)
-            data = map_file(path) if mapping is None else memoryview(mapping)
-        except FileNotFoundError:
-            return None
-        if isinstance(data.obj, mmap.mmap):
-            self._mappings[key] = data.obj
-        now = time.monotonic()
-        if now - self._verified_at.get(key, float("-inf")) > VERIFICATION_VALID_SECONDS:
-            if _compute_mapped_digest(data) != digest:
-                logger.error("blob %s is corrupt; it will be fetched from a peer", path)
-                # The damaged copy may be the last one, so it is kept for manual recovery.
-                # Another process may have renamed it and stored a correct copy meanwhile.
-                with contextlib.suppress(FileNotFoundError):
-                    if path.stat().st_ino == status.st_ino:
-                        path.replace(path.with_suffix(".corrupt"))
-                return None
-            if len(self._verified_at) >= MAX_VERIFICATION_COUNT:
-                self._verified_at.clear()
-            self._verified_at[key] = now
-        return data
+        with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+            data = np.fromfile(file, dtype=np.uint8).data.toreadonly()
+            if compute_digest(data) == digest:
+                return data
+            _quarantine_file(path, os.fstat(file.fileno()).st_ino)
+        return None
+
+    def verify_blob(self, attempt: int, digest: bytes) -> BlobReader | None:
+        """Like `read_blob`, but keep only the checksums of the pieces."""
+        path, hasher, checksums = self.get_path(attempt, digest), blake3(), []
+        with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+            while piece := file.read(PIECE_BYTES):
+                hasher.update(piece)
+                checksums.append(xxh3_64_intdigest(piece))
+            if hasher.digest() == digest:
+                return BlobReader(path, file.tell(), checksums)
+            _quarantine_file(path, os.fstat(file.fileno()).st_ino)
+        return None
+
+    def open_blob(self, attempt: int, digest: bytes) -> BlobReader | None:
+        """Like `verify_blob`, but reuse the checksums, which every read compares anyway."""
+        path = self.get_path(attempt, digest)
+        if (reader := self._readers.get(path)) is not None and path.exists():
+            return reader
+        if (reader := self.verify_blob(attempt, digest)) is not None:
+            if len(self._readers) >= _MAX_READER_COUNT:
+                self._readers.clear()
+            self._readers[path] = reader
+        return reader
 
     def delete_blob(self, blob: BlobRef) -> None:
         self.get_path(blob.attempt, blob.digest).unlink(missing_ok=True)

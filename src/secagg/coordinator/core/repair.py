@@ -127,7 +127,7 @@ class BlobRepairer:
 
     async def _verify(self, blob: BlobRef) -> bool:
         try:
-            await self._services.blobs.load_blob(blob)
+            await self._services.blobs.verify_blob(blob)
         except (UnavailableError, OSError) as error:
             logger.warning("cannot repair a blob of attempt %d yet: %s", blob.attempt, error)
             return False

@@ -11,7 +11,7 @@ from secagg.coordinator.http import (
     parse_digest,
     parse_integer,
     read_body,
-    send_bytes,
+    send_file,
     serve_forever,
 )
 from secagg.coordinator.replication import BlobReplicator
@@ -30,10 +30,10 @@ from secagg.transport.errors import ErrorCode, RequestError
 def list_blob_routes(blobs: BlobReplicator) -> list[web.RouteDef]:
     async def send_blob(request: web.Request) -> web.StreamResponse:
         attempt, digest = parse_integer(request, "attempt"), parse_digest(request, "digest")
-        data = await asyncio.to_thread(blobs.local.read_blob, attempt, digest)
-        if data is None:
+        reader = await asyncio.to_thread(blobs.local.open_blob, attempt, digest)
+        if reader is None:
             raise RequestError(ErrorCode.NOT_FOUND, f"this node has no blob {digest.hex()}")
-        return await send_bytes(request, data)
+        return await send_file(request, reader.size, reader.read_piece)
 
     async def receive_blob(request: web.Request) -> web.Response:
         attempt, digest = parse_integer(request, "attempt"), parse_digest(request, "digest")

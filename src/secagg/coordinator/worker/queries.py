@@ -13,6 +13,7 @@ from secagg.coordinator.http import (
     parse_integer,
     read_body,
     send_bytes,
+    send_file,
 )
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.worker.admission import get_connection
@@ -78,10 +79,10 @@ class QueryHandlers:
     async def send_version_part(self, request: web.Request) -> web.StreamResponse:
         manifest = await self._catalog.get_manifest(parse_integer(request, "version"))
         blob = _get_part(manifest, request.match_info["part"])
-        data = await self._services.blobs.load_blob(blob)
+        reader = await self._services.blobs.open_blob(blob)
         await self._wait_for_turn(request, manifest)
         with self._download_queue.track_transfer() as transfer:
-            return await send_bytes(request, data, transfer.add_bytes)
+            return await send_file(request, reader.size, reader.read_piece, transfer.add_bytes)
 
     async def _wait_for_turn(self, request: web.Request, manifest: Manifest) -> None:
         """Only a client that states its `rate` is prepared to wait."""
