@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import itertools
 import logging
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
 from typing import Any, TypeVar, cast
@@ -100,9 +101,9 @@ class BlobReplicator:
                 raise ProtocolError(f"received bytes do not match blob {blob.digest.hex()}")
             bodies.append(body)
 
-        sources = [load, *(functools.partial(fetch, node) for node in self._list_other_replicas())]
+        loads = itertools.chain([load()], map(fetch, self._list_other_replicas()))
         # `load` may include a hedged fetch, whereas each process of the node would repeat `fetch`.
-        await self._run_hedged(blob, (source() for source in sources), 1, transfer_count=4)
+        await self._run_hedged(blob, loads, 1, transfer_count=4)
         return memoryview(bodies[0])
 
     async def fetch_batch(self, blobs: list[BlobRef]) -> list[BlobRef]:
