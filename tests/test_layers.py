@@ -18,7 +18,7 @@ LAYERS = [
     {"transport"},
     {"identity"},
     {"storage"},
-    {"configuration", "concurrency", "logs"},
+    {"configuration", "concurrency", "core_dumps", "logs"},
     {"protocol"},
     {"errors"},
 ]

@@ -123,7 +123,7 @@ def test_etcd_is_found_through_the_variable_before_the_path(tmp_path, monkeypatc
     assert find_etcd() == tmp_path / "other"
 
 
-@pytest.mark.parametrize("version", ["3.3.25", "3.4.13", "3.7.0", "unknown"])
+@pytest.mark.parametrize("version", ["3.3.25", "3.4.21", "3.5.0", "3.5.5", "3.7.0", "unknown"])
 def test_etcd_that_is_replaced_by_an_unsupported_version_is_refused(tmp_path, monkeypatch, version):
     path = tmp_path / "etcd"
     monkeypatch.setenv("SECAGG_ETCD", str(path))
@@ -134,8 +134,9 @@ def test_etcd_that_is_replaced_by_an_unsupported_version_is_refused(tmp_path, mo
         new_path.chmod(0o755)
         new_path.replace(path)
 
-    install_etcd("3.4.14")
-    assert require_etcd() == path
+    for supported_version in ("3.4.22", "3.5.6", "3.6.0"):
+        install_etcd(supported_version)
+        assert require_etcd() == path
     install_etcd(version)
     with pytest.raises(ConfigurationError, match=f"etcd Version: {version}"):
         require_etcd()

@@ -47,6 +47,8 @@ class GuardState(msgspec.Struct, frozen=True, kw_only=True):
     active_names: frozenset[str] = frozenset()
     """The replicas that were reachable at the last barrier, a write at `barrier_revision`."""
     barrier_revision: int = 0
+    cluster_version: tuple[int, int] = (0, 0)
+    """The highest minor version of etcd that this member has seen its cluster run."""
 
 
 class Report(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,6 +1,7 @@
 """Locating the etcd executable and checking its version."""
 
 import functools
+import math
 import os
 import re
 import shutil
@@ -9,11 +10,11 @@ from pathlib import Path
 
 from secagg.errors import ConfigurationError
 
-_MIN_VERSION = (3, 4, 14)
-"""Earlier versions panic in `--force-new-cluster` if the log has ever added a learner."""
-_FIRST_UNSUPPORTED_VERSION = (3, 7, 0)
-"""It lacks the `--experimental-*` flags."""
-_SUPPORTED_VERSIONS = "etcd 3.4.14 to 3.6"
+MinorVersion = tuple[int, int]
+
+_MIN_PATCH_BY_MINOR_VERSION = {(3, 4): 22, (3, 5): 6, (3, 6): 0}
+"""Earlier patch releases can lose committed writes in a crash. 3.7 lacks `--experimental-*`."""
+_SUPPORTED_VERSIONS = "etcd 3.4.22 or later in 3.4, 3.5.6 or later in 3.5, or 3.6"
 
 
 def find_etcd() -> Path | None:
@@ -30,16 +31,38 @@ def require_etcd() -> Path:
     if path is None:
         raise ConfigurationError(
             f"more than one replica requires {_SUPPORTED_VERSIONS}, which is not on PATH; install "
-            "it with `apt-get install etcd-server` (then `systemctl disable --now etcd`) or "
-            "`conda install -c conda-forge etcd`, or set SECAGG_ETCD to the executable"
+            "it with `apt-get install etcd-server` (then `systemctl disable --now etcd`) or from "
+            "https://github.com/etcd-io/etcd/releases, or set SECAGG_ETCD to the executable"
         )
-    status = path.stat()
-    _check_version(path, (status.st_ino, status.st_ctime_ns))
+    _read_version(path)
     return path
 
 
+def find_version_conflict(cluster_version: MinorVersion) -> str | None:
+    """Return why the executable cannot be a member of a cluster at `cluster_version`, or None.
+
+    etcd exits in that case, which the supervisor must not attribute to corrupt data.
+    """
+    path = require_etcd()
+    version = _read_version(path)
+    major, minor = cluster_version
+    is_known = cluster_version in _MIN_PATCH_BY_MINOR_VERSION
+    if not is_known or version[:2] in ((major, minor), (major, minor + 1)):
+        return None
+    return (
+        f"{path} is etcd {'.'.join(map(str, version))}, but the cluster runs etcd {major}.{minor}, "
+        "and etcd upgrades by one minor version at a time and never downgrades; "
+        f"install etcd {major}.{minor} on this machine"
+    )
+
+
+def _read_version(path: Path) -> tuple[int, int, int]:
+    status = path.stat()
+    return _check_version(path, (status.st_ino, status.st_ctime_ns))
+
+
 @functools.cache
-def _check_version(path: Path, file_identity: tuple[int, int]) -> None:
+def _check_version(path: Path, file_identity: tuple[int, int]) -> tuple[int, int, int]:
     """The supervisor would attribute an unsupported etcd's exit to its data, and discard that.
 
     `file_identity` is part of the cache key, so that an upgraded executable is checked again.
@@ -53,10 +76,11 @@ def _check_version(path: Path, file_identity: tuple[int, int]) -> None:
     except OSError as error:
         raise ConfigurationError(f"cannot execute {path}: {error.strerror}") from None
     match = re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", output)
-    version = tuple(map(int, match.groups())) if match else ()
-    if not _MIN_VERSION <= version < _FIRST_UNSUPPORTED_VERSION:
+    major, minor, patch = map(int, match.groups()) if match else (0, 0, 0)
+    if patch < _MIN_PATCH_BY_MINOR_VERSION.get((major, minor), math.inf):
         first_line = output.partition("\n")[0]
         raise ConfigurationError(
             f"`{path} --version` printed {first_line!r}, expected {_SUPPORTED_VERSIONS}; "
             "set SECAGG_ETCD to a supported executable"
         )
+    return major, minor, patch

@@ -12,6 +12,7 @@ from typing import Any, NoReturn
 from secagg.cluster import admission, membership
 from secagg.cluster.admission import Action, DiskCondition, GuardState, Report
 from secagg.cluster.election_timeout import ElectionTimeout
+from secagg.cluster.etcd_binary import find_version_conflict
 from secagg.cluster.etcd_process import (
     EtcdProcess,
     build_etcd_command,
@@ -44,6 +45,7 @@ logger = logging.getLogger(__name__)
 
 START_POLL_SECONDS = 0.03
 PEER_POLL_SECONDS = 0.25
+VERSION_POLL_SECONDS = 2.0
 BOOTSTRAP_STAGGER_SECONDS = 0.1
 """A new etcd member queries its peers before it answers them, with a timeout of 1 s each."""
 WAIT_WARNING_SECONDS = 5.0
@@ -59,6 +61,12 @@ class _Launch:
     learner_id: int = 0
     voter_name: str = ""
     """The voter through which the learner is promoted."""
+
+
+def _find_version_conflict(reports: Mapping[str, Report]) -> str | None:
+    states = [report.state for report in reports.values()]
+    _, cluster_version = max((state.generation, state.cluster_version) for state in states)
+    return find_version_conflict(cluster_version)
 
 
 class ReplicaMember:
@@ -179,6 +187,9 @@ class ReplicaMember:
         reports = await self._collect_reports()
         if conflict := admission.find_history_conflict(reports):
             return conflict
+        if conflict := await asyncio.to_thread(_find_version_conflict, reports):
+            self._failure_count = 0  # The executable explains them, not the data.
+            return conflict
         defect = admission.find_defect(reports[name], reports)
         if self._disk.state.is_forced and not defect:
             await asyncio.to_thread(commit_whole_log, self._disk.etcd_directory)
@@ -272,6 +283,7 @@ class ReplicaMember:
             reason = self._classify_exit(process, exit_code)
             if (
                 not self._is_verified
+                or find_version_conflict(self._disk.state.cluster_version)
                 or self._failure_count >= MAX_FAILURE_COUNT
                 or not await self._disk.is_unchanged()
             ):
@@ -321,6 +333,7 @@ class ReplicaMember:
             self._run_children_with_majority(),
             repeat_forever(self._witness.record_active_names, START_POLL_SECONDS),
             repeat_forever(self._witness.record_progress, START_POLL_SECONDS),
+            repeat_forever(self._witness.record_cluster_version, VERSION_POLL_SECONDS),
             repeat_forever(Maintenance(self._gateway).run_step, MAINTENANCE_INTERVAL_SECONDS),
         )
 

@@ -90,6 +90,11 @@ class Witness:
     async def count_voters(self) -> int:
         return sum(not member.is_learner for member in await list_members(self._gateway))
 
+    async def record_cluster_version(self) -> None:
+        version = await self._gateway.get_cluster_version()
+        if version is not None and version > self._disk.state.cluster_version:
+            await self._disk.update_state(lambda state: replace(state, cluster_version=version))
+
     async def record_progress(self) -> None:
         """Record this disk's and the peers' revisions, at most once per checkpoint interval."""
         await asyncio.sleep(self._checkpoint_time + CHECKPOINT_INTERVAL_SECONDS - time.monotonic())

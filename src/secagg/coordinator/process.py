@@ -15,6 +15,7 @@ from secagg.configuration import NodeDirectory
 from secagg.coordinator.core.main import run_core
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.worker.main import run_worker
+from secagg.core_dumps import disable_core_dumps
 from secagg.errors import SecaggError
 from secagg.logs import configure_logging
 
@@ -34,7 +35,7 @@ def main() -> None:
     configure_logging(f"{directory.config.name} {role}")
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
-    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core dump would hold revealed shares.
+    disable_core_dumps()
     gc.freeze()
     gc.set_threshold(20_000)
     try:

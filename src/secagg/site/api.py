@@ -8,6 +8,7 @@ from pathlib import Path
 import uvloop
 
 from secagg.configuration import ClientDirectory
+from secagg.core_dumps import disable_core_dumps
 from secagg.errors import ConfigurationError
 from secagg.site.agent import SiteAgent
 from secagg.site.round_log import RoundLog
@@ -36,6 +37,7 @@ class Site:
             raise ConfigurationError(
                 f"trainer has type {type(trainer).__name__}, expected a function"
             )
+        disable_core_dumps()
         log = RoundLog(TrainerRunner(trainer).produce_update)
         agent = SiteAgent(self._directory, log.produce_update, observer=log, proxy=self._proxy)
         await agent.run(until_version)

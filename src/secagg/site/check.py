@@ -19,7 +19,7 @@ from pathlib import Path
 
 from secagg.concurrency import get_monotonic_time
 from secagg.configuration import ClientDirectory
-from secagg.errors import ConfigurationError, ProtocolError, SecaggError
+from secagg.errors import ConfigurationError, FormatVersionError, ProtocolError, SecaggError
 from secagg.identity.certificates import load_certificate, parse_subject
 from secagg.identity.tls import create_client_context
 from secagg.protocol.manifest import Manifest
@@ -27,7 +27,7 @@ from secagg.protocol.membership import verify_policy
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.operations import ClusterStatus
 from secagg.protocol.vector.model import Model
-from secagg.protocol.wire import decode
+from secagg.protocol.wire import decode, decode_message
 from secagg.site.deadline_estimate import DeadlineEstimate
 from secagg.site.guard import read_guard_state
 from secagg.site.link_measurement import fetch_model, measure_upload_rate
@@ -125,7 +125,7 @@ class SiteCheck:
                 body = await client.request(
                     endpoint, "GET", "/v1/head", timeout_seconds=self.timeout_seconds
                 )
-                head = decode(decode(body, bytes), Manifest)
+                head = decode(decode_message(body, bytes, endpoint.name), Manifest)
             except SecaggError as error:
                 return f"{error}{route}", _select_node_remedy(error, endpoint, bool(proxy))
             heads.append((head, seconds := get_monotonic_time() - started_at, endpoint))
@@ -268,6 +268,8 @@ def _select_node_remedy(error: SecaggError, endpoint: Endpoint, has_proxy: bool)
     address = f"{endpoint.host}:{endpoint.port}"
     if isinstance(error, RequestError) and error.code is ErrorCode.FORBIDDEN:
         return "this key is revoked or not in the roster: ask the authority to approve it"
+    if isinstance(error, FormatVersionError):
+        return "sites and nodes must run releases with the same format version: tell the operator"
     if has_proxy and re.search("HTTP status 40[17]", str(error)):  # Tinyproxy answers with 401.
         return "put valid credentials in the proxy URL: http://USER:PASSWORD@HOST:PORT"
     if "CERTIFICATE_VERIFY_FAILED" in str(error):

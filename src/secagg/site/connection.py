@@ -27,7 +27,7 @@ from secagg.protocol.messages import (
     Status,
 )
 from secagg.protocol.settings import Settings
-from secagg.protocol.wire import compute_digest, decode, encode
+from secagg.protocol.wire import compute_digest, decode_message, encode
 from secagg.site.guard import Guard
 from secagg.site.observer import SiteObserver
 from secagg.transport.client import CHUNK_BYTES, NodeClient, SocketFactory, translate_network_errors
@@ -301,7 +301,7 @@ class Connection:
                 return
             watchdog.reset()
             self._is_reply_due = False
-            message = decode(frame.data, NodeMessage)
+            message = decode_message(frame.data, NodeMessage, self._endpoint.name)
             self._observer.on_transferred(downloaded_bytes=len(frame.data))
             self._observer.on_received(message)
             if isinstance(message, Status):

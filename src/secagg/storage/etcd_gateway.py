@@ -8,6 +8,7 @@ that is merely waiting for a slow fsync still completes.
 
 import asyncio
 import contextlib
+import re
 import ssl
 from collections.abc import Mapping
 from typing import Any
@@ -69,15 +70,26 @@ class EtcdGateway:
         timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
     ) -> Reply:
         """Send `request` once to `/v3/<method>`. Values of type `bytes` are encoded as base64."""
+        return await self._send_request(
+            f"v3/{method}", msgspec.json.encode(request), timeout_seconds
+        )
+
+    async def get_cluster_version(self) -> tuple[int, int] | None:
+        """Return the minor version that the members have agreed on, or None before they have."""
+        reply = await self._send_request("version", None, REQUEST_TIMEOUT_SECONDS)
+        match = re.match(r"(\d+)\.(\d+)", reply.get("etcdcluster", ""))
+        return (int(match[1]), int(match[2])) if match else None
+
+    async def _send_request(self, path: str, body: bytes | None, timeout_seconds: float) -> Reply:
         if self._session is None:
             connector = aiohttp.TCPConnector(ssl=self._ssl_context, limit=0)
             timeout = aiohttp.ClientTimeout(total=None)  # The default would cap `timeout_seconds`.
             self._session = aiohttp.ClientSession(connector=connector, timeout=timeout)
-        url = f"{self._endpoint_url}/v3/{method}"
+        url = f"{self._endpoint_url}/{path}"
         try:
             async with (
                 asyncio.timeout(timeout_seconds),
-                self._session.post(url, data=msgspec.json.encode(request)) as response,
+                self._session.request("POST" if body else "GET", url, data=body) as response,
             ):
                 reply = msgspec.json.decode(await response.read(), type=Reply)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
