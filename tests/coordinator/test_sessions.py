@@ -25,7 +25,9 @@ UPGRADE_REQUEST = (
 
 
 def create_frame(opcode, payload):
-    return bytes([0x80 | opcode, 0x80 | len(payload), 0, 0, 0, 0]) + payload
+    size = len(payload)
+    header = bytes([0x80 | size]) if size < 126 else bytes([0x80 | 126]) + size.to_bytes(2)
+    return bytes([0x80 | opcode]) + header + bytes(4) + payload
 
 
 def create_close_frame(code):

@@ -1,67 +1,107 @@
+"""Decisions from slack, with the sizes of the alliance: 20M parameters and a window of 570 s."""
+
 import pytest
 
+from secagg.protocol.manifest import Manifest
 from secagg.protocol.messages import Report
-from secagg.protocol.rounds.pacing import get_prefetch_delay, has_slow_downloads, plan_dropped_bits
+from secagg.protocol.rounds.pacing import Pacing, assume_peak_rates, get_slack_seconds, is_slow
 from secagg.protocol.settings import Settings
+from secagg.protocol.wire import create_blob_ref
 
-MODEL_BYTES = 80_000_000
+PACING = Pacing(
+    window_seconds=570,
+    base_version=1,
+    model_size=80_000_000,
+    delta_size=31_000_000,
+    upload_size=80_000_000,
+    narrow_upload_size=50_000_000,
+)
 
 
 def to_rate(mbps):
     return int(mbps * 1e6 / 8)
 
 
-def plan_widths(upload_mbps):
-    reports = {index: Report(upload_rate=to_rate(mbps)) for index, mbps in enumerate(upload_mbps)}
-    dropped_bits = plan_dropped_bits(
-        reports,
-        Settings(),
-        sample_size=len(reports),
-        parameter_count=MODEL_BYTES // 4,
-        base_version=1,
-        seconds_left=560,
-    )
-    return [32 - bits for bits in dropped_bits]
+def create_report(download_mbps, upload_mbps, **fields):
+    return Report(download_rate=to_rate(download_mbps), upload_rate=to_rate(upload_mbps), **fields)
+
+
+def select_narrow(upload_mbps):
+    reports = {index: create_report(0, mbps) for index, mbps in enumerate(upload_mbps)}
+    return PACING.select_narrow_positions(reports)
+
+
+def test_slack_subtracts_the_measured_transfers():
+    assert get_slack_seconds(100, (60, 2), (500, 0), (80, 1)) == -10
+
+
+def test_transfer_is_slow_above_a_third_of_the_time():
+    assert (is_slow(90, (30, 1)), is_slow(90, (31, 1))) == (False, True)
+
+
+def test_peak_rates_are_limited_and_leave_an_unmeasured_rate_unmeasured():
+    report = Report(upload_rate=10, peak_upload_rate=50, peak_download_rate=50)
+
+    assert assume_peak_rates(report).upload_rate == 50
+    assert assume_peak_rates(report, 2).upload_rate == 20
+    assert assume_peak_rates(report).download_rate == 0
+
+
+@pytest.mark.parametrize("itemsize", [1, 2, 8])
+def test_upload_size_does_not_depend_on_the_dtype(itemsize):
+    head = Manifest(version=0, model=create_blob_ref(0, bytes(1000 * itemsize)))
+
+    pacing = Pacing.from_manifest(head, 1000, Settings())
+
+    assert (pacing.model_size, pacing.upload_size) == (1000 * itemsize, 4000)
 
 
 def test_only_the_slow_class_of_the_alliance_is_narrowed():
-    widths = plan_widths([2] * 60 + [5] * 180 + [20] * 270 + [1000] * 90)
-
-    assert widths == [26] * 60 + [32] * 540
+    assert select_narrow([2] * 60 + [5] * 180 + [20] * 270 + [1000] * 90) == list(range(60))
 
 
 def test_one_low_measurement_does_not_widen_the_other_slow_sites():
-    widths = plan_widths([0.8] + [2] * 58 + [2.8] + [1000] * 540)
-
-    assert widths[:60] == [26] * 60
+    assert select_narrow([0.8] + [2] * 58 + [2.8] + [1000] * 540) == list(range(60))
 
 
-@pytest.mark.parametrize("mbps", [0, 0.2, 20], ids=["unmeasured", "unusable", "fast"])
+def test_slow_link_that_ends_long_before_the_others_leaves_them_the_noise_budget():
+    assert select_narrow([1.4] * 60 + [3] * 20 + [1000] * 520) == list(range(60))
+
+
+def test_site_that_meets_the_deadline_but_lengthens_the_round_is_narrowed():
+    assert select_narrow([3] + [1000] * 599) == [0]
+
+
+@pytest.mark.parametrize("mbps", [0, 0.2, 5], ids=["unmeasured", "unusable", "fast"])
 def test_no_site_is_narrowed_without_a_gain(mbps):
-    assert set(plan_widths([mbps] * 60 + [1000] * 540)) == {32}
-
-
-@pytest.mark.parametrize(("mbps", "expected"), [(0, False), (0.2, False), (2, True), (20, False)])
-def test_delta_is_coarse_only_for_usable_slow_links(mbps, expected):
-    reports = [Report(download_rate=to_rate(mbps))]
-
-    assert has_slow_downloads(reports, Settings(), MODEL_BYTES) is expected
+    assert select_narrow([mbps] * 60 + [1000] * 540) == []
 
 
 @pytest.mark.parametrize(
-    ("mbps", "download_bytes_left", "expected_seconds"),
+    ("download_mbps", "upload_mbps", "expected"),
+    [(0, 0, False), (0.2, 0, False), (2, 0, True), (16, 1.5, True), (20, 5, False)],
+)
+def test_delta_is_coarse_only_for_usable_slow_links(download_mbps, upload_mbps, expected):
+    assert PACING.has_slow_links([create_report(download_mbps, upload_mbps)]) is expected
+
+
+@pytest.mark.parametrize(
+    ("mbps", "target_version", "download_bytes_left", "expected_seconds"),
     [
-        pytest.param(2, 0, 0, id="prefetched"),
-        pytest.param(2, 50_000_000, 164, id="unfinished"),
-        pytest.param(0.2, 50_000_000, 0, id="unusable"),
+        pytest.param(2, 0, 0, 0, id="prefetched"),
+        pytest.param(2, 0, 50_000_000, 200, id="unfinished"),
+        pytest.param(2, 1, 80_000_000, 196, id="cold"),
+        pytest.param(4, 1, 80_000_000, 70, id="until_the_rest_is_not_slow"),
+        pytest.param(20, 1, 80_000_000, 0, id="fast"),
+        pytest.param(1, 0, 50_000_000, 0, id="misses_a_warm_round"),
+        pytest.param(0.2, 0, 50_000_000, 0, id="unusable"),
     ],
 )
-def test_round_waits_only_for_a_prefetch_that_helps(mbps, download_bytes_left, expected_seconds):
-    rate = to_rate(mbps)
-    report = Report(download_bytes_left=download_bytes_left, download_rate=rate, upload_rate=rate)
-
-    delay_seconds = get_prefetch_delay(
-        report, Settings(), head_version=1, delta_size=31_000_000, vector_size=MODEL_BYTES
+def test_round_waits_only_for_a_prefetch_that_helps(
+    mbps, target_version, download_bytes_left, expected_seconds
+):
+    report = create_report(
+        mbps, mbps, target_version=target_version, download_bytes_left=download_bytes_left
     )
 
-    assert delay_seconds == pytest.approx(expected_seconds)
+    assert PACING.get_opening_delay(report) == pytest.approx(expected_seconds)

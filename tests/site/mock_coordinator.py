@@ -6,6 +6,7 @@ The agent is site 0. The other sites are in-memory participants of `MockCoordina
 import asyncio
 import contextlib
 import json
+import time
 
 import numpy as np
 from aiohttp import WSMsgType, web
@@ -61,6 +62,7 @@ class MockCoordinator:
         """Fields that replace those of each status. With None, no status is sent."""
         self.data_directory = self._directory.data_directory
         self.uploads, self.trained_models, self.report = [], [], None
+        self.training_seconds_left = []
         self._websocket, self._requests, self._answers = None, [], []
 
     def list_audit_events(self):
@@ -85,6 +87,7 @@ class MockCoordinator:
     async def start_site(self):
         async def produce_update(model, context):
             self.trained_models.append(bytes(model.data))
+            self.training_seconds_left.append(context.deadline - time.time())
             return create_update(0, context.version, model)
 
         self._site_task = asyncio.create_task(SiteAgent(self._directory, produce_update).run())

@@ -16,6 +16,7 @@ from secagg.protocol.settings import Settings
 from secagg.site.check import evaluate_deadline
 from secagg.site.deadline_estimate import DeadlineEstimate
 from secagg.site.guard import open_guard
+from tests.protocol.test_pacing import PACING
 from tests.support.commands import read_json_output, run_command
 from tests.support.federations import create_small_federation
 from tests.support.site_runs import list_site_paths, run_sites, run_small_cluster
@@ -138,10 +139,7 @@ def test_check_rejects_foreign_credentials(tmp_path):
 
 ALLIANCE = DeadlineEstimate(
     settings=Settings(),
-    sample_size=600,
-    parameter_count=20_000_000,
-    model_size=80_000_000,
-    delta_size=20_000_000,
+    pacing=dataclasses.replace(PACING, delta_size=20_000_000, narrow_upload_size=65_000_000),
     download_rate=0,
     upload_rate=0,
 )
@@ -150,13 +148,13 @@ ALLIANCE = DeadlineEstimate(
 @pytest.mark.parametrize(
     ("download_mbps", "upload_mbps", "training_seconds", "outcome", "expected_text"),
     [
-        (100, 20, 60, "ok", "download 6.4 s, training 60.0 s, upload 32.0 s at 32 bits"),
+        (100, 20, 60, "ok", "download 6.4 s, training 60.0 s, upload 32.0 s at full width"),
         (1, 10, 60, "ok", "200.0 s after prefetch"),
         (1, 10, 60, "ok", "misses any round that starts before it holds a model"),
-        (100, 1.2, 60, "warning", "at 2"),
+        (100, 1.2, 60, "warning", "upload 433.3 s at narrow width"),
         (100, 20, 500, "warning", "train for at most 474 s"),
         (100, 20, 560, "failed", "raise round_seconds=600"),
-        (100, 0.5, 60, "failed", "use a link that is 2.84 times as fast"),
+        (100, 0.5, 60, "failed", "use a link that is 2.83 times as fast"),
         (0.5, 20, 60, "failed", "download 1000.0 s"),
     ],
 )

@@ -6,13 +6,13 @@ from pathlib import Path
 import pytest
 from aiohttp import web
 
-from secagg.concurrency import wait_until_cancelled
+from secagg.concurrency import get_monotonic_time, wait_until_cancelled
 from secagg.protocol import messages
+from secagg.protocol.rounds.rates import STALL_SECONDS
 from secagg.protocol.rounds.requests import build_requests
 from secagg.protocol.wire import create_blob_ref, encode
-from secagg.site import downloads, slow_connections, uplink
+from secagg.site import link
 from secagg.site.model_cache import DiskModelCache
-from secagg.site.rates import MIN_SLOWDOWN_SECONDS
 from secagg.site.versions import VersionTracker
 from secagg.transport.errors import HTTP_STATUS_BY_CODE, ErrorCode
 from tests.site.scenario import Scenario
@@ -180,6 +180,16 @@ def test_resumed_upload_that_fails_its_digest_restarts_at_offset_0(tmp_path, cap
     assert scenario.offsets[:3] == [0, len(scenario.uploads[0]) // 2, 0]
 
 
+def set_fast_rate(monkeypatch, direction):
+    initialize_link = link.Link.__init__
+
+    def initialize_with_rate(site_link, *arguments):
+        initialize_link(site_link, *arguments)
+        getattr(site_link, direction).estimator.add_lower_bound(FAST_RATE, get_monotonic_time())
+
+    monkeypatch.setattr(link.Link, "__init__", initialize_with_rate)
+
+
 class SlowConnectionScenario(Scenario):
     """The first connection delivers only `STAGED_SIZE` bytes of the upload, and stays open."""
 
@@ -202,8 +212,7 @@ class SlowConnectionScenario(Scenario):
 
 
 def test_slow_connection_of_an_upload_is_replaced_once(tmp_path, caplog, monkeypatch):
-    scenario, meter = SlowConnectionScenario(tmp_path / "federation", caplog), uplink.RateMeter()
-    meter.rate, timeouts = FAST_RATE, []
+    scenario, timeouts = SlowConnectionScenario(tmp_path / "federation", caplog), []
 
     async def expire_after_first_request(seconds):
         timeouts.append(seconds)
@@ -214,12 +223,12 @@ def test_slow_connection_of_an_upload_is_replaced_once(tmp_path, caplog, monkeyp
         await scenario.send_requests(*build_requests(scenario.rounds.run, 0, 0.0))
         await wait_until(lambda: scenario.uploads)
 
-    monkeypatch.setattr(uplink, "RateMeter", lambda: meter)
-    monkeypatch.setattr(slow_connections, "sleep_excluding_stalls", expire_after_first_request)
+    set_fast_rate(monkeypatch, "upload")
+    monkeypatch.setattr(link, "sleep_excluding_stalls", expire_after_first_request)
     scenario.run_script(script)
 
     assert list(scenario.offset_by_port.values()) == [0, scenario.STAGED_SIZE]
-    assert timeouts == [MIN_SLOWDOWN_SECONDS]
+    assert timeouts == [STALL_SECONDS]
     assert list_errors(caplog) == []
 
 
@@ -246,18 +255,17 @@ class SlowDownloadScenario(Scenario):
 
 
 def test_slow_connection_of_a_download_is_replaced_once(tmp_path, caplog, monkeypatch):
-    scenario, meter = SlowDownloadScenario(tmp_path / "federation", caplog), downloads.RateMeter()
-    meter.rate, timeouts = FAST_RATE, []
+    scenario, timeouts = SlowDownloadScenario(tmp_path / "federation", caplog), []
     cache, model = DiskModelCache(scenario.data_directory / "model"), scenario.head_manifest.model
 
     async def expire_after_first_bytes(seconds):
         timeouts.append(seconds)
         await wait_until(lambda: cache.get_downloaded_size(model))
 
-    monkeypatch.setattr(downloads, "RateMeter", lambda is_download: meter)
-    monkeypatch.setattr(slow_connections, "sleep_excluding_stalls", expire_after_first_bytes)
+    set_fast_rate(monkeypatch, "download")
+    monkeypatch.setattr(link, "sleep_excluding_stalls", expire_after_first_bytes)
     train_on_head(scenario)
 
     assert list(scenario.offset_by_port.values()) == [0, scenario.SENT_SIZE]
-    assert timeouts == [MIN_SLOWDOWN_SECONDS]
+    assert timeouts == [STALL_SECONDS]
     assert list_errors(caplog) == []

@@ -51,6 +51,8 @@ class Status(Message, frozen=True, kw_only=True):
     upload_state: UploadState = UploadState.PENDING
     is_in_next_sample: bool = False
     model_bytes: Count = 0
+    upload_bytes: Count = 0
+    """The estimated size of an upload at full width."""
 
 
 class Endpoints(Message, frozen=True):
@@ -86,6 +88,8 @@ class UploadRequest(Message, frozen=True):
     run: Digest
     participants: bytes
     encoding: bytes
+    upload_bytes: Count = 0
+    """What this site must send by the deadline. It serves only to plan the training."""
 
 
 class ConfirmRequest(Message, frozen=True):
@@ -106,13 +110,16 @@ class Report(Message, frozen=True, kw_only=True):
     """The heartbeat. Rates are in bytes a second; 0 means not measured."""
 
     run: Digest | None = None
-    target_version: Count = 0
+    target_version: Count | None = None
     download_bytes_left: Count = 0
     """Bytes still to fetch until the site holds `target_version`."""
     upload_bytes_left: Count | None = None
     """None before the upload starts; 0 once a node holds all of it."""
     download_rate: Count = 0
     upload_rate: Count = 0
+    peak_download_rate: Count = 0
+    peak_upload_rate: Count = 0
+    """The best rate that the link is expected to sustain."""
 
 
 class KeysAnswer(Message, frozen=True):

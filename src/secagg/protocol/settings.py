@@ -27,6 +27,11 @@ class Settings(Document, frozen=True, kw_only=True):
         return self.silence_seconds / 5
 
     @property
+    def probe_seconds(self) -> float:
+        """How long a round waits for a site to measure its link."""
+        return self.round_seconds / 20
+
+    @property
     def upload_window_seconds(self) -> float:
         """Time from opening to the upload deadline. The rest is for unmasking and one failover."""
         reserve_seconds = max(self.round_seconds / 20, min(self.round_seconds * 0.4, 6.0))

@@ -13,12 +13,12 @@ from secagg.protocol.messages import Report
 from secagg.site.connection import Connection, create_socket
 from secagg.site.downloads import Downloader
 from secagg.site.guard import Guard, open_guard
+from secagg.site.link import Link
 from secagg.site.model_cache import DiskModelCache, ModelCache
 from secagg.site.observer import SiteObserver
 from secagg.site.runs import RunHandler
 from secagg.site.training import TRAINER_DIRECTORY_NAME, UpdateProducer
 from secagg.site.update_source import UpdateSource
-from secagg.site.uplink import UplinkEstimator
 from secagg.site.verification import VerificationCache
 from secagg.site.versions import VersionTracker
 from secagg.transport.client import NodeClient, SocketFactory
@@ -62,7 +62,7 @@ class SiteAgent:
                     reload_certificates_forever(
                         self._directory, [client.ssl_context], _CERTIFICATE_POLL_SECONDS
                     ),
-                    self._uplink.probe_when_sampled(),
+                    self._link.probe_when_sampled(),
                     self._follow_head(guard, until_version),
                 )
 
@@ -82,10 +82,10 @@ class SiteAgent:
             observer,
             self._executor,
         )
+        self._link = Link(connection, observer)
         self._downloader = Downloader(
-            connection, models, observer, lambda: self._runs.is_model_needed
+            connection, self._link, models, observer, lambda: self._runs.is_model_needed
         )
-        self._uplink = UplinkEstimator(connection, observer)
         trainer_directory = data_directory.absolute() / TRAINER_DIRECTORY_NAME
         trainer_directory.mkdir(mode=0o700, exist_ok=True)
         updates = UpdateSource(
@@ -95,6 +95,7 @@ class SiteAgent:
             self._downloader,
             models,
             self._produce_update,
+            self._link.get_upload_reserve_seconds,
         )
         self._runs = RunHandler(
             directory,
@@ -102,7 +103,7 @@ class SiteAgent:
             guard,
             self._versions,
             updates,
-            self._uplink,
+            self._link,
             observer,
             self._executor,
         )
@@ -114,8 +115,7 @@ class SiteAgent:
             target_version=self._downloader.target_version,
             download_bytes_left=self._downloader.bytes_left,
             upload_bytes_left=self._runs.upload_bytes_left,
-            download_rate=self._downloader.meter.rate,
-            upload_rate=self._uplink.meter.rate,
+            **self._link.get_report_fields(),
         )
 
     async def _follow_head(self, guard: Guard, until_version: int | None) -> None:

@@ -26,6 +26,7 @@ from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_policy
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.operations import ClusterStatus
+from secagg.protocol.rounds.pacing import Pacing
 from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import decode, decode_message
 from secagg.site.deadline_estimate import DeadlineEstimate
@@ -163,7 +164,7 @@ class SiteCheck:
         self, client: NodeClient, endpoint: Endpoint, head: Manifest, status: ClusterStatus
     ) -> tuple[Model, DeadlineEstimate]:
         try:
-            policy = verify_policy(self.directory.config.authority_key, status.signed_policy)
+            verify_policy(self.directory.config.authority_key, status.signed_policy)
             upload_rate = await measure_upload_rate(client, endpoint)
             model, download_rate = await fetch_model(
                 client, endpoint, head, self.directory, self.report_progress
@@ -178,10 +179,7 @@ class SiteCheck:
         self._report_result("link", f"download {download}, upload {_format_rate(upload_rate)}")
         return model, DeadlineEstimate(
             settings=status.settings,
-            sample_size=policy.sample_size,
-            parameter_count=model.parameter_count,
-            model_size=head.model.size,
-            delta_size=head.delta.size if head.delta else None,
+            pacing=Pacing.from_manifest(head, model.parameter_count, status.settings),
             download_rate=download_rate,
             upload_rate=upload_rate,
         )
@@ -190,7 +188,7 @@ class SiteCheck:
         self, model: Model, version: int, estimate: DeadlineEstimate, trainer_directory: Path
     ) -> float:
         settings, started_at = estimate.settings, get_monotonic_time()
-        budget_seconds = estimate.safe_seconds - estimate.get_transfer_total(settings.modulus_bits)
+        budget_seconds = estimate.safe_seconds - estimate.get_transfer_total(is_narrow=False)
         context = TrainContext(
             self.directory.config.name, version, time.time() + budget_seconds, trainer_directory
         )
@@ -231,24 +229,23 @@ def _copy_trainer_directory(directory: ClientDirectory) -> Iterator[Path]:
 
 def evaluate_deadline(estimate: DeadlineEstimate, training_seconds: float) -> Finding:
     settings = estimate.settings
-    window_seconds, bits = settings.upload_window_seconds, settings.modulus_bits
-    is_safe = training_seconds + estimate.get_transfer_total(bits) <= estimate.safe_seconds
-    if not is_safe:
-        bits = estimate.narrow_bits
-    transfer_seconds = estimate.get_transfer_total(bits)
-    total_seconds = training_seconds + transfer_seconds
+    window_seconds = settings.upload_window_seconds
+    full_seconds = estimate.get_transfer_total(is_narrow=False)
+    is_safe = training_seconds + full_seconds <= estimate.safe_seconds
+    is_narrow = estimate.is_slow and not is_safe
+    total_seconds = training_seconds + estimate.get_transfer_total(is_narrow=is_narrow)
     detail = (
         f"needs {total_seconds:.0f} s of {window_seconds:.0f} s: "
-        f"download {estimate.download_seconds:.1f} s{' after prefetch' * estimate.is_prefetching}, "
+        f"download {estimate.download_seconds:.1f} s{' after prefetch' * estimate.is_slow}, "
         f"training {training_seconds:.1f} s, "
-        f"upload {estimate.get_upload_seconds(bits):.1f} s at {bits} bits a value"
+        f"upload {estimate.get_upload_seconds(is_narrow=is_narrow):.1f} s "
+        f"at {'narrow' if is_narrow else 'full'} width"
     )
     if total_seconds - estimate.download_seconds + estimate.model_seconds > window_seconds:
         detail += "; misses any round that starts before it holds a model"
     if is_safe:
         return Finding("deadline", Outcome.OK, detail)
 
-    full_seconds = estimate.get_transfer_total(settings.modulus_bits)
     remedies = []
     if (budget_seconds := estimate.safe_seconds - full_seconds) >= 1:
         remedies.append(f"train for at most {int(budget_seconds)} s")

@@ -12,23 +12,16 @@ from secagg.concurrency import run_in_thread_to_completion
 from secagg.errors import ProtocolError
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.messages import Endpoint
-from secagg.protocol.rounds.pacing import (
-    MIN_PACED_BYTES,
-    MIN_QUEUED_BYTES,
-    PREFETCH_FRACTION,
-    get_transfer_seconds,
-)
+from secagg.protocol.rounds.pacing import MIN_QUEUED_BYTES
 from secagg.protocol.wire import BlobRef
 from secagg.site.connection import Connection
+from secagg.site.link import Link
 from secagg.site.model_cache import ModelCache
 from secagg.site.observer import SiteObserver
-from secagg.site.rates import RateMeter
-from secagg.site.slow_connections import SlowConnectionTimeout
 from secagg.transport.errors import ErrorCode, RequestError
 
 logger = logging.getLogger(__name__)
 
-_FIRST_PREFETCH_FRACTION = 1 / 128
 _BUSY_RETRY_SECONDS = 0.05
 
 
@@ -46,15 +39,16 @@ class Downloader:
     def __init__(
         self,
         connection: Connection,
+        link: Link,
         models: ModelCache,
         observer: SiteObserver,
         is_model_needed: Callable[[], bool],
     ) -> None:
-        self.meter = RateMeter(is_download=True)
-        self.target_version, self.bytes_left = 0, 0
+        self.target_version: int | None = None
+        self.bytes_left = 0
         self.held_digest: bytes | None = None
         self._connection, self._models, self._observer = connection, models, observer
-        self._is_model_needed = is_model_needed
+        self._link, self._is_model_needed = link, is_model_needed
         self._failed_blob: BlobRef | None = None
         self._started_blobs: set[BlobRef] = set()
         """The unfinished downloads whose first byte this process wrote."""
@@ -65,26 +59,17 @@ class Downloader:
         self.held_digest = held[1] if held else None
         steps = min(self._list_plans(manifests), key=self._count_missing_bytes)
         self._models.delete_other_downloads(step.blob for step in steps)
-        self.target_version, self.bytes_left = (
-            manifests[-1].version,
-            self._count_missing_bytes(steps),
-        )
-        if self.meter.rate:
-            await self._connection.send_report()
+        self.target_version = manifests[-1].version
+        self.bytes_left = self._count_missing_bytes(steps)
+        await self._connection.send_report()
         for step in steps:
-            timeout = SlowConnectionTimeout(self.meter)
-            while (offset := self._models.get_downloaded_size(step.blob)) < step.blob.size:
+            while self._models.get_downloaded_size(step.blob) < step.blob.size:
+                # Only a slow link prefetches, because two downloads cost more bytes than one.
                 await self._connection.changed.wait_until(
-                    lambda: self._is_model_needed() or self._should_prefetch(manifests[-1])
+                    lambda: self._is_model_needed() or self._link.is_slow
                 )
-                stop = step.blob.size
-                if not self._is_model_needed():
-                    # Pieces double, so that a fast link proves itself early and stops prefetching.
-                    piece_size = max(MIN_PACED_BYTES, int(stop * _FIRST_PREFETCH_FRACTION), offset)
-                    stop = min(stop, offset + piece_size)
-                download = functools.partial(self._download, step, stop, timeout)
                 try:
-                    await self._connection.call(download)
+                    await self._connection.call(functools.partial(self._download, step))
                 except RequestError as error:
                     if error.code is not ErrorCode.BUSY:
                         raise
@@ -119,42 +104,31 @@ class Downloader:
             max(0, step.blob.size - self._models.get_downloaded_size(step.blob)) for step in steps
         )
 
-    def _should_prefetch(self, manifest: Manifest) -> bool:
-        """On a fast link, fetching the next version whole costs less than this one and a delta."""
-        status, size = self._connection.status, manifest.model.size
-        if status is None or size < MIN_PACED_BYTES:
-            return False
-        seconds = get_transfer_seconds(size, self.meter.rate)
-        return self.meter.rate == 0 or seconds > PREFETCH_FRACTION * status.round_seconds
-
-    async def _download(
-        self, step: _Step, stop: int, timeout: SlowConnectionTimeout, endpoint: Endpoint
-    ) -> None:
-        offset = self._models.get_downloaded_size(step.blob)
-        if offset >= stop:
+    async def _download(self, step: _Step, endpoint: Endpoint) -> None:
+        offset, size = self._models.get_downloaded_size(step.blob), step.blob.size
+        if offset >= size:
             return
         if offset == 0:
             self._started_blobs.add(step.blob)
-        may_wait = stop - offset >= MIN_QUEUED_BYTES
-        self.meter.start_transfer()
+        downlink = self._link.download
+        await downlink.end_probes(size - offset)
         async with self._connection.client.open_response(
             endpoint,
             "GET",
             f"/v1/versions/{step.manifest.version}/{'delta' if step.is_delta else 'model'}",
-            params={"rate": self.meter.rate} if may_wait else None,
-            headers={"Range": f"bytes={offset}-{stop - 1}"},
+            params={"rate": downlink.rate} if size - offset >= MIN_QUEUED_BYTES else None,
+            headers={"Range": f"bytes={offset}-{size - 1}"},
             timeout_seconds=max(10.0, 10 * self._connection.heartbeat_seconds),
         ) as response:
-            if response.status != 206 or response.content_length != stop - offset:
+            if response.status != 206 or response.content_length != size - offset:
                 raise ProtocolError(f"{endpoint.name} did not answer with the requested range")
-            if may_wait:
-                self.meter.start_transfer()  # Time in the node's queue says nothing of the link.
-            await timeout.run_transfer(self._store_body(step.blob, response.content))
-        self.meter.finish_transfer()
+            await downlink.run_transfer(
+                endpoint, size - offset, self._store_body(step.blob, response.content)
+            )
 
     async def _store_body(self, blob: BlobRef, body: aiohttp.StreamReader) -> None:
         async for chunk in body.iter_any():
             self._models.append_download(blob, chunk)
             self.bytes_left = max(0, self.bytes_left - len(chunk))
-            self.meter.add_bytes(len(chunk))
+            self._link.download.add_bytes(len(chunk))
             self._observer.on_transferred(downloaded_bytes=len(chunk))

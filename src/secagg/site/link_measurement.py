@@ -7,27 +7,26 @@ from secagg.concurrency import get_monotonic_time
 from secagg.configuration import ClientDirectory
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.messages import MAX_PROBE_BYTES, Endpoint
-from secagg.protocol.rounds.pacing import MIN_PACED_BYTES
+from secagg.protocol.rounds.rates import STALL_SECONDS, RateEstimator
 from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import compute_digest, verify_digest
 from secagg.site.model_cache import list_model_files
-from secagg.site.uplink import MIN_PROBE_BYTES, subtract_latency, time_probe
+from secagg.site.probes import MIN_PROBE_BYTES, iterate_probes, measure_seconds, send_upload_probe
 from secagg.transport.client import NodeClient
-
-_MEASURING_SECONDS = 3.0
-_MAX_PROBE_COUNT = 12
 
 
 async def measure_upload_rate(client: NodeClient, endpoint: Endpoint) -> int:
-    """Return bytes a second. Probes double, and the first half of them only warms the link up."""
-    latency_seconds = min([await time_probe(client, endpoint, 0) for _ in range(3)])
-    sizes, durations = list[int](), list[float]()
-    while len(sizes) < _MAX_PROBE_COUNT and sum(durations) < _MEASURING_SECONDS:
-        sizes.append(min(MIN_PROBE_BYTES << len(sizes), MAX_PROBE_BYTES))
-        durations.append(await time_probe(client, endpoint, sizes[-1]))
-    start = len(sizes) // 2
-    seconds = sum(subtract_latency(item, latency_seconds) for item in durations[start:])
-    return max(1, int(sum(sizes[start:]) / seconds))
+    """Return bytes a second."""
+    rate, started_at = 0, get_monotonic_time()
+    async for result in iterate_probes(
+        lambda size: measure_seconds(send_upload_probe(client, endpoint, size)),
+        MIN_PROBE_BYTES,
+        MAX_PROBE_BYTES,
+    ):
+        rate = max(1, int(result.rate))
+        if get_monotonic_time() - started_at > STALL_SECONDS:
+            break
+    return rate
 
 
 async def fetch_model(
@@ -42,21 +41,22 @@ async def fetch_model(
     If the site already holds the model, the download stops as soon as it has given a rate.
     """
     held_data = _read_held_model(directory, head.model.digest)
-    data = bytearray()
+    data, estimator = bytearray(), RateEstimator()
     async with client.open_response(
         endpoint, "GET", f"/v1/versions/{head.version}/model"
     ) as response:
-        started_at = get_monotonic_time()
+        estimator.start_transfer(started_at := get_monotonic_time())
         async for chunk in response.content.iter_any():
             data += chunk
             report_progress(len(data), head.model.size)
-            is_measured = get_monotonic_time() - started_at > _MEASURING_SECONDS
+            estimator.add_bytes(len(chunk), now := get_monotonic_time())
+            is_measured = now - started_at > STALL_SECONDS and estimator.rate > 0
             if len(data) > head.model.size or (held_data and is_measured):
                 break
-        rate = max(1, int(len(data) / (get_monotonic_time() - started_at)))
+        estimator.finish_transfer(get_monotonic_time())
     if held_data is None:
         verify_digest(data, head.model.digest, f"model of version {head.version}")
-    return Model(held_data or data), rate if head.model.size >= MIN_PACED_BYTES else 0
+    return Model(held_data or data), estimator.rate
 
 
 def _read_held_model(directory: ClientDirectory, digest: bytes) -> bytes | None:

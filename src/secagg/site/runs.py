@@ -26,22 +26,17 @@ from secagg.protocol.messages import (
     WithdrawalReason,
 )
 from secagg.protocol.participant import Participant
-from secagg.protocol.rounds.pacing import get_transfer_seconds
 from secagg.protocol.wire import compute_digest, decode
 from secagg.site.audit import AuditLog
 from secagg.site.connection import Connection
 from secagg.site.guard import Guard
+from secagg.site.link import Link
 from secagg.site.observer import SiteObserver
-from secagg.site.rates import RateMeter
 from secagg.site.update_source import TrainingResult, UpdateSource
-from secagg.site.uplink import UplinkEstimator
 from secagg.site.uploads import UploadTransfer
 from secagg.site.versions import VersionTracker
 
 logger = logging.getLogger(__name__)
-
-_MAX_PROBE_WAIT_FRACTION = 0.05
-"""Of `round_seconds`: how long the shares wait for the measurement of the uplink."""
 
 
 @dataclass
@@ -70,7 +65,7 @@ class RunHandler:
         guard: Guard,
         versions: VersionTracker,
         updates: UpdateSource,
-        uplink: UplinkEstimator,
+        link: Link,
         observer: SiteObserver,
         executor: Executor | None,
     ) -> None:
@@ -78,7 +73,7 @@ class RunHandler:
         self._config, self._identity_key = directory.config, load_identity_key(directory)
         self._audit_log = AuditLog(directory.data_directory / "audit.jsonl")
         self._connection, self._guard, self._versions = connection, guard, versions
-        self._updates, self._uplink, self._observer = updates, uplink, observer
+        self._updates, self._link, self._observer = updates, link, observer
         self._run: _Run | None = None
 
     def _get_current_run(self) -> _Run | None:
@@ -108,12 +103,14 @@ class RunHandler:
 
     def _leave_run(self) -> None:
         run, self._run = self._run, None
+        self._link.upload_size = None
         if run and run.upload_task is not None:
             run.upload_task.cancel()
             # The cancelled task's traceback refers to `run`, which would close a cycle.
             run.upload_task = None
         if run and run.is_main and (run.transfer is None or run.transfer.bytes_left):
-            self._uplink.report_missed_upload()
+            # A site that is cut off for its rate would never measure another.
+            self._link.upload.request_probes()
 
     async def _release_old_updates(self) -> NoReturn:
         while True:
@@ -155,10 +152,13 @@ class RunHandler:
                 return participant.answer_keys()
             case SharesRequest():
                 answer = await run_in_executor(self._executor, participant.answer_shares, request)
-                await self._wait_for_upload_rate(run)
+                if run.is_main:  # The leader fixes the upload widths when the shares are in.
+                    await self._link.wait_for_upload_rate()
                 return answer
             case UploadRequest():
                 await run_in_executor(self._executor, participant.accept_upload_request, request)
+                if run.is_main:
+                    self._link.upload_size = request.upload_bytes
                 run.upload_task = run.upload_task or asyncio.create_task(
                     self._upload_or_withdraw(run, request)
                 )
@@ -214,21 +214,13 @@ class RunHandler:
         await self._audit_log.record_event(
             "keys", context, sample=descriptor.sample, base_digest=descriptor.base_digest.hex()
         )
-        upload_seconds = get_transfer_seconds(manifests[-1].model.size, self._uplink.meter.rate)
         training = self._updates.start_training(
-            manifests[-1], descriptor.attempt, request.seconds_left - upload_seconds
+            manifests[-1], descriptor.attempt, request.seconds_left
         )
         self._run = _Run(
             Participant(context, position, self._identity_key, self._versions.verify), training
         )
         return self._run
-
-    async def _wait_for_upload_rate(self, run: _Run) -> None:
-        """The leader fixes the upload widths when the shares of a main run are in."""
-        status = self._connection.status
-        if status is not None and run.is_main:
-            await self._uplink.wait_for_rate(_MAX_PROBE_WAIT_FRACTION * status.round_seconds)
-            await self._connection.send_report()
 
     async def _upload_or_withdraw(self, run: _Run, request: UploadRequest) -> None:
         run.withdrawal = Withdrawal(run.digest, await self._upload_when_trained(run, request))
@@ -246,12 +238,8 @@ class RunHandler:
                 participants=request.participants,
                 encoding_digest=compute_digest(request.encoding).hex(),
             )
-            # A calibration upload is too short to measure the link, so it must not end the probes.
-            if run.is_main:
-                await self._uplink.suspend_probes()
-            meter = self._uplink.meter if run.is_main else RateMeter()
             run.transfer = UploadTransfer(
-                self._connection, self._observer, meter, run.digest, upload
+                self._connection, self._observer, self._link.upload, run.digest, upload
             )
         except (SecaggError, OSError) as error:
             logger.error("site %s refuses the upload: %s", self._config.name, error)

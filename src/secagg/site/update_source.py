@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from secagg.errors import SecaggError
@@ -29,9 +30,11 @@ class UpdateSource:
         downloader: Downloader,
         models: ModelCache,
         produce_update: UpdateProducer,
+        get_upload_seconds: Callable[[], float],
     ) -> None:
         self._site_id, self._connection, self._downloader = site_id, connection, downloader
         self._trainer_directory = trainer_directory
+        self._get_upload_seconds = get_upload_seconds
         self._models, self._produce_update = models, produce_update
         self._task: asyncio.Task[TrainingResult] | None = None
         self._version, self._attempt, self._deadline = -1, 0, 0.0
@@ -61,7 +64,8 @@ class UpdateSource:
             lambda: self._downloader.held_digest == base.model.digest
         )
         model = self._models.get_model()
-        context = TrainContext(self._site_id, base.version, self._deadline, self._trainer_directory)
+        deadline = self._deadline - self._get_upload_seconds()
+        context = TrainContext(self._site_id, base.version, deadline, self._trainer_directory)
         try:
             return model, await self._produce_update(model, context)
         except Exception as error:

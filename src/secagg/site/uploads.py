@@ -10,9 +10,8 @@ from secagg.protocol.messages import Endpoint, UploadProgress
 from secagg.protocol.vector.masking import MaskedUpload
 from secagg.protocol.wire import BytesLike, decode
 from secagg.site.connection import Connection
+from secagg.site.link import Direction
 from secagg.site.observer import SiteObserver
-from secagg.site.rates import RateMeter
-from secagg.site.slow_connections import SlowConnectionTimeout
 from secagg.transport.client import CHUNK_BYTES
 from secagg.transport.errors import ErrorCode, RequestError
 
@@ -25,20 +24,20 @@ class UploadTransfer:
         self,
         connection: Connection,
         observer: SiteObserver,
-        meter: RateMeter,
+        uplink: Direction,
         run: bytes,
         upload: MaskedUpload,
     ) -> None:
         self.bytes_left = upload.size
-        self._connection, self._observer, self._meter = connection, observer, meter
+        self._connection, self._observer, self._uplink = connection, observer, uplink
         self._run, self._upload, self._path = run, upload, f"/v1/uploads/{run.hex()}"
         self._sent_size = 0
-        self._timeout = SlowConnectionTimeout(meter)
         self._source_error: Exception | None = None
 
     async def send_until_cancelled(self) -> NoReturn:
         """The caller cancels this once the upload is committed or the phase has closed."""
         rejection_count = 0
+        await self._uplink.end_probes(self._upload.size)
         while True:
             try:
                 await self._connection.call(self._send_to_node)
@@ -57,7 +56,7 @@ class UploadTransfer:
         """Send what the node lacks, then watch that it keeps the upload until it commits it."""
         connection, client, size = self._connection, self._connection.client, self._upload.size
         for _ in range(_COMMIT_HEARTBEATS // 3):
-            params = {"sent": self._sent_size, "rate": self._meter.rate}
+            params = {"sent": self._sent_size, "rate": self._uplink.rate}
             progress = decode(
                 await client.request(endpoint, "POST", self._path, params=params), UploadProgress
             )
@@ -65,7 +64,9 @@ class UploadTransfer:
                 raise ProtocolError(f"{endpoint.name} reports offset={progress.offset} of {size}")
             if not progress.is_complete:
                 self.bytes_left = max(1, size - progress.offset)
-                await self._timeout.run_transfer(self._send_body(endpoint, progress.offset))
+                await self._uplink.run_transfer(
+                    endpoint, self.bytes_left, self._send_body(endpoint, progress.offset)
+                )
             if self.bytes_left:
                 self.bytes_left = 0
                 self._observer.on_upload_received(self._run, self._upload.digest, endpoint.name)
@@ -74,7 +75,6 @@ class UploadTransfer:
         connection.move_to_next_node()
 
     async def _send_body(self, endpoint: Endpoint, offset: int) -> None:
-        self._meter.start_transfer()
         try:
             await self._connection.client.request(
                 endpoint,
@@ -90,7 +90,6 @@ class UploadTransfer:
             if self._source_error is not None:
                 raise self._source_error from None
             raise
-        self._meter.finish_transfer()
 
     async def _iterate_chunks(self, offset: int) -> AsyncIterator[BytesLike]:
         """The next block is masked in a thread while this one is sent."""
@@ -115,5 +114,5 @@ class UploadTransfer:
                 self._sent_size = max(self._sent_size, offset)
                 yield chunk
                 self.bytes_left = max(1, upload.size - offset)
-                self._meter.add_bytes(len(chunk))
+                self._uplink.add_bytes(len(chunk))
                 self._observer.on_transferred(uploaded_bytes=len(chunk))

@@ -185,7 +185,8 @@ class SessionHub:
             run=run.run.digest if run and position is not None else None,
             upload_state=self._get_upload_state(view, position),
             is_in_next_sample=is_in_next_sample,
-            model_bytes=state.head_manifest.model.size,
+            model_bytes=view.pacing.model_size,
+            upload_bytes=view.pacing.upload_size,
         )
         messages: list[NodeMessage] = []
         if status != session.status:

@@ -6,19 +6,19 @@ All of it is volatile: a new leader starts empty, and sites repeat their answers
 from collections import Counter
 from collections.abc import Iterator
 
-from secagg.protocol.messages import Answer, Withdrawal
+from secagg.protocol.messages import Answer, Report, Withdrawal
 from secagg.protocol.operations import Exclusion
-from secagg.protocol.rounds.pacing import estimate_seconds_left
+from secagg.protocol.rounds.pacing import (
+    RATE_VARIATION,
+    assume_peak_rates,
+    get_download_bytes_left,
+    get_site_slack,
+)
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.requests import PHASE_BY_ANSWER_TYPE
 from secagg.protocol.rounds.state import Phase
 from secagg.protocol.rounds.view import RunView
 from secagg.protocol.wire import list_positions
-
-# Ratios of a site's estimated time to the time left. Above the first the leader stops waiting for
-# the site, and may change its mind; above the second it also tells the site to stop sending.
-_LATE_RATIO = 1.05
-_CUT_OFF_RATIO = 1.5
 
 
 class PhaseCollection:
@@ -34,6 +34,8 @@ class PhaseCollection:
         self._extended_deadline = (view.attempt.upload_deadline + view.attempt.deadline) / 2
         self.common_upload_deadline = self._select_common_upload_deadline()
         """The result of `get_upload_deadline` for every site that no failover has delayed."""
+        self.expected_upload_end = view.attempt.upload_deadline
+        """When the last awaited upload ends at the measured rates, if no training remains."""
 
     def _list_expected_positions(self) -> list[int]:
         view = self.view
@@ -113,25 +115,47 @@ class PhaseCollection:
 
     def update_estimates(self, now: float) -> None:
         """Find the pending uploads that cannot finish by their deadlines."""
-        view, settings = self.view, self.view.attempt.settings
-        if now < self._paced_at + settings.heartbeat_seconds:
+        view = self.view
+        if now < self._paced_at + view.attempt.settings.heartbeat_seconds:
             return
-        self._paced_at = now
+        self._paced_at, transfer_seconds = now, 0.0
         for position in self.pending:
-            seconds_left = max(0.0, self.get_upload_deadline(position) - now)
-            seconds_needed = estimate_seconds_left(
-                self._presence.get_report(view.context.sample[position]),
-                view.run.digest,
-                view.context.descriptor.base_version,
-                view.upload_format.get_upload_size(position),
-            )
-            if seconds_needed <= _LATE_RATIO * seconds_left:
-                self._late_since.pop(position, None)
-                continue
-            late_seconds = now - self._late_since.setdefault(position, now)
-            is_certain = late_seconds >= 2 * settings.silence_seconds
-            if is_certain and seconds_needed > _CUT_OFF_RATIO * seconds_left:
-                self.cut_off.add(position)
+            report = self._presence.get_report(view.context.sample[position])
+            sizes = self._get_bytes_left(position, report)
+            self._update_lateness(position, report, sizes, now)
+            if position not in self._late_since and self.get_exclusion(position, now) is None:
+                transfer_seconds = max(transfer_seconds, -get_site_slack(0, report, *sizes))
+        self.expected_upload_end = min(now + transfer_seconds, view.attempt.upload_deadline)
+
+    def _update_lateness(
+        self, position: int, report: Report, sizes: tuple[int, int], now: float
+    ) -> None:
+        """A site is late while its slack is negative at its peak rates.
+
+        It is also told to stop, which is final, if a link faster than ever would not help.
+        """
+        settings = self.view.attempt.settings
+        # The report is up to one heartbeat old.
+        seconds_left = self.get_upload_deadline(position) - now + settings.heartbeat_seconds
+        if (
+            get_site_slack(seconds_left, assume_peak_rates(report, RATE_VARIATION), *sizes) >= 0
+            # The rates may be those of a failing node.
+            or self._presence.was_failing_over(self.view.context.sample[position], now)
+        ):
+            self._late_since.pop(position, None)
+        elif (
+            now - self._late_since.setdefault(position, now) >= 2 * settings.silence_seconds
+            and get_site_slack(RATE_VARIATION * seconds_left, assume_peak_rates(report), *sizes) < 0
+        ):
+            self.cut_off.add(position)
+
+    def _get_bytes_left(self, position: int, report: Report) -> tuple[int, int]:
+        """Return what the site has to download and to upload."""
+        view = self.view
+        upload_size = report.upload_bytes_left
+        if report.run != view.run.digest or upload_size is None:
+            upload_size = view.upload_format.get_upload_size(position)
+        return get_download_bytes_left(report, view.context.descriptor.base_version), upload_size
 
     def has_sent_upload(self, position: int) -> bool:
         report = self._presence.get_report(self.view.context.sample[position])

@@ -20,14 +20,13 @@ from secagg.protocol.messages import (
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.collection import PhaseCollection
-from secagg.protocol.rounds.pacing import has_slow_downloads, plan_dropped_bits
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.scheduling import Scheduler, draw_sample, find_retry_conflict
 from secagg.protocol.rounds.state import Phase
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import RunView, StateView
 from secagg.protocol.vector.encoding import Encoding
-from secagg.protocol.vector.precision import plan_steps
+from secagg.protocol.vector.precision import get_max_dropped_bits, plan_steps
 from secagg.protocol.wire import Flags, encode, list_positions, pack_indexes, pack_positions
 
 _SETUP_PHASE_FRACTION = 0.2
@@ -99,9 +98,7 @@ class Leader:
             self.presence.suspend_all_links(now)  # This process or the store was stalled.
         self._planned_at = now
         if collection is None:
-            sample = self.scheduler.select_sample(self.view, now)
-            federation_id = self.view.policy.federation_id
-            return transitions.open_attempt(state, federation_id, sample, now) if sample else None
+            return self.scheduler.plan_step(self.view, now)
         if now >= collection.view.attempt.deadline:
             return transitions.abort_for_deadline(state, collection.view, now)
         match collection.view.run.phase:
@@ -167,14 +164,13 @@ class Leader:
             return Encoding(
                 modulus_bits=32, steps=(), dropped_bits=bytes(context.size), metric_names=()
             )
-        dropped_bits = plan_dropped_bits(
-            {item: self.presence.get_report(context.sample[item]) for item in collection.answers},
-            settings,
-            sample_size=context.size,
-            parameter_count=view.base_model.parameter_count,
-            base_version=context.descriptor.base_version,
-            seconds_left=view.attempt.upload_deadline - now,
+        narrow_positions = self.view.pacing.select_narrow_positions(
+            {item: self.presence.get_report(context.sample[item]) for item in collection.answers}
         )
+        bits = get_max_dropped_bits(
+            settings.modulus_bits, context.size, len(collection.answers), len(narrow_positions)
+        )
+        dropped_bits = bytes(bits * (item in narrow_positions) for item in range(context.size))
         steps = plan_steps(
             view.base_model,
             scales,
@@ -254,12 +250,14 @@ class Leader:
             return self._abort_without_members(collection, now)
         self._is_unmasking, self._tried_reveal_count = True, reveal_count
         reveals = _select_member_answers(collection, RevealAnswer)
-        reports = map(self.presence.get_report, self.view.next_sample.union(view.context.sample))
+        # The presence also keeps the reports of sites that stopped long ago.
+        live_sites = {view.context.sample[item] for item in list_positions(view.key_holders)}
+        live_sites |= self.view.next_sample & self.presence.list_available_sites(now)
         return UnmaskJob(
             self.view,
             view,
             {index: answer.shares for index, answer in reveals.items()},
-            has_slow_downloads(reports, view.attempt.settings, len(view.base_model.data)),
+            self.view.pacing.has_slow_links(map(self.presence.get_report, live_sites)),
         )
 
     def _abort_without_members(self, collection: PhaseCollection, now: float) -> Proposal | None:

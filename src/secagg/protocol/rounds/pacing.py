@@ -1,106 +1,164 @@
-"""Decisions from measured link rates: upload widths, cut-offs, and when a round can open.
+"""A transfer's slack, and every decision that derives from it.
 
-An unmeasured rate counts as infinite, so a site is never narrowed or cut off without evidence.
+Slack is the time until a deadline minus the predicted duration of the transfers before it. An
+unmeasured rate counts as infinite, so a site is never narrowed or cut off without evidence.
 """
 
+import math
+import statistics
 from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from typing import Self
 
+from msgspec.structs import replace
+
+from secagg.protocol.manifest import Manifest
 from secagg.protocol.messages import Report
+from secagg.protocol.rounds.rates import MIN_MEASURED_BYTES
 from secagg.protocol.settings import Settings
-from secagg.protocol.vector.precision import get_max_dropped_bits
+from secagg.protocol.vector.encoding import estimate_upload_size
 
-MIN_PACED_BYTES = 128 * 1024
-"""A smaller transfer is dominated by latency, so its duration says nothing about the link."""
 MIN_QUEUED_BYTES = 4 * 2**20
 """A smaller transfer never waits for its turn at a node."""
+SLOW_FRACTION = 1 / 3
+"""Transfers that take more than this fraction of the available time are slow."""
+RATE_VARIATION = 2.0
+"""A link's rate may differ from its measured rate by this factor, in either direction."""
+_COARSE_DELTA_BITS = 13
+"""For each parameter: the coarse delta of a dense update."""
 
-# Fractions of `round_seconds`.
-PREFETCH_FRACTION = 0.05
-_SLOW_DOWNLOAD_FRACTION = 0.15
-_SLOW_UPLOAD_FRACTION = 0.25
-_TRAINING_ALLOWANCE_FRACTION = 0.25
-"""Covers training, link resets and a failover."""
-
-_NARROW_GROUP_RATIO = 0.5
-"""Sites within this ratio of the slow uploads share their width, which absorbs measuring noise."""
-_TYPICAL_NARROW_RATIO = 26 / 32
+Transfer = tuple[float, float]
+"""The bytes left, and the rate in bytes a second or 0."""
 
 
-def get_transfer_seconds(byte_count: float, rate: int) -> float:
-    return byte_count / rate if rate else 0.0
+def get_transfer_seconds(*transfers: Transfer) -> float:
+    return sum(byte_count / rate for byte_count, rate in transfers if rate)
 
 
-def estimate_seconds_left(
-    report: Report, run: bytes, base_version: int, upload_size: float
+def get_slack_seconds(seconds_left: float, *transfers: Transfer) -> float:
+    """Return the time that remains after `transfers`, which run in sequence; negative if late."""
+    return seconds_left - get_transfer_seconds(*transfers)
+
+
+def is_slow(seconds_left: float, *transfers: Transfer) -> bool:
+    return get_slack_seconds(SLOW_FRACTION * seconds_left, *transfers) < 0
+
+
+def get_site_slack(
+    seconds_left: float, report: Report, download_size: float, upload_size: float
 ) -> float:
-    """Return a lower bound, without training time, of the time until the upload is complete."""
-    download_size = report.download_bytes_left if report.target_version == base_version else 0
-    if report.run == run and report.upload_bytes_left is not None:
-        upload_size = report.upload_bytes_left
-    return get_transfer_seconds(download_size, report.download_rate) + get_transfer_seconds(
-        upload_size, report.upload_rate
+    """Return the time that the site's transfers leave for its training."""
+    return get_slack_seconds(
+        seconds_left, (download_size, report.download_rate), (upload_size, report.upload_rate)
     )
 
 
-def plan_dropped_bits(
-    reports: Mapping[int, Report],
-    settings: Settings,
-    *,
-    sample_size: int,
-    parameter_count: int,
-    base_version: int,
-    seconds_left: float,
-) -> bytes:
-    """Spend the noise budget on the slowest participants that may finish. Keys are positions."""
-    vector_size = parameter_count * settings.modulus_bits / 8
-    upload_seconds = {
-        position: get_transfer_seconds(vector_size, report.upload_rate)
-        for position, report in reports.items()
-        if estimate_seconds_left(report, b"", base_version, vector_size) < 2 * seconds_left
-    }
-    min_slow_seconds = _SLOW_UPLOAD_FRACTION * settings.round_seconds
-    slow_seconds = sorted(
-        seconds for seconds in upload_seconds.values() if seconds > min_slow_seconds
+def get_download_bytes_left(report: Report, version: int) -> int:
+    """Return 0 if the site has not yet planned the download of `version`."""
+    return report.download_bytes_left if report.target_version == version else 0
+
+
+def assume_peak_rates(report: Report, max_factor: float = math.inf) -> Report:
+    """Replace each measured rate by its peak, up to `max_factor` times that rate."""
+
+    def select_rate(rate: int, peak_rate: int) -> int:
+        return int(min(max(rate, peak_rate), max_factor * rate)) if rate else 0
+
+    return replace(
+        report,
+        download_rate=select_rate(report.download_rate, report.peak_download_rate),
+        upload_rate=select_rate(report.upload_rate, report.peak_upload_rate),
     )
-    dropped_bits = bytearray(sample_size)
-    if slow_seconds and vector_size >= MIN_PACED_BYTES:
-        # The maximum would be one site's worst measurement, and would leave out its equals.
-        upper_quartile_seconds = slow_seconds[3 * (len(slow_seconds) - 1) // 4]
-        narrow_positions = [
-            position
-            for position, seconds in upload_seconds.items()
-            if seconds > _NARROW_GROUP_RATIO * upper_quartile_seconds
-        ]
-        bits = get_max_dropped_bits(
-            settings.modulus_bits, sample_size, len(reports), len(narrow_positions)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Pacing:
+    """The sizes in bytes and the time limit of a round on the version `base_version`."""
+
+    window_seconds: float
+    base_version: int
+    model_size: int
+    delta_size: int
+    """The download of a site that has prefetched the previous version."""
+    upload_size: int
+    narrow_upload_size: int
+
+    @classmethod
+    def from_manifest(cls, head: Manifest, parameter_count: int, settings: Settings) -> Self:
+        bits = settings.modulus_bits
+        return cls(
+            window_seconds=settings.upload_window_seconds,
+            base_version=head.version,
+            model_size=head.model.size,
+            delta_size=min(
+                (head.delta or head.model).size, parameter_count * _COARSE_DELTA_BITS // 8
+            ),
+            upload_size=estimate_upload_size(parameter_count, bits, is_narrow=False),
+            narrow_upload_size=estimate_upload_size(parameter_count, bits, is_narrow=True),
         )
-        for position in narrow_positions:
-            dropped_bits[position] = bits
-    return bytes(dropped_bits)
 
+    @property
+    def is_measurable(self) -> bool:
+        return min(self.model_size, self.upload_size) >= MIN_MEASURED_BYTES
 
-def has_slow_downloads(reports: Iterable[Report], settings: Settings, model_size: int) -> bool:
-    """Whether a site that can take part at all would gain from a coarser delta."""
-    return model_size >= MIN_PACED_BYTES and any(
-        _SLOW_DOWNLOAD_FRACTION
-        < get_transfer_seconds(model_size, report.download_rate) / settings.round_seconds
-        < 3
-        for report in reports
-    )
+    def is_known(self, report: Report) -> bool:
+        """Whether the site has planned its download, and measured each link that it needs."""
+        return not self.is_measurable or (
+            report.target_version == self.base_version
+            and report.upload_rate > 0
+            and (report.download_rate > 0 or report.download_bytes_left == 0)
+        )
 
+    def is_slow_link(self, report: Report) -> bool:
+        """Whether the link would lengthen the round, and a round could count it nevertheless."""
+        plain_transfers = (
+            (self.model_size, report.download_rate),
+            (self.upload_size, report.upload_rate),
+        )
+        best_slack_seconds = get_site_slack(
+            RATE_VARIATION * self.window_seconds, report, self.delta_size, self.narrow_upload_size
+        )
+        return is_slow(self.window_seconds, *plain_transfers) and best_slack_seconds >= 0
 
-def get_prefetch_delay(
-    report: Report, settings: Settings, *, head_version: int, delta_size: int, vector_size: int
-) -> float:
-    """Return how much later the round must open for this site to finish; 0 if that cannot help."""
-    download_size = report.download_bytes_left
-    if report.target_version < head_version:
-        download_size += delta_size
-    upload_seconds = get_transfer_seconds(vector_size * _TYPICAL_NARROW_RATIO, report.upload_rate)
-    delta_seconds = get_transfer_seconds(delta_size, report.download_rate)
-    spare_seconds = settings.upload_window_seconds - upload_seconds - delta_seconds
-    if spare_seconds < 0:
-        return 0.0
-    backlog_seconds = get_transfer_seconds(download_size, report.download_rate) - delta_seconds
-    slack_seconds = max(0.0, spare_seconds - _TRAINING_ALLOWANCE_FRACTION * settings.round_seconds)
-    return max(0.0, backlog_seconds - slack_seconds)
+    def has_slow_links(self, reports: Iterable[Report]) -> bool:
+        """Whether the next delta should be coarse. `reports` are those of live sites."""
+        return any(map(self.is_slow_link, reports))
+
+    def select_narrow_positions(self, reports: Mapping[int, Report]) -> list[int]:
+        """Spend the noise budget on the slow links that may finish last. Keys are positions."""
+        seconds_by_position = {
+            position: get_transfer_seconds(
+                (get_download_bytes_left(report, self.base_version), report.download_rate),
+                (self.upload_size, report.upload_rate),
+            )
+            for position, report in sorted(reports.items())
+            if self.is_slow_link(report)
+        }
+        # The maximum would be one site's worst measurement, and would leave out its equals.
+        typical_seconds = statistics.median_high(seconds_by_position.values() or [0.0])
+        return [
+            position
+            for position, seconds in seconds_by_position.items()
+            if RATE_VARIATION * seconds > min(typical_seconds, self.window_seconds)
+        ]
+
+    def get_opening_delay(self, report: Report) -> float:
+        """Return how much later the round must open for the site to have a warm round's slack.
+
+        It is 0 if the site would miss a warm round too, or its remaining transfers are not slow.
+        """
+
+        def get_slack(rates: Report, download_size: int) -> float:
+            return get_site_slack(
+                self.window_seconds, rates, download_size, self.narrow_upload_size
+            )
+
+        best_rates = assume_peak_rates(report, RATE_VARIATION)
+        if not self.is_slow_link(report) or get_slack(best_rates, self.delta_size) < 0:
+            return 0.0
+        is_planned = report.target_version == self.base_version
+        download_size = report.download_bytes_left + (0 if is_planned else self.delta_size)
+        required_seconds = min(
+            get_slack(report, self.delta_size), (1 - SLOW_FRACTION) * self.window_seconds
+        )
+        return max(0.0, required_seconds - get_slack(report, download_size))

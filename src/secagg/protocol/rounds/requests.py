@@ -53,7 +53,8 @@ def build_requests(
 
     requests: list[Request] = []
     if run.phase is Phase.UPLOAD and view.participants[position]:
-        requests.append(UploadRequest(run.digest, view.participant_bitmap, run.encoding))
+        size = view.upload_format.get_upload_size(position)
+        requests.append(UploadRequest(run.digest, view.participant_bitmap, run.encoding, size))
     member_index = context.topology.get_member_index(position)
     if member_index is None:
         return requests

@@ -1,12 +1,14 @@
 """When the next attempt opens, and with which sample."""
 
+import math
 import random
 from collections import Counter
 from collections.abc import Collection, Iterable
 
-from secagg.protocol.rounds.pacing import get_prefetch_delay
+from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.state import ClusterState
+from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import StateView
 from secagg.protocol.wire import unpack_indexes
 
@@ -52,9 +54,11 @@ class Scheduler:
         self.waiting_reason: str | None = None
         self._presence, self._generator = presence, generator
         self._due_since: float | None = None
+        self._has_announced = False
+        """Whether the next sample was announced after the last attempt, instead of during it."""
 
-    def select_sample(self, view: StateView, now: float) -> list[int] | None:
-        """Return the sample if an attempt should open now; otherwise set `waiting_reason`."""
+    def plan_step(self, view: StateView, now: float) -> Proposal | None:
+        """Announce a sample, open an attempt, or set `waiting_reason`."""
         outcome = self._find_waiting_reason(view, now)
         if outcome is not None:
             self.waiting_reason, self._due_since = outcome, None
@@ -66,7 +70,11 @@ class Scheduler:
             self.waiting_reason = result
             return None
         self.waiting_reason = self._due_since = None
-        return result
+        if view.pacing.is_measurable and not view.next_sample:
+            self._has_announced = True
+            return transitions.announce_sample(view.state, result)
+        self._has_announced = False
+        return transitions.open_attempt(view.state, view.policy.federation_id, result, now)
 
     def _find_waiting_reason(self, view: StateView, now: float) -> str | None:
         state, settings = view.state, view.state.settings
@@ -104,8 +112,8 @@ class Scheduler:
             if len(connected) > len(present) and due_seconds < silence_seconds:
                 return f"{len(present)} of {len(kept)} announced sites are connected"
             kept = present
-        if self._is_prefetch_incomplete(view, present, now):
-            return "announced sites on slow links are still fetching the model"
+        if reason := self._find_unprepared_sites(view, present, now - due_seconds, now):
+            return reason
         sample = draw_sample(view, self._generator, connected, kept)
         if sample is None:
             return f"the roster cannot fill sample_size={policy.sample_size}; enroll more sites"
@@ -119,23 +127,25 @@ class Scheduler:
             )
         return sample
 
-    def _is_prefetch_incomplete(self, view: StateView, announced: list[int], now: float) -> bool:
-        """After a short round, wait for prefetches, at most until the cadence would open."""
-        state, head = view.state, view.state.head_manifest
-        if state.last_attempt is None:
-            return False
-        max_delay = state.last_attempt.opened_at + state.settings.round_seconds - now
-        delays = (
-            get_prefetch_delay(
-                self._presence.get_report(index),
-                state.settings,
-                head_version=head.version,
-                delta_size=head.delta.size if head.delta else 0,
-                vector_size=view.head_model.parameter_count * state.settings.modulus_bits // 8,
-            )
-            for index in announced
-        )
-        return any(0 < delay < max_delay for delay in delays)
+    def _find_unprepared_sites(
+        self, view: StateView, announced: list[int], due_at: float, now: float
+    ) -> str | None:
+        """Announced sites get one `round_seconds` to prefetch, so a cadence is never delayed."""
+        state, pacing = view.state, view.pacing
+        round_seconds = state.settings.round_seconds
+        reports = [self._presence.get_report(index) for index in announced]
+        started_at = state.last_attempt.opened_at if state.last_attempt else -math.inf
+        # After a pause, sites may have restarted or have let their rates expire.
+        if self._has_announced or due_at > started_at + 2 * round_seconds:
+            started_at = due_at
+            if now < due_at + state.settings.probe_seconds and not all(
+                map(pacing.is_known, reports)
+            ):
+                return "announced sites are measuring their links"
+        max_delay = started_at + round_seconds - now
+        if any(0 < pacing.get_opening_delay(report) < max_delay for report in reports):
+            return "announced sites on slow links are still fetching the model"
+        return None
 
 
 def find_retry_conflict(view: StateView, survivor_indexes: Collection[int]) -> list[str]:

@@ -92,6 +92,10 @@ def stamp_state(state: ClusterState, now: float) -> ClusterState:
     )
 
 
+def announce_sample(state: ClusterState, sample: list[int]) -> Proposal:
+    return Proposal(replace(state, next_sample=pack_indexes(sample)))
+
+
 def open_attempt(
     state: ClusterState, federation_id: str, sample: list[int], now: float
 ) -> Proposal:

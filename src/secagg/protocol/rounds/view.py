@@ -7,6 +7,7 @@ import numpy as np
 
 from secagg.protocol.descriptor import RunContext
 from secagg.protocol.membership import Roster, verify_policy, verify_roster
+from secagg.protocol.rounds.pacing import Pacing
 from secagg.protocol.rounds.state import Attempt, ClusterState, Phase, Run, ShareTableRef
 from secagg.protocol.sharing.shares import RevealTables, ShareTable
 from secagg.protocol.vector.encoding import UploadFormat
@@ -156,6 +157,13 @@ class StateView:
                     self._load_roster(attempt.roster, previous),
                 )
             self.run = RunView(attempt, context, self.head_model, blobs)
+
+    @cached_property
+    def pacing(self) -> Pacing:
+        state = self.state
+        return Pacing.from_manifest(
+            state.head_manifest, self.head_model.parameter_count, state.current_settings
+        )
 
     def _load_roster(self, blob: BlobRef, previous: "StateView | None") -> Roster:
         if blob.digest not in self._rosters:

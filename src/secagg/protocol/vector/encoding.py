@@ -17,6 +17,7 @@ from secagg.protocol.wire import Document, compute_digest, decode
 MIN_STEP, MAX_STEP = 2.0**-960, 2.0**1000
 MIN_WIDTH_BITS = 8
 UPLOAD_DIGEST_BYTES = 16
+_TYPICAL_DROPPED_BITS = 6
 
 
 class Encoding(Document, frozen=True, kw_only=True):
@@ -26,6 +27,12 @@ class Encoding(Document, frozen=True, kw_only=True):
     dropped_bits: bytes
     """For each position, the low-order bits that the site rounds away after masking."""
     metric_names: tuple[str, ...]
+
+
+def estimate_upload_size(parameter_count: int, modulus_bits: int, *, is_narrow: bool) -> int:
+    """Return the typical bytes of an upload's vector, for use before the encoding is known."""
+    width = modulus_bits - _TYPICAL_DROPPED_BITS if is_narrow else modulus_bits
+    return get_packed_size(parameter_count, width)
 
 
 class UploadFormat:

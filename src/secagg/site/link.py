@@ -1,0 +1,231 @@
+"""The rates of a site's link. Transfers measure them, and probes do so while they are stale."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Coroutine
+from typing import Any, NoReturn
+
+from secagg.concurrency import (
+    get_monotonic_time,
+    run_until_first_raises,
+    run_until_first_returns,
+    sleep_excluding_stalls,
+)
+from secagg.errors import ProtocolError, UnavailableError
+from secagg.protocol.messages import Endpoint, Status
+from secagg.protocol.rounds.pacing import (
+    RATE_VARIATION,
+    SLOW_FRACTION,
+    get_transfer_seconds,
+    is_slow,
+)
+from secagg.protocol.rounds.rates import MIN_MEASURED_BYTES, STALL_SECONDS, RateEstimator
+from secagg.protocol.settings import Settings
+from secagg.site.connection import Connection
+from secagg.site.observer import SiteObserver
+from secagg.site.probes import (
+    PROBE_COUNT,
+    get_probe_sizes,
+    iterate_probes,
+    measure_seconds,
+    send_download_probe,
+    send_upload_probe,
+)
+from secagg.transport.errors import RequestError
+
+_EXPIRY_ROUND_COUNT = 8
+_UPLOAD_MARGIN = 1.25
+"""The trainer's deadline leaves this multiple of the upload's predicted duration."""
+
+
+def _get_window_seconds(status: Status) -> float:
+    return Settings(round_seconds=status.round_seconds).upload_window_seconds
+
+
+class Direction:
+    """The uplink or the downlink."""
+
+    def __init__(
+        self,
+        connection: Connection,
+        send_probe: Callable[[Endpoint, int], Coroutine[Any, Any, None]],
+        *,
+        is_buffered: bool,
+    ) -> None:
+        self.estimator = RateEstimator()
+        self.needs_probes = True
+        self._connection, self._send_probe, self._is_buffered = connection, send_probe, is_buffered
+        self._probe_lock = asyncio.Lock()
+        self._interrupted_at_node: Endpoint | None = None
+        self._was_replaced = False
+
+    @property
+    def rate(self) -> int:
+        return self.estimator.rate
+
+    def get_peak_rate(self, status: Status) -> int:
+        """A link that was observed for less than a slow transfer may not have shown its best."""
+        is_known = self.estimator.observed_seconds >= SLOW_FRACTION * _get_window_seconds(status)
+        assumed_rate = 0 if is_known else int(RATE_VARIATION * self.rate)
+        return max(self.estimator.peak_rate, assumed_rate)
+
+    def expire_rate(self, status: Status) -> None:
+        age_seconds = get_monotonic_time() - self.estimator.measured_at
+        if self.rate and age_seconds > _EXPIRY_ROUND_COUNT * status.round_seconds:
+            self.estimator.clear()
+            self.request_probes()
+
+    def request_probes(self) -> None:
+        self.needs_probes = True
+        self._connection.changed.notify()
+
+    async def end_probes(self, transfer_size: int) -> None:
+        """Let the probe in flight finish before a transfer that is large enough to replace it."""
+        if transfer_size >= MIN_MEASURED_BYTES:
+            async with self._probe_lock:
+                self.needs_probes = False
+
+    def add_bytes(self, byte_count: int) -> None:
+        self.estimator.add_bytes(byte_count, get_monotonic_time())
+
+    async def run_transfer(
+        self, endpoint: Endpoint, size: int, transfer: Coroutine[Any, Any, None]
+    ) -> None:
+        """Measure `transfer`, which calls `add_bytes` for `size` bytes.
+
+        Raises UnavailableError if its connection is far slower than the link, as when BBR infers a
+        policer from losses. `Connection.call` then repeats the request. That next connection is
+        kept, because a second slow one shows the link's own rate.
+        """
+        if self._interrupted_at_node not in (None, endpoint):
+            self.estimator.discard_transfer()
+        may_replace = self.rate and not self._was_replaced
+        self._interrupted_at_node, self._was_replaced = endpoint, False
+        self.estimator.start_transfer(get_monotonic_time(), is_buffered=self._is_buffered)
+        timeouts = (
+            [self._raise_when_slower(size, self.rate / RATE_VARIATION)] if may_replace else []
+        )
+        await run_until_first_returns(transfer, *timeouts)
+        self.estimator.finish_transfer(get_monotonic_time())
+        self._interrupted_at_node = None
+
+    async def _raise_when_slower(self, size: int, min_rate: float) -> NoReturn:
+        elapsed_seconds, timeout_seconds = 0.0, STALL_SECONDS
+        while elapsed_seconds < timeout_seconds:
+            await sleep_excluding_stalls(timeout_seconds - elapsed_seconds)
+            elapsed_seconds = timeout_seconds
+            timeout_seconds = self.estimator.byte_count / min_rate
+        self._was_replaced = True
+        self.estimator.discard_transfer()
+        status, rate = self._connection.status, (1 + self.estimator.byte_count) / elapsed_seconds
+        # The node may be the cause, but leaving it can lose the bytes that it has staged.
+        if status and is_slow(_get_window_seconds(status), (size, rate)):
+            self._connection.move_to_next_node()
+        raise UnavailableError(f"the transfer is incomplete after {elapsed_seconds:.1f} s")
+
+    async def probe_when_stale(self, get_size: Callable[[Status], int]) -> NoReturn:
+        """`get_size` returns the size of the site's next transfer, or 0 if none is expected."""
+        connection = self._connection
+        while True:
+            status = connection.status
+            if status is None or not self.needs_probes or get_size(status) < MIN_MEASURED_BYTES:
+                await connection.changed.wait()
+                continue
+            with contextlib.suppress(RequestError, ProtocolError):
+                await self._send_probes(get_size(status), _get_window_seconds(status))
+            self.needs_probes = False
+            connection.changed.notify()
+
+    async def _send_probes(self, transfer_size: int, window_seconds: float) -> None:
+        """A link that looks slow is probed again at intervals, until a transfer measures it."""
+        probes = iterate_probes(self._time_probe, *get_probe_sizes(transfer_size))
+        for probe_count in range(1, PROBE_COUNT + 1):
+            async with self._probe_lock:
+                if not self.needs_probes:
+                    return
+                rate, proven_rate = await anext(probes)
+                # Each direction has half of the time, and the link may become slower.
+                is_fast = not is_slow(
+                    window_seconds / 2 / RATE_VARIATION, (transfer_size, proven_rate)
+                )
+                # The leader acts on the first reported rate, so that one must be reliable.
+                if is_fast or self.rate or 2 * probe_count >= PROBE_COUNT:
+                    self.estimator.add_lower_bound(rate, get_monotonic_time())
+            if self.rate:
+                self._connection.changed.notify()
+                await self._connection.send_report()
+                if is_fast:
+                    return
+                await asyncio.sleep(self._connection.heartbeat_seconds)
+
+    async def _time_probe(self, size: int) -> float:
+        return await self._connection.call(
+            lambda endpoint: measure_seconds(self._send_probe(endpoint, size))
+        )
+
+
+class Link:
+    def __init__(self, connection: Connection, observer: SiteObserver) -> None:
+        self._connection, self._observer = connection, observer
+        self.download = Direction(connection, self._send_download_probe, is_buffered=False)
+        self.upload = Direction(connection, self._send_upload_probe, is_buffered=True)
+        self.upload_size: int | None = None
+        """Of the current run, once the leader has fixed the width."""
+
+    @property
+    def is_slow(self) -> bool:
+        status = self._connection.status
+        return status is not None and is_slow(
+            _get_window_seconds(status),
+            (status.model_bytes, self.download.rate),
+            (status.upload_bytes, self.upload.rate),
+        )
+
+    def get_upload_reserve_seconds(self) -> float:
+        """Return the time that masking, sending and committing the upload may take."""
+        if (status := self._connection.status) is None:
+            return 0.0
+        seconds = get_transfer_seconds((self.upload_size or status.upload_bytes, self.upload.rate))
+        commit_seconds = Settings(round_seconds=status.round_seconds).silence_seconds / 2
+        return _UPLOAD_MARGIN * seconds + commit_seconds
+
+    def get_report_fields(self) -> dict[str, Any]:
+        if (status := self._connection.status) is None:
+            return {}
+        self.download.expire_rate(status)
+        self.upload.expire_rate(status)
+        return {
+            "download_rate": self.download.rate,
+            "upload_rate": self.upload.rate,
+            "peak_download_rate": self.download.get_peak_rate(status),
+            "peak_upload_rate": self.upload.get_peak_rate(status),
+        }
+
+    async def wait_for_upload_rate(self) -> None:
+        """Report the rate from which the leader chooses the upload's width."""
+        if (status := self._connection.status) and status.upload_bytes >= MIN_MEASURED_BYTES:
+            await self._connection.changed.wait_until(
+                lambda: self.upload.rate or not self.upload.needs_probes,
+                Settings(round_seconds=status.round_seconds).probe_seconds,
+            )
+        await self._connection.send_report()
+
+    async def probe_when_sampled(self) -> NoReturn:
+        """A site that is sampled without an announcement downloads at once, and needs no probe."""
+        await run_until_first_raises(
+            self.download.probe_when_stale(
+                lambda status: status.model_bytes if status.is_in_next_sample else 0
+            ),
+            self.upload.probe_when_stale(
+                lambda status: status.upload_bytes if status.run or status.is_in_next_sample else 0
+            ),
+        )
+
+    async def _send_download_probe(self, endpoint: Endpoint, size: int) -> None:
+        version = self._connection.status.head_version if self._connection.status else 0
+        await send_download_probe(self._connection.client, endpoint, version, size)
+        self._observer.on_transferred(downloaded_bytes=size)
+
+    async def _send_upload_probe(self, endpoint: Endpoint, size: int) -> None:
+        await send_upload_probe(self._connection.client, endpoint, size)
+        self._observer.on_transferred(uploaded_bytes=size)

@@ -1,0 +1,76 @@
+"""Short transfers whose only purpose is to measure a link."""
+
+import math
+from collections.abc import AsyncIterator, Awaitable, Callable
+from typing import NamedTuple
+
+from secagg.concurrency import get_monotonic_time
+from secagg.protocol.messages import MAX_PROBE_BYTES, Endpoint
+from secagg.protocol.rounds.rates import SAMPLE_SECONDS
+from secagg.transport.client import HttpClient
+
+MIN_PROBE_BYTES = 16 * 1024
+PROBE_COUNT = 6
+"""A busy machine can stall several requests in a row."""
+_GROWTH_FACTOR = 4
+_MAX_SIZE_FRACTION = 1 / 64
+"""Of the transfer that the probes predict."""
+_TIMEOUT_SECONDS = 120.0
+
+
+class ProbeResult(NamedTuple):
+    rate: float
+    """The estimate, without the latency."""
+    proven_rate: float
+    """A lower bound, with the latency."""
+
+
+async def send_upload_probe(client: HttpClient, endpoint: Endpoint, size: int) -> None:
+    await client.request(
+        endpoint, "POST", "/v1/probe", body=bytes(size), timeout_seconds=_TIMEOUT_SECONDS
+    )
+
+
+async def send_download_probe(
+    client: HttpClient, endpoint: Endpoint, version: int, size: int
+) -> None:
+    """Fetch the start of a model. An HTTP range cannot be empty, so 0 fetches one byte."""
+    await client.request(
+        endpoint,
+        "GET",
+        f"/v1/versions/{version}/model",
+        headers={"Range": f"bytes=0-{max(size, 1) - 1}"},
+        timeout_seconds=_TIMEOUT_SECONDS,
+    )
+
+
+def get_probe_sizes(transfer_size: int) -> tuple[int, int]:
+    """Return the sizes of the first and of the largest probe."""
+    max_size = int(transfer_size * _MAX_SIZE_FRACTION)
+    return (
+        min(max(max_size // _GROWTH_FACTOR, MIN_PROBE_BYTES), MAX_PROBE_BYTES),
+        min(max(max_size, MIN_PROBE_BYTES), MAX_PROBE_BYTES),
+    )
+
+
+async def measure_seconds(operation: Awaitable[object]) -> float:
+    started_at = get_monotonic_time()
+    await operation
+    return get_monotonic_time() - started_at
+
+
+async def iterate_probes(
+    time_probe: Callable[[int], Awaitable[float]], size: int, max_size: int
+) -> AsyncIterator[ProbeResult]:
+    """Yield the estimate after each probe. `time_probe` returns the seconds for a given size.
+
+    The best times are kept, because a stall can only make a request slower.
+    """
+    latency_seconds = seconds = math.inf
+    for index in range(PROBE_COUNT):
+        latency_seconds = min(latency_seconds, await time_probe(0))
+        seconds = min(seconds, max(await time_probe(size), 1e-6))
+        # Load or a handshake may overstate the latency.
+        yield ProbeResult(size / max(seconds - latency_seconds, seconds / 4), size / seconds)
+        if seconds < SAMPLE_SECONDS and size < max_size and index < PROBE_COUNT // 2:
+            size, seconds = min(_GROWTH_FACTOR * size, max_size), math.inf

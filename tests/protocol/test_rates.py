@@ -1,0 +1,113 @@
+"""The rate estimator, on a simulated clock."""
+
+import random
+
+import pytest
+
+from secagg.protocol.rounds.rates import RateEstimator
+
+SLOW_RATE = 250_000
+STEP_SECONDS = 0.25
+
+
+class Link:
+    def __init__(self):
+        self.estimator, self.now = RateEstimator(), 0.0
+
+    def start(self, **options):
+        self.estimator.start_transfer(self.now, **options)
+
+    def carry(self, rate, seconds):
+        for _ in range(round(seconds / STEP_SECONDS)):
+            self.now += STEP_SECONDS
+            self.estimator.add_bytes(int(rate * STEP_SECONDS), self.now)
+        return self.estimator.rate
+
+    def transfer(self, byte_count, seconds):
+        self.start()
+        self.now += seconds
+        self.estimator.add_bytes(byte_count, self.now)
+        self.estimator.finish_transfer(self.now)
+        return self.estimator.rate
+
+
+@pytest.fixture
+def link():
+    return Link()
+
+
+def test_stalled_small_transfer_measures_nothing(link):
+    assert link.transfer(80_000, 6) == 0
+
+
+@pytest.mark.parametrize("seconds", [1.6, 0.001], ids=["stalled", "already_buffered"])
+def test_resumed_tail_does_not_change_the_rate(link, seconds):
+    assert link.transfer(65_000_000, 260) == SLOW_RATE
+    assert link.transfer(200_000, seconds) == SLOW_RATE
+
+
+def test_long_transfer_follows_a_link_that_became_slower(link):
+    assert link.transfer(80_000_000, 1) == 80_000_000
+    assert link.transfer(80_000_000, 320) == SLOW_RATE
+
+
+def test_unfinished_transfer_raises_the_rate_at_once_and_lowers_it_after_a_stall(link):
+    link.transfer(900_000, 10)
+    link.start()
+    assert link.carry(1_000_000, 1) == 1_000_000
+
+    link.start()
+    assert link.carry(SLOW_RATE, 4) == 1_000_000
+    assert link.carry(SLOW_RATE, 1) == SLOW_RATE
+
+
+def test_bytes_that_fill_the_send_buffers_do_not_count(link):
+    link.start(is_buffered=True)
+    link.estimator.add_bytes(8_000_000, link.now)
+
+    assert link.carry(SLOW_RATE, 10) == SLOW_RATE
+    assert link.estimator.peak_rate == SLOW_RATE
+
+
+def test_acknowledged_transfer_counts_its_buffered_bytes(link):
+    link.start(is_buffered=True)
+    link.estimator.add_bytes(1_000_000, link.now)
+    link.estimator.finish_transfer(4.0)
+
+    assert link.estimator.rate == SLOW_RATE
+
+
+def test_old_samples_leave_the_window(link):
+    link.start()
+    link.carry(4 * SLOW_RATE, 100)
+
+    assert link.carry(SLOW_RATE, 310) == link.estimator.peak_rate == SLOW_RATE
+
+
+def test_discarded_transfer_does_not_lower_the_rate(link):
+    link.transfer(10_000_000, 10)
+    link.start()
+    link.carry(SLOW_RATE, 6)
+    link.estimator.discard_transfer()
+
+    assert link.estimator.rate == 1_000_000
+
+
+def test_lower_bound_never_lowers_the_rate(link):
+    link.estimator.add_lower_bound(SLOW_RATE, 0.0)
+    link.estimator.add_lower_bound(SLOW_RATE / 3, 1.0)
+
+    assert link.estimator.rate == SLOW_RATE
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_varying_link_gives_its_mean_and_its_peak(link, seed):
+    generator = random.Random(seed)
+    rates = [generator.randrange(150_000, SLOW_RATE, 4) for _ in range(6)]
+    link.start()
+    for rate in rates:
+        link.carry(rate, 40)
+
+    assert link.estimator.rate == pytest.approx(sum(rates) / len(rates), abs=1)
+    assert link.estimator.peak_rate == max(rates)
+    assert link.estimator.observed_seconds == 240

@@ -1,0 +1,261 @@
+"""Probes whose durations are given, and the replacement of slow connections."""
+
+import asyncio
+import itertools
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from secagg.concurrency import Notifier, get_monotonic_time
+from secagg.errors import UnavailableError
+from secagg.protocol.messages import Endpoint, Status
+from secagg.protocol.rounds.requests import build_requests
+from secagg.protocol.settings import Settings
+from secagg.site import link
+from secagg.site.observer import SiteObserver
+from tests.site.scenario import OTHER_SITES
+from tests.support.polling import wait_until
+
+SLOW_RATE = 250_000
+LATENCY_SECONDS = 0.05
+MODEL_BYTES = 80 * 10**6
+NODE, OTHER_NODE = Endpoint("node-1", "localhost", 1), Endpoint("node-2", "localhost", 2)
+STATUS = Status(
+    head_version=1,
+    head_digest=bytes(32),
+    round_seconds=600.0,
+    heartbeat_seconds=3.0,
+    model_bytes=MODEL_BYTES // 2,
+    upload_bytes=MODEL_BYTES,
+)
+
+
+def create_link(upload_rate=0):
+    connection = SimpleNamespace(
+        status=STATUS,
+        changed=Notifier(),
+        send_report=AsyncMock(),
+        heartbeat_seconds=0,
+        move_to_next_node=Mock(),
+    )
+    site_link = link.Link(connection, SiteObserver())
+    site_link.upload.estimator.add_lower_bound(upload_rate, get_monotonic_time())
+    return site_link
+
+
+def estimate_rate(upload_bytes, round_seconds, link_rate, delays=(0.0,)):
+    """Return the estimate and the probes' sizes. `delays` are added to the requests in turn."""
+    uplink, sizes, delays = create_link().upload, [], itertools.cycle(delays)
+
+    async def time_probe(size):
+        sizes.append(size)
+        return LATENCY_SECONDS + size / link_rate + next(delays)
+
+    uplink._time_probe = time_probe
+    window_seconds = Settings(round_seconds=round_seconds).upload_window_seconds
+    asyncio.run(uplink._send_probes(upload_bytes, window_seconds))
+    return uplink.rate, [size for size in sizes if size]
+
+
+def test_overstated_latency_does_not_multiply_the_rate_of_a_slow_link():
+    rate, sizes = estimate_rate(10**7, 60, SLOW_RATE, delays=(0.12, 0.0))
+
+    assert SLOW_RATE <= rate < 1.3 * SLOW_RATE
+    assert sum(sizes) < 0.09 * 10**7
+
+
+def test_stall_of_the_last_probe_does_not_lower_the_rate():
+    rate, _ = estimate_rate(MODEL_BYTES, 600, 400_000, [0.0, 0.5] * 4 + [0.0, 0.0] + [0.0, 6.0])
+
+    assert rate == pytest.approx(400_000, abs=1)
+
+
+def test_fast_link_is_recognized_after_five_stalled_probes():
+    rate, _ = estimate_rate(10**7, 30, 10**8, [0.0, 0.9] * 5 + [0.0, 0.0])
+
+    assert rate > 10**7
+
+
+def test_probe_that_lasts_a_second_is_not_enlarged():
+    rate, sizes = estimate_rate(MODEL_BYTES, 600, SLOW_RATE)
+
+    assert rate == pytest.approx(SLOW_RATE, abs=1)
+    assert sizes == [312_500] * 6
+
+
+def test_fast_link_is_probed_once():
+    assert estimate_rate(MODEL_BYTES, 600, 10**8)[1] == [312_500]
+
+
+@pytest.mark.parametrize(("upload_bytes", "probe_count"), [(MODEL_BYTES, 1), (1700, 6)])
+def test_large_upload_waits_for_the_probe_in_flight_and_ends_the_others(upload_bytes, probe_count):
+    uplink, sizes = create_link(SLOW_RATE // 3).upload, []
+
+    async def time_probe(size):
+        sizes.append(size)
+        await asyncio.sleep(0)
+        return LATENCY_SECONDS + size / SLOW_RATE
+
+    async def get_rate_at_upload():
+        async with asyncio.TaskGroup() as group:
+            group.create_task(uplink._send_probes(MODEL_BYTES, 570))
+            await asyncio.sleep(0)
+            await uplink.end_probes(upload_bytes)
+            return uplink.rate
+
+    uplink._time_probe = time_probe
+    expected_rate = SLOW_RATE if probe_count == 1 else SLOW_RATE // 3
+
+    assert asyncio.run(get_rate_at_upload()) == pytest.approx(expected_rate, abs=1)
+    assert sizes == [0, 312_500] * probe_count
+
+
+@pytest.mark.parametrize("has_uploaded", [False, True])
+def test_uplink_is_probed_again_only_after_a_missed_upload(scenario, monkeypatch, has_uploaded):
+    probed_versions = []
+
+    async def record_probes(direction, transfer_size, window_seconds):
+        probed_versions.append(direction._connection.status.head_version)
+
+    async def script():
+        if has_uploaded:
+            await scenario.close_upload()
+            await wait_until(lambda: scenario.report.upload_bytes_left == 0)
+        else:
+            await scenario.close_shares()
+            scenario.rounds.close_upload(OTHER_SITES)
+        scenario.rounds.close_confirm()
+        scenario.rounds.publish_version(scenario.rounds.collect_reveals())
+        scenario.rounds.open_attempt()
+        await scenario.close_shares()
+
+    monkeypatch.setattr(link.Direction, "_send_probes", record_probes)
+    scenario.status_changes = {"upload_bytes": 10**6}
+    scenario.run_script(script)
+
+    assert probed_versions == ([0] if has_uploaded else [0, 1])
+
+
+@pytest.mark.parametrize(("round_count", "expected_rate"), [(7, SLOW_RATE), (9, 0)])
+def test_old_rate_expires_and_is_probed_again(round_count, expected_rate):
+    site_link = create_link(SLOW_RATE)
+    site_link.upload.needs_probes = False
+    site_link.upload.estimator.measured_at -= round_count * STATUS.round_seconds
+
+    assert site_link.get_report_fields()["upload_rate"] == expected_rate
+    assert site_link.upload.needs_probes is (expected_rate == 0)
+
+
+@pytest.mark.parametrize(("seconds", "expected_factor"), [(60, 2), (200, 1)])
+def test_briefly_observed_link_may_become_twice_as_fast(seconds, expected_factor):
+    uplink = create_link().upload
+    uplink.estimator.start_transfer(0.0)
+    for now in range(1, seconds):
+        uplink.estimator.add_bytes(SLOW_RATE, now)
+
+    assert uplink.get_peak_rate(STATUS) == expected_factor * SLOW_RATE
+
+
+@pytest.mark.parametrize(
+    ("upload_size", "expected_seconds"), [(None, 407.5), (50 * 10**6, 257.5), (1, 7.5)]
+)
+def test_training_ends_in_time_for_the_upload_and_not_for_the_model(upload_size, expected_seconds):
+    site_link = create_link(SLOW_RATE)
+    site_link.upload_size = upload_size
+
+    assert site_link.get_upload_reserve_seconds() == pytest.approx(expected_seconds)
+
+
+def test_trainers_deadline_reserves_the_upload_of_a_half_precision_model(scenario, monkeypatch):
+    async def set_rate(direction, transfer_size, window_seconds):
+        direction.estimator.add_lower_bound(SLOW_RATE, get_monotonic_time())
+
+    async def script():
+        await wait_until(lambda: scenario.report and scenario.report.upload_rate)
+        await scenario.send_requests(*build_requests(scenario.rounds.run, 0, 0.0))
+        await wait_until(lambda: scenario.training_seconds_left)
+
+    monkeypatch.setattr(link.Direction, "_send_probes", set_rate)
+    scenario.status_changes = {"model_bytes": MODEL_BYTES // 2, "upload_bytes": MODEL_BYTES}
+    scenario.run_script(script)
+
+    assert 100 < scenario.training_seconds_left[0] <= 570 - MODEL_BYTES / SLOW_RATE
+
+
+class SimulatedTransfers:
+    """Transfers of 100 s at `SLOW_RATE`, on a simulated clock."""
+
+    def __init__(self, monkeypatch):
+        self.direction, self.now = create_link().download, 0.0
+        self.direction.estimator.add_lower_bound(SLOW_RATE, self.now)
+        monkeypatch.setattr(link, "get_monotonic_time", lambda: self.now)
+        monkeypatch.setattr(link, "sleep_excluding_stalls", self.sleep)
+
+    async def sleep(self, seconds):
+        end = self.now + seconds
+        while self.now < end:
+            await asyncio.sleep(0)
+
+    def run_transfer(self, get_speed, endpoint=NODE, size=100 * SLOW_RATE):
+        """`get_speed` maps the elapsed seconds to a multiple of `SLOW_RATE`."""
+
+        async def carry_bytes():
+            started_at = self.now
+            while self.direction.estimator.byte_count < size:
+                await asyncio.sleep(0)
+                speed = get_speed(self.now - started_at)
+                self.now += 0.25
+                self.direction.add_bytes(int(speed * SLOW_RATE / 4))
+
+        asyncio.run(self.direction.run_transfer(endpoint, size, carry_bytes()))
+
+
+@pytest.fixture
+def transfers(monkeypatch):
+    return SimulatedTransfers(monkeypatch)
+
+
+def test_connection_above_half_of_the_expected_rate_is_kept(transfers):
+    transfers.run_transfer(lambda seconds: 0.6)
+
+    assert transfers.direction.rate == 0.6 * SLOW_RATE
+
+
+def test_slow_connection_is_replaced_once_and_its_rate_is_not_reported(transfers):
+    with pytest.raises(UnavailableError, match=r"after 5\.0 s"):
+        transfers.run_transfer(lambda seconds: 0.4)
+    assert transfers.direction.rate == SLOW_RATE
+
+    transfers.run_transfer(lambda seconds: 0.4)
+    assert transfers.direction.rate == 0.4 * SLOW_RATE
+
+
+@pytest.mark.parametrize(("seconds", "has_moved"), [(50, False), (100, True)])
+def test_site_leaves_a_node_on_which_its_transfer_would_be_slow(transfers, seconds, has_moved):
+    with pytest.raises(UnavailableError, match="incomplete"):
+        transfers.run_transfer(lambda _: 0.4, size=seconds * SLOW_RATE)
+
+    assert transfers.direction._connection.move_to_next_node.called is has_moved
+
+
+def test_connection_that_stalls_later_is_replaced(transfers):
+    with pytest.raises(UnavailableError, match=r"after 40\.0 s"):
+        transfers.run_transfer(lambda seconds: seconds < 20)
+
+
+@pytest.mark.parametrize(("endpoint", "expected_speed"), [(NODE, 0.6), (OTHER_NODE, 1)])
+def test_rate_measured_on_an_abandoned_node_is_not_reported(transfers, endpoint, expected_speed):
+    def fail_after(limit_seconds):
+        def get_speed(seconds):
+            if seconds >= limit_seconds:
+                raise UnavailableError("the connection was reset")
+            return 0.6
+
+        return get_speed
+
+    for limit_seconds, node in ((20, NODE), (0, endpoint)):
+        with pytest.raises(UnavailableError, match="reset"):
+            transfers.run_transfer(fail_after(limit_seconds), node)
+
+    assert transfers.direction.rate == expected_speed * SLOW_RATE
