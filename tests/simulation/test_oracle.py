@@ -98,3 +98,13 @@ def test_synthetic_updates_have_a_common_component_and_follow_scale_by_version(t
     assert np.corrcoef(first, other_site)[0, 1] == pytest.approx(0.5, abs=0.03)
     assert np.corrcoef(first, next_version)[0, 1] == pytest.approx(0, abs=0.03)
     assert next_version.std() / first.std() == pytest.approx(30, rel=0.03)
+
+
+@pytest.mark.parametrize("name", SOURCES)
+def test_norms_match_the_values(name, tmp_path):
+    source, model = create_source(name, tmp_path)
+    update = source.create_update(model, 0, 1, SAMPLE_COUNTS[1])
+    values = read_update(model, update)
+
+    expected = [np.linalg.norm(values[item.vector_offset :][: item.size]) for item in model.tensors]
+    assert update.norms == pytest.approx(expected, rel=1e-12)

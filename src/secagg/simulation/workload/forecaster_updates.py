@@ -25,6 +25,7 @@ class SparseUpdate:
         self._indexes, self._values = arrays["indexes"], arrays["values"]
         self.sample_count = sample_count
         self.magnitudes: Sequence[float] = arrays["magnitudes"].tolist()
+        self.norms: Sequence[float] = arrays["norms"].tolist()
         self.metrics: Mapping[str, float] = {"loss": float(arrays["loss"][0])}
 
     def read_segment(self, segment: Segment, output: NDArray[np.float64]) -> None:
@@ -77,5 +78,6 @@ class ForecasterSource:
             "indexes": np.concatenate(indexes),
             "values": np.concatenate(values),
             "magnitudes": np.array([np.abs(part).max(initial=0.0) for part in values]),
+            "norms": np.array([np.linalg.norm(part) for part in values]),
             "loss": np.array([loss]),
         }

@@ -81,17 +81,27 @@ class SyntheticUpdate:
         self.sample_count = sample_count
         self.metrics: Mapping[str, float] = {"loss": 1 / (1 + math.log(sample_count))}
 
-    @cached_property
+    @property
     def magnitudes(self) -> Sequence[float]:
+        return self._measurements[0]
+
+    @property
+    def norms(self) -> Sequence[float]:
+        return self._measurements[1]
+
+    @cached_property
+    def _measurements(self) -> tuple[list[float], list[float]]:
         buffer = np.empty(BLOCK_SIZE)
-        magnitudes = []
+        magnitudes, norms = [], []
         for segment, scale in zip(self._tensor_segments, self._scales, strict=True):
-            largest = 0.0
+            largest = square_sum = 0.0
             for _, common, own in self._iterate_blocks(segment):
                 values = np.add(common, own, out=buffer[: len(own)])
                 largest = max(largest, values.max(), -values.min())
+                square_sum += np.dot(values, values)
             magnitudes.append(float(largest * scale))
-        return magnitudes
+            norms.append(math.sqrt(square_sum) * scale)
+        return magnitudes, norms
 
     def read_segment(self, segment: Segment, output: NDArray[np.float64]) -> None:
         for offset, common, own in self._iterate_blocks(segment):
