@@ -170,6 +170,10 @@ class NodeDirectory(CredentialDirectory):
         return self.data_directory / "blobs"
 
     @property
+    def catch_up_directory(self) -> Path:
+        return self.data_directory / "catch-ups"
+
+    @property
     def staging_directory(self) -> Path:
         return self.data_directory / "staging"
 

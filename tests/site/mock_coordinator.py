@@ -166,11 +166,16 @@ class MockCoordinator:
                 blob = getattr(decode(manifests[int(version)], Manifest), part)
                 data = self.transform_blob(part, blobs[blob.digest])[request.http_range]
                 return await self.handle_download(request, data)
+            case ["catch-ups", *_]:
+                return await self.handle_catch_up(request)
             case ["uploads", _]:
                 return await self.handle_upload(request)
 
     async def handle_download(self, request, data):
         return web.Response(body=data, status=206 if "Range" in request.headers else 200)
+
+    async def handle_catch_up(self, request):
+        return web.json_response({"code": "bad_request", "message": "no catch-up"}, status=400)
 
     async def handle_upload(self, request):
         if request.method == "POST":

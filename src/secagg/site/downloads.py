@@ -1,20 +1,23 @@
 """Brings the site's model to the head version with the fewest bytes, resuming on any node."""
 
 import asyncio
+import contextlib
 import functools
 import logging
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Coroutine, Sequence
+from typing import Any, TypeVar
 
 import aiohttp
 
 from secagg.concurrency import run_in_thread_to_completion
 from secagg.errors import ProtocolError
+from secagg.protocol.catch_up import CatchUp, get_catch_up_path
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.rounds.pacing import MIN_QUEUED_BYTES
-from secagg.protocol.wire import BlobRef
+from secagg.protocol.wire import BlobRef, decode
 from secagg.site.connection import Connection
+from secagg.site.download_plan import Step, create_catch_up_step, get_catch_up_timeout, select_plan
 from secagg.site.link import Link
 from secagg.site.model_cache import ModelCache
 from secagg.site.observer import SiteObserver
@@ -22,17 +25,9 @@ from secagg.transport.errors import ErrorCode, RequestError
 
 logger = logging.getLogger(__name__)
 
+ResultT = TypeVar("ResultT")
+
 _BUSY_RETRY_SECONDS = 0.05
-
-
-@dataclass(frozen=True)
-class _Step:
-    manifest: Manifest
-    blob: BlobRef
-
-    @property
-    def is_delta(self) -> bool:
-        return self.blob is self.manifest.delta
 
 
 class Downloader:
@@ -49,62 +44,118 @@ class Downloader:
         self.held_digest: bytes | None = None
         self._connection, self._models, self._observer = connection, models, observer
         self._link, self._is_model_needed = link, is_model_needed
-        self._failed_blob: BlobRef | None = None
+        self._failed_blobs: list[BlobRef] = []
+        """Since the last installation."""
+        self._catch_ups: list[Step] = []
+        """They apply to the held model."""
         self._started_blobs: set[BlobRef] = set()
         """The unfinished downloads whose first byte this process wrote."""
 
     async def fetch_version(self, manifests: Sequence[Manifest]) -> None:
         """Hold the last of `manifests`, which are consecutive and verified."""
         held = await run_in_thread_to_completion(self._models.get_held_version)
-        self.held_digest = held[1] if held else None
-        steps = min(self._list_plans(manifests), key=self._count_missing_bytes)
+        self._set_held_digest(held[1] if held else None)
+        steps = await self._report_plan(manifests)
+        if self.bytes_left:
+            # Only a slow link prefetches, because two downloads cost more bytes than one.
+            await self._connection.changed.wait_until(
+                lambda: self._is_model_needed() or self._link.is_slow
+            )
+        if held and await self._request_catch_up(held[0], manifests):
+            steps = await self._report_plan(manifests)
         self._models.delete_other_downloads(step.blob for step in steps)
+        for step in steps:
+            if not (await self._download_step(step) and await self._install_step(step)):
+                return await self.fetch_version(manifests)
+        self._connection.changed.notify()
+
+    def _set_held_digest(self, digest: bytes | None) -> None:
+        if digest != self.held_digest:
+            self._catch_ups.clear()
+        self.held_digest = digest
+
+    async def _report_plan(self, manifests: Sequence[Manifest]) -> list[Step]:
+        steps = select_plan(
+            manifests,
+            self.held_digest,
+            self._catch_ups,
+            self._failed_blobs,
+            self._count_missing_bytes,
+        )
         self.target_version = manifests[-1].version
         self.bytes_left = self._count_missing_bytes(steps)
         await self._connection.send_report()
-        for step in steps:
-            while self._models.get_downloaded_size(step.blob) < step.blob.size:
-                # Only a slow link prefetches, because two downloads cost more bytes than one.
-                await self._connection.changed.wait_until(
-                    lambda: self._is_model_needed() or self._link.is_slow
-                )
-                try:
-                    await self._connection.call(functools.partial(self._download, step))
-                except RequestError as error:
-                    if error.code is not ErrorCode.BUSY:
-                        raise
-                    await asyncio.sleep(_BUSY_RETRY_SECONDS)
-            install = self._models.install_delta if step.is_delta else self._models.install_model
-            self.held_digest = None
-            try:
-                await run_in_thread_to_completion(functools.partial(install, step.manifest))
-            except ProtocolError as error:
-                if step.blob not in self._started_blobs:
-                    # A power loss damages partial files, so neither node nor delta is suspect.
-                    logger.info("repeating a download that began before a restart: %s", error)
-                    return await self.fetch_version(manifests)
-                self._failed_blob = step.blob  # If it is a delta, the retry takes a whole model.
-                raise
-            self._started_blobs.clear()
-            self.held_digest = step.manifest.model.digest
-        self._connection.changed.notify()
+        return steps
 
-    def _list_plans(self, manifests: Sequence[Manifest]) -> list[list[_Step]]:
-        plans, deltas = [], list[_Step]()
-        for manifest in reversed(manifests):
-            is_held = manifest.model.digest == self.held_digest
-            plans.append(deltas if is_held else [_Step(manifest, manifest.model), *deltas])
-            if manifest.delta is None or manifest.delta == self._failed_blob:
-                break
-            deltas = [_Step(manifest, manifest.delta), *deltas]
-        return plans
-
-    def _count_missing_bytes(self, steps: Sequence[_Step]) -> int:
+    def _count_missing_bytes(self, steps: Sequence[Step]) -> int:
         return sum(
             max(0, step.blob.size - self._models.get_downloaded_size(step.blob)) for step in steps
         )
 
-    async def _download(self, step: _Step, endpoint: Endpoint) -> None:
+    async def _request_catch_up(self, held_version: int, manifests: Sequence[Manifest]) -> bool:
+        """Return whether the node offers one. The stored blobs serve as well, with more bytes."""
+        head, client = manifests[-1], self._connection.client
+        timeout_seconds = get_catch_up_timeout(
+            manifests,
+            held_version,
+            self.bytes_left,
+            self._link.download.rate,
+            is_slow_link=self._link.is_slow,
+        )
+        if timeout_seconds is None or self._failed_blobs:
+            return False
+        path = get_catch_up_path(held_version, head.version)
+        with contextlib.suppress(TimeoutError, RequestError):
+            async with asyncio.timeout(timeout_seconds):
+                body = await self._call_until_served(lambda node: client.request(node, "GET", path))
+            if (catch_up := decode(body, CatchUp)).base_digest == self.held_digest:
+                step = create_catch_up_step(held_version, head, catch_up)
+                self._catch_ups = [*self._catch_ups[-1:], step]
+                return True
+        return False
+
+    async def _call_until_served(
+        self, operation: Callable[[Endpoint], Coroutine[Any, Any, ResultT]]
+    ) -> ResultT:
+        while True:
+            try:
+                return await self._connection.call(operation)
+            except RequestError as error:
+                if error.code is not ErrorCode.BUSY:
+                    raise
+            await asyncio.sleep(_BUSY_RETRY_SECONDS)
+
+    async def _download_step(self, step: Step) -> bool:
+        """Return False if the node does not have this catch-up."""
+        try:
+            await self._call_until_served(functools.partial(self._download, step))
+        except RequestError:
+            if step not in self._catch_ups:
+                raise
+            self._failed_blobs.append(step.blob)
+            return False
+        return True
+
+    async def _install_step(self, step: Step) -> bool:
+        """Return False if the download must be repeated, and no node is at fault."""
+        install = self._models.install_delta if step.is_delta else self._models.install_model
+        self._set_held_digest(None)
+        try:
+            await run_in_thread_to_completion(functools.partial(install, step.manifest))
+        except ProtocolError as error:
+            if step.blob not in self._started_blobs:
+                # A power loss damages partial files.
+                logger.info("repeating a download that began before a restart: %s", error)
+                return False
+            if step.is_delta:
+                self._failed_blobs.append(step.blob)
+            raise
+        self._started_blobs.clear()
+        self._failed_blobs.clear()
+        self._set_held_digest(step.manifest.model.digest)
+        return True
+
+    async def _download(self, step: Step, endpoint: Endpoint) -> None:
         offset, size = self._models.get_downloaded_size(step.blob), step.blob.size
         if offset >= size:
             return
@@ -115,7 +166,7 @@ class Downloader:
         async with self._connection.client.open_response(
             endpoint,
             "GET",
-            f"/v1/versions/{step.manifest.version}/{'delta' if step.is_delta else 'model'}",
+            step.path,
             params={"rate": downlink.rate} if size - offset >= MIN_QUEUED_BYTES else None,
             headers={"Range": f"bytes={offset}-{size - 1}"},
             timeout_seconds=max(10.0, 10 * self._connection.heartbeat_seconds),

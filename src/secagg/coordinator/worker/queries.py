@@ -17,12 +17,14 @@ from secagg.coordinator.http import (
 )
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.worker.admission import get_connection
+from secagg.coordinator.worker.catch_ups import CatchUpCache
 from secagg.coordinator.worker.transfer_queue import TransferQueue, is_slow_transfer
 from secagg.errors import UnavailableError
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.operations import AttemptRecord
 from secagg.protocol.rounds.state import get_attempt_key
 from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, decode
+from secagg.storage.blobs import BlobReader
 from secagg.transport.errors import ErrorCode, RequestError
 
 MAX_EVIDENCE_PAGE_SIZE = 100
@@ -50,12 +52,17 @@ class QueryHandlers:
     def __init__(self, services: NodeServices) -> None:
         self._services, self._catalog = services, services.catalog
         self._download_queue = TransferQueue(window_fraction=0.4)
+        self._catch_ups = CatchUpCache(
+            services.blobs, self._catalog, services.follower, services.directory.catch_up_directory
+        )
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
             web.get("/v1/head", self.send_head),
             web.get("/v1/versions", _pace_queries(self.send_manifests)),
             web.get("/v1/versions/{version}/{part:model|delta|evidence}", self.send_version_part),
+            web.get("/v1/catch-ups/{base}/{version}", self.send_catch_up),
+            web.get("/v1/catch-ups/{base}/{version}/{digest}", self.send_catch_up),
             web.get("/v1/evidence", _pace_queries(self.send_evidence_page)),
             web.get("/v1/rosters/{digest}", self.send_roster),
             web.get("/v1/attempts", _pace_queries(self.send_attempts)),
@@ -79,7 +86,21 @@ class QueryHandlers:
     async def send_version_part(self, request: web.Request) -> web.StreamResponse:
         manifest = await self._catalog.get_manifest(parse_integer(request, "version"))
         blob = _get_part(manifest, request.match_info["part"])
-        reader = await self._services.blobs.open_blob(blob)
+        return await self._send_blob(request, await self._services.blobs.open_blob(blob), manifest)
+
+    async def send_catch_up(self, request: web.Request) -> web.StreamResponse:
+        """Without a digest, describe the catch-up; with one, send its delta."""
+        base, version = parse_integer(request, "base"), parse_integer(request, "version")
+        catch_up, reader = await self._catch_ups.open_catch_up(base, version)
+        if "digest" not in request.match_info:
+            return create_response(catch_up)
+        if parse_digest(request, "digest") != catch_up.delta.digest:
+            raise RequestError(ErrorCode.BAD_REQUEST, "this node's catch-up has another digest")
+        return await self._send_blob(request, reader, await self._catalog.get_manifest(version))
+
+    async def _send_blob(
+        self, request: web.Request, reader: BlobReader, manifest: Manifest
+    ) -> web.StreamResponse:
         await self._wait_for_turn(request, manifest)
         with self._download_queue.track_transfer() as transfer:
             return await send_file(request, reader.size, reader.read_piece, transfer.add_bytes)

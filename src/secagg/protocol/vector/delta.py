@@ -71,6 +71,11 @@ def create_delta(base: Model, target: Model, stored_deltas: Sequence[BytesLike])
     return b"".join([encode_delta_header(grids, len(ranges)), *blocks])
 
 
+def strip_blocks(encoded_delta: BytesLike) -> bytes:
+    """Return the part of a stored delta that `create_delta` reads."""
+    return encode(decode(encoded_delta, _DeltaHeader))
+
+
 def encode_delta_header(grids: GridSteps, block_count: int) -> bytes:
     """Return the bytes of an encoded `Delta` that precede its first block."""
     empty_block = DeltaBlock((), ())
