@@ -28,7 +28,9 @@ def test_sites_stay_awaited_while_the_node_refuses_them(
     monkeypatch.setattr(driver_module, "Leader", lambda *_: SimpleNamespace(presence=presence))
     services = MagicMock(**{"follower.reaches_majority": reaches_majority})
     clock = services.follower.clock
-    driver = driver_module.Driver(services, MagicMock(), LinkHub(clock), MagicMock(), MagicMock())
+    driver = driver_module.Driver(
+        services, MagicMock(), LinkHub(services.follower), MagicMock(), MagicMock()
+    )
 
     for now in range(11):
         clock.get_time.return_value = now

@@ -51,6 +51,7 @@ async def get_departure(federation, data):
     departure = asyncio.get_running_loop().create_future()
     follower = SimpleNamespace(
         is_ready=True,
+        degradation=None,
         view=None,
         wait_for_first_leader=AsyncMock(),
         send_event=lambda event, **_: event.departure and departure.set_result(event.departure),

@@ -41,7 +41,7 @@ async def record_attempt_delays(connection, outcome):
 
     connection.client.connect_websocket = connect_websocket
     with (
-        mock.patch("secagg.site.connection.sleep_excluding_stalls", record_sleep),
+        mock.patch("secagg.site.session_opening.sleep_excluding_stalls", record_sleep),
         contextlib.nullcontext() if outcome == "accepted" else pytest.raises(UnavailableError),
     ):
         await connection._connect()

@@ -37,7 +37,7 @@ class NodeReport:
     name: str
     role: str = "aggregator"
     state: str = "unreachable"
-    """leader, following, reachable (answers, but follows no leader) or unreachable."""
+    """leader, following, degraded, reachable (answers, but follows no leader) or unreachable."""
     head_version: int | None = None
     site_count: int | None = None
     certificate_expiry: datetime | None = None
@@ -158,7 +158,9 @@ async def _add_leader_status(
         node = _get_node_report(report, node_status.name)
         node.site_count = node_status.site_count
         if node_status.is_connected:
-            node.state = "following"
+            node.state = "degraded" if node_status.degradation else "following"
+        if node_status.degradation:
+            report.warnings.append(f"{node.name} counts as lost, because {node_status.degradation}")
     _get_node_report(report, status.leader).state = "leader"
     roster = await client.get_roster(status.roster_digest)
     organizations = [entry.organization for entry in roster.sites if not entry.is_revoked]

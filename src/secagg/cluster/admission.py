@@ -62,6 +62,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """Caught up during this supervisor's lifetime, so the disk cannot be an older state."""
     is_rejoining: bool = False
     reachable_names: frozenset[str] = frozenset()
+    degradations: dict[str, str] = {}
+    """Why each node counts as lost, according to this replica's children."""
     log_position: LogPosition | None = None
 
 

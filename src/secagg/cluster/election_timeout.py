@@ -1,52 +1,52 @@
 """Adapting etcd's election timeout to the latency of the disk.
 
 A vote needs an fsync on the candidate and then one on the voter. If those outlast the election
-timeout, no election ever completes. The timeout is a start-up flag, so a change restarts etcd.
+timeout, no election ever completes. But a member also refuses to vote for one timeout after its
+leader's last message, so a long one delays every failover that needs this member. The timeout is a
+start-up flag, so a change restarts etcd.
 """
 
 import asyncio
-import os
-import time
+import contextlib
+from collections.abc import Mapping
 from pathlib import Path
 
 from secagg.cluster.etcd_process import MIN_ELECTION_MILLISECONDS
+from secagg.concurrency import get_monotonic_time
 from secagg.errors import UnavailableError
-from secagg.storage.etcd_gateway import EtcdGateway
+from secagg.storage.etcd_gateway import EtcdGateway, MemberStatus
+from secagg.storage.files import sync_probe_file
 
 MAX_ELECTION_MILLISECONDS = 30_000
 FSYNCS_PER_ELECTION_TIMEOUT = 4
 PROBE_INTERVAL_SECONDS = 1.0
-STALLED_PROBE_COUNT = 3
-RECOVERED_PROBE_COUNT = 300
+PROBE_COUNT = 3
+"""The probes that must agree before the timeout changes."""
 
 
 def measure_fsync_seconds(path: Path) -> float:
-    with path.open("wb", buffering=0) as file:
-        file.write(b"\0")
-        start_time = time.monotonic()
-        os.fdatasync(file.fileno())
-        return time.monotonic() - start_time
+    start_time = get_monotonic_time()
+    sync_probe_file(path)
+    return get_monotonic_time() - start_time
 
 
 class ElectionTimeout:
-    def __init__(self, gateway: EtcdGateway, probe_path: Path) -> None:
-        self._gateway = gateway
-        self._probe_path = probe_path
+    def __init__(self, name: str, gateways: Mapping[str, EtcdGateway], probe_path: Path) -> None:
         self.milliseconds = MIN_ELECTION_MILLISECONDS
+        self._name, self._gateways = name, gateways
+        self._probe_path = probe_path
+        self._terms: dict[str, int] = {}
 
-    async def wait_for_change(self) -> None:
-        """Return after changing `milliseconds`: upwards if a slow disk leaves the member without
-        a stable leader, and back to the minimum, on a follower, once the disk is fast again."""
-        stalled_count = recovered_count = previous_term = 0
+    async def wait_for_change(self) -> str:
+        """Return after changing `milliseconds`: upwards if a slow disk leaves the whole cluster
+        without a stable leader, and back to the minimum, on a follower, once the disk is fast."""
+        stalled_count = recovered_count = 0
+        # Members whose disks recover together restart one after the other.
+        required_recovered_count = PROBE_COUNT * (1 + sorted(self._gateways).index(self._name))
         while True:
             await asyncio.sleep(PROBE_INTERVAL_SECONDS)
-            try:
-                status = await self._gateway.get_status()
-                is_stable = status.leader != 0 and status.raft_term == previous_term
-                is_follower = status.leader != status.member_id
-                previous_term = status.raft_term
-            except UnavailableError:
-                is_stable = is_follower = False
+            status = await self._get_stable_status(self._name)
+            is_stable = status is not None or await self._has_stable_peer()
             if is_stable and self.milliseconds == MIN_ELECTION_MILLISECONDS:
                 stalled_count = max(0, stalled_count - 1)
                 continue
@@ -59,12 +59,22 @@ class ElectionTimeout:
             )
             is_stalled = not is_stable and required > 1.5 * self.milliseconds
             stalled_count = stalled_count + 1 if is_stalled else max(0, stalled_count - 1)
-            is_fast = is_stable and required <= MIN_ELECTION_MILLISECONDS
+            is_follower = status is not None and status.leader != status.member_id
+            is_fast = is_follower and required <= MIN_ELECTION_MILLISECONDS
             recovered_count = recovered_count + 1 if is_fast else 0
-            if stalled_count >= STALLED_PROBE_COUNT:
-                self.milliseconds = required
-                return
-            # The random term keeps two followers from restarting in the same second.
-            if is_follower and recovered_count >= RECOVERED_PROBE_COUNT and os.urandom(1)[0] < 4:
-                self.milliseconds = MIN_ELECTION_MILLISECONDS
-                return
+            if stalled_count >= PROBE_COUNT or recovered_count >= required_recovered_count:
+                self.milliseconds = max(required, MIN_ELECTION_MILLISECONDS)
+                return f"election timeout changed to {self.milliseconds} ms"
+
+    async def _get_stable_status(self, name: str) -> MemberStatus | None:
+        """Return None unless the member has a leader in the term of the previous call."""
+        with contextlib.suppress(UnavailableError):
+            status = await self._gateways[name].get_status()
+            previous_term, self._terms[name] = self._terms.get(name), status.raft_term
+            if status.leader != 0 and status.raft_term == previous_term:
+                return status
+        return None
+
+    async def _has_stable_peer(self) -> bool:
+        names = [name for name in self._gateways if name != self._name]
+        return any(await asyncio.gather(*map(self._get_stable_status, names)))

@@ -13,6 +13,7 @@ from secagg.cluster import admission, membership
 from secagg.cluster.admission import Action, DiskCondition, GuardState, Report
 from secagg.cluster.election_timeout import ElectionTimeout
 from secagg.cluster.etcd_binary import find_version_conflict
+from secagg.cluster.etcd_leadership import find_resignation_cause
 from secagg.cluster.etcd_process import (
     EtcdProcess,
     build_etcd_command,
@@ -24,6 +25,7 @@ from secagg.cluster.etcd_process import (
 )
 from secagg.cluster.etcd_wal import commit_whole_log, read_log_position
 from secagg.cluster.guarded_disk import GuardedDisk
+from secagg.cluster.heartbeats import HEARTBEAT_SECONDS, HangDetector
 from secagg.cluster.local_store import open_local_store
 from secagg.cluster.maintenance import MAINTENANCE_INTERVAL_SECONDS, Maintenance
 from secagg.cluster.peers import PeerClient, serve_peers
@@ -39,7 +41,8 @@ from secagg.identity.tls import (
     create_peer_server_context,
     reload_certificates_forever,
 )
-from secagg.storage.etcd_gateway import EtcdGateway
+from secagg.protocol.health import Degradations
+from secagg.storage.etcd_gateway import REQUEST_TIMEOUT_SECONDS, EtcdGateway
 
 logger = logging.getLogger(__name__)
 
@@ -63,6 +66,12 @@ class _Launch:
     """The voter through which the learner is promoted."""
 
 
+@dataclass(frozen=True)
+class _Restart:
+    reason: str
+    delay_seconds: float = 0.0
+
+
 def _find_version_conflict(reports: Mapping[str, Report]) -> str | None:
     states = [report.state for report in reports.values()]
     _, cluster_version = max((state.generation, state.cluster_version) for state in states)
@@ -75,11 +84,13 @@ class ReplicaMember:
         directory: NodeDirectory,
         status: StatusWriter,
         run_children: Callable[[], Coroutine[Any, Any, None]],
+        get_degradations: Callable[[], Degradations],
     ) -> None:
         self._directory = directory
         self._config = config = directory.config
         self._status = status
         self._run_children = run_children
+        self._get_degradations = get_degradations
         self._replica_names = [replica.name for replica in config.replicas]
         client_context = create_peer_client_context(directory)
         local_context = create_local_gateway_context(directory)
@@ -94,7 +105,11 @@ class ReplicaMember:
         self._gateways[config.name] = self._gateway
         self._disk = GuardedDisk(directory)
         self._witness = Witness(config, self._disk, self._gateway)
-        self._election_timeout = ElectionTimeout(self._gateway, self._disk.path / "fsync-probe")
+        self._election_timeout = ElectionTimeout(
+            config.name, self._gateways, self._disk.path / "fsync-probe"
+        )
+        self._hang_detector = HangDetector()
+        self._reports: Mapping[str, Report] = {}
         self._is_running = self._is_verified = self._is_rejoining = False
         self._failure_count = 0
 
@@ -144,6 +159,7 @@ class ReplicaMember:
             is_verified=self._is_verified,
             is_rejoining=self._is_rejoining,
             reachable_names=self._witness.reachable_names,
+            degradations=self._get_degradations(),
             log_position=log_position,
         )
 
@@ -157,8 +173,10 @@ class ReplicaMember:
         # The slower request for logs goes only to the peers that have just answered.
         names = self._witness.reachable_names if with_log_position else self._replica_names
         reports = await self._peers.fetch_reports(names, with_log_position=with_log_position)
-        self._witness.observe_reports(reports)
-        return {**reports, self._config.name: await self._create_report(with_log_position)}
+        self._witness.observe_reports(dict(reports))
+        reports[self._config.name] = await self._create_report(with_log_position)
+        self._reports = reports
+        return reports
 
     async def _wait_for_admission(self) -> _Launch:
         start_time = time.monotonic()
@@ -272,15 +290,21 @@ class ReplicaMember:
             )
             start_time = time.monotonic()
             async with start_etcd(command, self._disk.path / "etcd.log") as process:
-                exit_code = await run_until_first_returns(
-                    process.wait_for_exit(), self._wait_for_restart_cause(is_new_learner)
+                outcome: int | _Restart = await run_until_first_returns(
+                    process.wait_for_exit(), *self._list_restart_causes(is_new_learner)
                 )
             is_new_learner = False
-            if exit_code is None and self._is_rejoining:
+            if isinstance(outcome, _Restart):
+                await asyncio.sleep(outcome.delay_seconds)
+            if isinstance(outcome, _Restart) and self._is_rejoining:
                 continue  # The flags of a learner are ignored once it has a log.
             if time.monotonic() - start_time > STABLE_RUN_SECONDS:
                 self._failure_count = 0
-            reason = self._classify_exit(process, exit_code)
+            reason = (
+                outcome.reason
+                if isinstance(outcome, _Restart)
+                else self._classify_exit(process, outcome)
+            )
             if (
                 not self._is_verified
                 or find_version_conflict(self._disk.state.cluster_version)
@@ -292,16 +316,46 @@ class ReplicaMember:
             flags = ()
             await backoff.wait_before_restart()
 
-    async def _wait_for_restart_cause(self, is_new_learner: bool) -> None:
-        causes = [self._election_timeout.wait_for_change()]
-        if is_new_learner:
-            etcd_directory = self._disk.etcd_directory
-            causes.append(membership.wait_for_lost_announcement(self._gateway, etcd_directory))
-        await run_until_first_returns(*causes)
+    def _list_restart_causes(self, is_new_learner: bool) -> list[Coroutine[Any, Any, _Restart]]:
+        async def wait_for_lost_announcement() -> _Restart:
+            await membership.wait_for_lost_announcement(self._gateway, self._disk.etcd_directory)
+            return _Restart("its announcement was lost")
 
-    def _classify_exit(self, process: EtcdProcess, exit_code: int | None) -> str:
-        if exit_code is None:
-            return f"election timeout changed to {self._election_timeout.milliseconds} ms"
+        async def wait_for_new_timeout() -> _Restart:
+            return _Restart(await self._election_timeout.wait_for_change())
+
+        async def wait_for_hang() -> _Restart:
+            return _Restart(f"it {await self._hang_detector.wait_for_hang(self._wait_for_status)}")
+
+        causes = [wait_for_new_timeout(), wait_for_hang(), self._wait_for_resignation()]
+        return [*causes, wait_for_lost_announcement()] if is_new_learner else causes
+
+    async def _wait_for_status(self) -> None:
+        while True:
+            await asyncio.sleep(HEARTBEAT_SECONDS)
+            with contextlib.suppress(UnavailableError):
+                await self._gateway.get_status(REQUEST_TIMEOUT_SECONDS)
+                return
+
+    async def _wait_for_resignation(self) -> _Restart:
+        replica_count, isolated_seconds = len(self._replica_names), 0.0
+        while True:
+            await asyncio.sleep(PEER_POLL_SECONDS)
+            has_quorum = len(self._reports) >= admission.get_quorum_size(replica_count)
+            isolated_seconds = 0.0 if has_quorum else isolated_seconds + PEER_POLL_SECONDS
+            cause = find_resignation_cause(
+                self._config.name, self._reports, replica_count, isolated_seconds
+            )
+            with contextlib.suppress(UnavailableError):
+                if (
+                    cause
+                    and (status := await self._gateway.get_status()).leader == status.member_id
+                ):
+                    # Its longer log would win the election, so it stays out for the whole of it.
+                    delay_seconds = 3 * self._election_timeout.milliseconds / 1000
+                    return _Restart(f"it leads etcd, but {cause}", delay_seconds)
+
+    def _classify_exit(self, process: EtcdProcess, exit_code: int) -> str:
         failure = process.find_environment_failure()
         if failure is None and (exit_code >= 0 or exit_code in _CRASH_EXIT_CODES):
             self._failure_count += 1

@@ -7,10 +7,13 @@ import logging
 import os
 import signal
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
 from typing import Any, NoReturn
 
+from secagg.cluster.heartbeats import HangDetector, read_heartbeat
+from secagg.concurrency import run_until_first_returns
 from secagg.errors import ConfigurationError
+from secagg.protocol.health import Degradations
 
 logger = logging.getLogger(__name__)
 
@@ -91,11 +94,39 @@ async def _kill_if_stopped(process: asyncio.subprocess.Process) -> None:
         process.kill()
 
 
-async def run_child(name: str, command: Sequence[str]) -> NoReturn:
-    """Run `command` and restart it whenever it exits, until cancelled."""
-    backoff = RestartBackoff()
-    while True:
-        async with start_process(command, CHILD_STOP_TIMEOUT_SECONDS) as process:
-            exit_code = await process.wait()
-        await backoff.wait_before_restart()
-        logger.warning("restarting %s, which exited with exit_code=%d", name, exit_code)
+class Child:
+    """A core or a worker, which is restarted whenever it exits or hangs."""
+
+    def __init__(self, name: str, command: Sequence[str]) -> None:
+        self.degradations: Degradations = {}
+        """From the last heartbeat."""
+        self._name, self._command = name, command
+        self._hang_detector = HangDetector()
+
+    async def run(self) -> NoReturn:
+        backoff = RestartBackoff()
+        while True:
+            try:
+                reason = await self._run_process()
+            finally:
+                self.degradations = {}
+            await backoff.wait_before_restart()
+            logger.warning("restarting %s, which %s", self._name, reason)
+
+    async def _run_process(self) -> str:
+        async def wait_for_exit() -> str:
+            return f"exited with exit_code={await process.wait()}"
+
+        async def receive_heartbeat() -> None:
+            self.degradations = await read_heartbeat(process.stdout)
+
+        async with start_process(
+            self._command, CHILD_STOP_TIMEOUT_SECONDS, stdout=asyncio.subprocess.PIPE
+        ) as process:
+            return await run_until_first_returns(
+                wait_for_exit(), self._hang_detector.wait_for_hang(receive_heartbeat)
+            )
+
+
+def collect_degradations(children: Iterable[Child]) -> Degradations:
+    return {name: cause for child in children for name, cause in child.degradations.items()}

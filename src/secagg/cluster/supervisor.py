@@ -9,7 +9,7 @@ from secagg.cluster.etcd_binary import require_etcd
 from secagg.cluster.etcd_process import runs_etcd_member
 from secagg.cluster.guarded_disk import lock_node_directory
 from secagg.cluster.member import ReplicaMember
-from secagg.cluster.processes import run_child
+from secagg.cluster.processes import Child, collect_degradations
 from secagg.cluster.status import StatusWriter, SupervisorState
 from secagg.concurrency import run_until_first_returns, wait_until_cancelled
 from secagg.configuration import NodeConfig, NodeDirectory
@@ -44,6 +44,7 @@ async def run_supervisor(
     if has_member:
         require_etcd()
     status = StatusWriter(directory)
+    children = [Child(name, command) for name, command in child_commands.items()]
     stop_requested = asyncio.Event()
 
     async def wait_for_stop() -> None:
@@ -51,9 +52,7 @@ async def run_supervisor(
 
     async def run_children() -> None:
         status.set_status(SupervisorState.SERVING)
-        await run_until_first_returns(
-            wait_until_cancelled(), *(run_child(*child) for child in child_commands.items())
-        )
+        await run_until_first_returns(wait_until_cancelled(), *(child.run() for child in children))
 
     loop = asyncio.get_running_loop()
     with lock_node_directory(directory), _reserve_site_port(directory.config):
@@ -63,7 +62,9 @@ async def run_supervisor(
             status.set_status(SupervisorState.STARTING)
             await run_until_first_returns(
                 wait_for_stop(),
-                ReplicaMember(directory, status, run_children).run_forever()
+                ReplicaMember(
+                    directory, status, run_children, lambda: collect_degradations(children)
+                ).run_forever()
                 if has_member
                 else run_children(),
             )

@@ -1,14 +1,17 @@
 """Reads of published versions, rosters and attempt records, through any replica's store."""
 
 import asyncio
+from collections import deque
 from collections.abc import AsyncIterator
 
+from secagg.configuration import NodeAddress
 from secagg.coordinator.follower import Follower
 from secagg.coordinator.peers import Peers
 from secagg.errors import UnavailableError
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.rounds.state import get_roster_key, get_version_key
 from secagg.protocol.wire import BlobRef, decode
+from secagg.transport.client import Params
 from secagg.transport.errors import ErrorCode, RequestError
 
 MAX_PAGE_SIZE = 1000
@@ -16,6 +19,7 @@ _ITERATION_PAGE_SIZE = 200
 """A page is in memory several times while it is read from the store and decoded."""
 _MAX_CACHED_PAGE_SIZE = 32
 _TIMEOUT_SECONDS = 3.0
+_HEDGE_SECONDS = 0.25
 
 
 class Catalog:
@@ -27,29 +31,44 @@ class Catalog:
         self._reads_by_start: dict[int, asyncio.Task[list[bytes]]] = {}
 
     async def list_records(self, start_key: str, end_key: str, limit: int) -> list[bytes]:
-        """Ask further replicas only while the answer is empty or missing."""
+        """Ask further replicas only while the answer is empty, missing or late."""
         params: dict[str, str | int] = {"start": start_key, "end": end_key, "limit": limit}
-        errors, has_answer = [], False
-        for replica in self._peers.list_replicas():
-            if has_answer and replica not in self._peers.connected_nodes:
-                continue
-            try:
-                body = await self._peers.client.request(
-                    self._peers.get_core_endpoint(replica),
-                    "GET",
-                    "/v1/records",
-                    params=params,
-                    timeout_seconds=_TIMEOUT_SECONDS,
+        replicas = deque(self._peers.list_replicas())
+        reads: list[asyncio.Task[list[bytes] | UnavailableError]] = []
+        try:
+            while True:
+                results = [read.result() for read in reads if read.done()]
+                answers = [result for result in results if isinstance(result, list)]
+                if any(answers):
+                    return max(answers, key=len)
+                if replicas and (not answers or replicas[0] in self._peers.connected_nodes):
+                    reads.append(
+                        asyncio.create_task(self._read_replica(replicas.popleft(), params))
+                    )
+                elif len(results) == len(reads):
+                    if answers:
+                        return []
+                    raise UnavailableError("; ".join(map(str, results)))
+                await asyncio.wait(
+                    [read for read in reads if not read.done()],
+                    timeout=_HEDGE_SECONDS,
+                    return_when=asyncio.FIRST_COMPLETED,
                 )
-            except UnavailableError as error:
-                errors.append(str(error))
-                continue
-            has_answer = True
-            if records := decode(body, list[bytes]):
-                return records
-        if has_answer:
-            return []
-        raise UnavailableError("; ".join(errors))
+        finally:
+            for read in reads:
+                read.cancel()
+
+    async def _read_replica(
+        self, replica: NodeAddress, params: Params
+    ) -> list[bytes] | UnavailableError:
+        endpoint = self._peers.get_core_endpoint(replica)
+        try:
+            body = await self._peers.client.request(
+                endpoint, "GET", "/v1/records", params=params, timeout_seconds=_TIMEOUT_SECONDS
+            )
+        except UnavailableError as error:
+            return error
+        return decode(body, list[bytes])
 
     async def list_manifests(self, start: int, limit: int) -> list[bytes]:
         state = self._follower.state

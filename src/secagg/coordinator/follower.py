@@ -17,6 +17,7 @@ from secagg.concurrency import (
 )
 from secagg.configuration import NodeAddress
 from secagg.coordinator.clock import ClusterClock
+from secagg.coordinator.health_reporter import HealthReporter
 from secagg.coordinator.link_messages import (
     LINK_PATH,
     MAX_LINK_MESSAGE_BYTES,
@@ -31,9 +32,11 @@ from secagg.coordinator.link_messages import (
 from secagg.coordinator.peers import Peers
 from secagg.coordinator.replication import BlobReplicator
 from secagg.errors import UnavailableError
-from secagg.protocol.messages import Endpoint
+from secagg.protocol.health import Degradations, Workload, combine_verdicts
+from secagg.protocol.messages import Endpoint, Endpoints
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.view import StateView
+from secagg.protocol.settings import Settings
 from secagg.protocol.wire import decode, encode
 from secagg.transport.client import translate_network_errors
 from secagg.transport.websocket import Watchdog
@@ -57,6 +60,9 @@ class Follower:
         self.view: StateView | None = None
         self.state: ClusterState | None = None
         """May be newer than `view`, whose blobs take time to fetch."""
+        self.encoded_state: bytes | None = None
+        self.health = HealthReporter()
+        self.workload = Workload.create(Settings(), model_bytes=0, sample_size=0, node_count=1)
         self.hints = Hints()
         self.clock = ClusterClock()
         self.epoch = 0
@@ -69,10 +75,16 @@ class Follower:
         self._started_at, self._leader_lost_at = get_monotonic_time(), float("-inf")
         self._followed_epochs: dict[str, int] = {}
         """`LeaderUpdate.followed_epoch` of each other replica whose link is alive."""
+        self._verdicts_by_replica: dict[str, Degradations] = {}
 
     @property
     def has_leader(self) -> bool:
         return self._leader_link is not None
+
+    @property
+    def degradation(self) -> str | None:
+        """Why a majority of the replicas judges this node degraded."""
+        return self._peers.degradations.get(self._peers.config.name)
 
     @property
     def tick_seconds(self) -> float:
@@ -87,7 +99,7 @@ class Follower:
     @property
     def is_ready(self) -> bool:
         """False if this node's sites would be served sooner by another node."""
-        if self.view is None:
+        if self.view is None or self.degradation:
             return False
         if self._peers.leader_name not in (None, self._peers.config.name):
             return True
@@ -112,6 +124,10 @@ class Follower:
         """Whether the leader and the other replicas that still hear it form a majority."""
         names = {name for name, followed in self._followed_epochs.items() if followed >= epoch > 0}
         return bool(names) and len(names | {leader_name}) >= self._peers.majority_size
+
+    def create_endpoints_message(self) -> Endpoints:
+        nodes = (node for node in self.hints.nodes if node.name not in self._peers.degradations)
+        return Endpoints(tuple(node.endpoint for node in nodes), self.degradation is not None)
 
     def get_leader_endpoint(self) -> Endpoint:
         if self._leader_link is None:
@@ -142,6 +158,12 @@ class Follower:
         except UnavailableError as error:
             await self.changed.wait(_RECONNECT_SECONDS)
             raise UnavailableError(f"cannot load the cluster state: {error}") from None
+        self.workload = Workload.create(
+            state.current_settings,
+            state.head_manifest.model.size,
+            self.view.policy.sample_size,
+            max(len(self._peers.config.replicas), len(self._peers.linked_nodes)),
+        )
         self.changed.notify()
 
     async def _keep_link(self, replica: NodeAddress) -> NoReturn:
@@ -172,11 +194,15 @@ class Follower:
 
         async def send_batches() -> None:
             await link.websocket.send_bytes(encode(self._hello))
+            sent_report = None
             while True:
                 await link.should_send.wait()
                 link.should_send.clear()
                 events, link.events = link.events, []
-                await link.websocket.send_bytes(encode(EventBatch(self.epoch, events)))
+                report = self.health.refresh_report(self.workload.interval_seconds)
+                batch = EventBatch(self.epoch, events, None if report == sent_report else report)
+                sent_report = report
+                await link.websocket.send_bytes(encode(batch))
 
         try:
             await run_until_first_returns(
@@ -186,6 +212,7 @@ class Follower:
             )
         finally:
             self._followed_epochs.pop(link.replica.name, None)
+            self._set_verdicts(link.replica.name, {})
             self._detach(link)
             await link.websocket.close()
 
@@ -193,8 +220,10 @@ class Follower:
         link.should_send.set()
         if link.replica.name != self._peers.config.name:
             self._followed_epochs[link.replica.name] = update.followed_epoch
-        if update.state is not None:
-            self._adopt_state(decode(update.state, ClusterState))
+        if update.verdicts is not None:
+            self._set_verdicts(link.replica.name, update.verdicts)
+        if update.state is not None and self._is_state_source(link, update):
+            self._adopt_state(update.state)
         if update.epoch == 0 or update.epoch < self.epoch:
             self._detach(link)
             return
@@ -206,14 +235,29 @@ class Follower:
             self._peers.leader_name = link.replica.name
             self.on_attached()
         if update.hints is not None:
-            self.hints, self._peers.connected_nodes = update.hints, update.hints.nodes
+            self.hints, self._peers.linked_nodes = update.hints, update.hints.nodes
         if is_new or update.hints is not None:
             self.changed.notify()
 
-    def _adopt_state(self, state: ClusterState) -> None:
+    def _set_verdicts(self, replica_name: str, verdicts: Degradations) -> None:
+        self._verdicts_by_replica[replica_name] = verdicts
+        replica_names = [replica.name for replica in self._peers.config.replicas]
+        degradations = combine_verdicts(self._verdicts_by_replica, replica_names)
+        if degradations != self._peers.degradations:
+            self._peers.degradations = degradations
+            self.changed.notify()
+
+    def _is_state_source(self, link: _Link, update: LeaderUpdate) -> bool:
+        """A replica starts from its own store or from a leader, because another replica may lag."""
+        config = self._peers.config
+        is_current = update.epoch > 0 or link.replica.name == config.name
+        return is_current or self.state is not None or not config.is_replica
+
+    def _adopt_state(self, encoded_state: bytes) -> None:
         """Every sender passes on only committed states, so the latest is always safe to use."""
+        state = decode(encoded_state, ClusterState)
         if self.state is None or state.sequence_number > self.state.sequence_number:
-            self.state = state
+            self.state, self.encoded_state = state, encoded_state
             self.changed.notify()
 
     def _detach(self, link: _Link) -> None:
@@ -221,7 +265,7 @@ class Follower:
             self._leader_link = self._peers.leader_name = None
             self._leader_lost_at = get_monotonic_time()
             # Until a new leader says otherwise, the lost one is the last peer worth asking.
-            self._peers.connected_nodes = [
-                node for node in self._peers.connected_nodes if node.name != link.replica.name
+            self._peers.linked_nodes = [
+                node for node in self._peers.linked_nodes if node.name != link.replica.name
             ]
             self.changed.notify()

@@ -4,6 +4,7 @@ Each process keeps one link to each replica, so a new leader is heard without an
 """
 
 from secagg.configuration import NodeAddress
+from secagg.protocol.health import Degradations, HealthReport
 from secagg.protocol.messages import SiteMessage
 from secagg.protocol.rounds.presence import Departure
 from secagg.protocol.settings import Settings
@@ -42,6 +43,7 @@ class LeaderUpdate(Document, frozen=True, kw_only=True):
     time: float = 0.0
     state: bytes | None = None
     hints: Hints | None = None
+    verdicts: Degradations | None = None
 
 
 class SiteEvent(Document, frozen=True, array_like=True):
@@ -59,6 +61,8 @@ class EventBatch(Document, frozen=True):
 
     epoch: int
     events: list[SiteEvent]
+    health: HealthReport | None = None
+    """Omitted if unchanged."""
 
 
 class CheckpointResult(Document, frozen=True):

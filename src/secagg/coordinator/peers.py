@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from secagg.configuration import NodeAddress, NodeConfig
+from secagg.protocol.health import Degradations
 from secagg.protocol.messages import Endpoint
 from secagg.transport.client import HttpClient
 
@@ -12,8 +13,14 @@ class Peers:
         self.config, self.client = config, client
         self.majority_size = len(config.replicas) // 2 + 1
         self.leader_name: str | None = None
-        self.connected_nodes: Sequence[NodeAddress] = ()
+        self.linked_nodes: Sequence[NodeAddress] = ()
         """Replicas and aggregators that follow the leader, in name order."""
+        self.degradations: Degradations = {}
+
+    @property
+    def connected_nodes(self) -> list[NodeAddress]:
+        """The linked nodes that are not degraded."""
+        return [node for node in self.linked_nodes if node.name not in self.degradations]
 
     def get_worker_endpoint(self, node: NodeAddress) -> Endpoint:
         return Endpoint(node.name, node.host, node.ports.peer)
@@ -26,7 +33,7 @@ class Peers:
         return Endpoint(node.name, loopback_host, self.config.listen_ports.core)
 
     def list_replicas(self) -> list[NodeAddress]:
-        """In order of preference: this node, the leader, connected replicas, the rest."""
+        """In this order: this node, the leader, connected ones, the rest, degraded ones."""
         connected_names = {node.name for node in self.connected_nodes}
         replicas = self.config.replicas
         # Each node starts after itself, so that the nodes prefer different peers.
@@ -34,6 +41,7 @@ class Peers:
         return sorted(
             ordered,
             key=lambda node: (
+                node.name in self.degradations,
                 node.name != self.config.name,
                 node.name != self.leader_name,
                 node.name not in connected_names,

@@ -11,6 +11,8 @@ from pathlib import Path
 
 import uvloop
 
+from secagg.cluster.heartbeats import send_heartbeats_forever
+from secagg.concurrency import run_until_first_returns
 from secagg.configuration import NodeDirectory
 from secagg.coordinator.core.main import run_core
 from secagg.coordinator.services import NodeServices
@@ -25,7 +27,10 @@ logger = logging.getLogger("secagg.coordinator")
 async def run_process(role: str, directory: NodeDirectory) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(32))
     services = NodeServices(directory, is_worker=role == "worker")
-    await (run_worker if role == "worker" else run_core)(services)
+    await run_until_first_returns(
+        (run_worker if role == "worker" else run_core)(services),
+        send_heartbeats_forever(lambda: services.peers.degradations, services.follower.changed),
+    )
 
 
 def main() -> None:

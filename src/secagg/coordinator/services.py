@@ -28,6 +28,7 @@ class NodeServices:
         self.peers = Peers(self.config, HttpClient(create_peer_client_context(directory)))
         self.blobs = BlobReplicator(BlobStore(directory.blob_directory), self.peers)
         self.follower = Follower(self.peers, self.blobs, is_worker=is_worker)
+        self.health = self.follower.health
         self.catalog = Catalog(self.peers, self.follower)
         self.staging = Staging(directory.staging_directory)
         self.compute_pool = ThreadPoolExecutor(get_core_count())

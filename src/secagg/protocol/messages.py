@@ -56,9 +56,11 @@ class Status(Message, frozen=True, kw_only=True):
 
 
 class Endpoints(Message, frozen=True):
-    """The nodes that currently follow the leader, aggregators included."""
+    """The healthy nodes, aggregators included."""
 
     endpoints: tuple[Endpoint, ...]
+    is_sender_degraded: bool = False
+    """The site must move to another node at once."""
 
 
 class KeysRequest(Message, frozen=True):

@@ -83,6 +83,8 @@ class NodeStatus(Document, frozen=True, kw_only=True):
     is_connected: bool
     """Whether a worker of the node follows the leader."""
     site_count: int
+    degradation: str | None = None
+    """Why the node counts as lost."""
 
 
 class AttemptStatus(Document, frozen=True, kw_only=True):

@@ -10,13 +10,14 @@ from secagg.configuration import ClientDirectory
 from secagg.errors import ProtocolError
 from secagg.identity.tls import reload_certificates_forever
 from secagg.protocol.messages import Report
-from secagg.site.connection import Connection, create_socket
+from secagg.site.connection import Connection
 from secagg.site.downloads import Downloader
 from secagg.site.guard import Guard, open_guard
 from secagg.site.link import Link
 from secagg.site.model_cache import DiskModelCache, ModelCache
 from secagg.site.observer import SiteObserver
 from secagg.site.runs import RunHandler
+from secagg.site.sockets import create_socket
 from secagg.site.training import TRAINER_DIRECTORY_NAME, UpdateProducer
 from secagg.site.update_source import UpdateSource
 from secagg.site.verification import VerificationCache

@@ -28,6 +28,13 @@ def sync_directory(path: Path) -> None:
         os.close(descriptor)
 
 
+def sync_probe_file(path: Path) -> None:
+    """The smallest durable write that also passes through the file system's journal."""
+    with path.open("wb", buffering=0) as file:
+        file.write(b"\0")
+        os.fdatasync(file.fileno())
+
+
 def write_durably(path: Path, data: BytesLike, mode: int = 0o600) -> None:
     """Replace `path` atomically. After a crash it holds either the old or the new bytes."""
     descriptor, temporary_name = tempfile.mkstemp(TEMPORARY_SUFFIX, ".", path.parent)

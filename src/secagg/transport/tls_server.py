@@ -28,6 +28,7 @@ from secagg.transport.tls_records import (
     allocate_buffer,
     decrypt_records,
 )
+from secagg.transport.traffic import server_traffic
 
 logger = logging.getLogger(__name__)
 
@@ -121,6 +122,7 @@ class TlsTransport(asyncio.Transport):
         """The buffer has room for whole records, so OpenSSL keeps nothing that epoll cannot see."""
         buffer = self._read_buffer
         size, failure = decrypt_records(self._tls, buffer, _READ_BYTES)
+        server_traffic.received_bytes += size
         # A read reports a reset only after the last record, and this call may be the last.
         if size >= _READ_BYTES and (
             error_number := self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
@@ -163,6 +165,7 @@ class TlsTransport(asyncio.Transport):
         while not self._is_closing:
             byte_count, failure = decrypt_records(self._tls, buffer[size:], len(buffer) - size)
             size += byte_count
+            server_traffic.received_bytes += byte_count
             if failure is not None:
                 self._finish_after_read(failure)
             elif size == len(buffer) or self._loop.time() >= deadline:
@@ -222,6 +225,7 @@ class TlsTransport(asyncio.Transport):
             while self._unsent:
                 size = self._tls.send(self._unsent[0])
                 self._unsent_size -= size
+                server_traffic.sent_bytes += size
                 if size == len(self._unsent[0]):
                     self._unsent.popleft()
                 else:

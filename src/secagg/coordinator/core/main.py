@@ -10,6 +10,7 @@ from secagg.coordinator.core.pruning import BlobPruner
 from secagg.coordinator.core.repair import BlobRepairer, prefetch_share_tables
 from secagg.coordinator.http import serve_forever
 from secagg.coordinator.leader.leadership import Leadership
+from secagg.coordinator.probes import Probes
 from secagg.coordinator.services import NodeServices
 
 
@@ -18,9 +19,8 @@ async def run_core(services: NodeServices) -> None:
     routes = [web.post("/v1/staged", accumulator.handle_wake_up)]
     metrics = CoreMetrics(services)
     routes.append(web.get("/v1/metrics", metrics.send_metrics))
-    leadership = (
-        Leadership(services, open_local_store(services.directory)) if config.is_replica else None
-    )
+    store = open_local_store(services.directory) if config.is_replica else None
+    leadership = Leadership(services, store) if store else None
     server = serve_forever(
         routes + (leadership.list_routes() if leadership else []),
         config.listen_host,
@@ -32,6 +32,7 @@ async def run_core(services: NodeServices) -> None:
         *services.list_loops(),
         accumulator.run(),
         metrics.run(),
+        Probes(services, store).run(),
         BlobPruner(services).run(),
         BlobRepairer(services).run() if config.is_replica else prefetch_share_tables(services),
         *([leadership.run()] if leadership else []),

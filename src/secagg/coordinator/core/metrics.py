@@ -105,6 +105,8 @@ class CoreMetrics:
         is_leader = self._services.peers.leader_name == self._services.config.name
         yield create_gauge("has_leader", "1 if a leader is reachable.", self._follower.has_leader)
         yield create_gauge("is_leader", "1 if this node is the leader.", is_leader)
+        is_degraded = self._follower.degradation is not None
+        yield create_gauge("degraded", "1 if this node counts as lost.", is_degraded)
         if self._follower.state is not None:
             yield from _list_state_gauges(self._follower.state)
 

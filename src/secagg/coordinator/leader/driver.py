@@ -104,7 +104,8 @@ class Driver:
                     )
                 else:
                     presence.connect_site(link.name, event.index, now)
-            if now - link.last_received_at > max_silent_seconds:
+            is_suspected = link.hello.address.name in hub.suspected_names
+            if is_suspected or now - link.last_received_at > max_silent_seconds:
                 presence.suspend_link(link.name, link.last_received_at)
         while hub.closed_links:
             presence.disconnect_link(hub.closed_links.pop().name, now)

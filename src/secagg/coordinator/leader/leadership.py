@@ -1,4 +1,4 @@
-"""Election. A replica that hears no leader claims the next epoch with a compare-and-swap.
+"""Election. A replica that hears no healthy leader claims the next epoch with a compare-and-swap.
 
 No lease or clock is involved: the claim changes the revision that every commit of the previous
 leader compares, so that leader can never write again.
@@ -28,6 +28,7 @@ from secagg.coordinator.leader.status import build_status
 from secagg.coordinator.link_messages import LINK_PATH, MAX_MISSED_TICKS
 from secagg.coordinator.services import NodeServices
 from secagg.errors import UnavailableError
+from secagg.protocol.health import Degradations, Judge
 from secagg.protocol.operations import OperatorCommand
 from secagg.protocol.rounds.state import Checkpoint
 from secagg.protocol.rounds.transitions import claim_leadership, create_initial_state
@@ -41,7 +42,8 @@ logger = logging.getLogger(__name__)
 class Leadership:
     def __init__(self, services: NodeServices, store: Store) -> None:
         self._services, self._store, self._follower = services, store, services.follower
-        self._hub = LinkHub(self._follower.clock)
+        self._hub = LinkHub(self._follower)
+        self._judge = Judge([replica.name for replica in services.config.replicas])
         self._driver: Driver | None = None
         self._suspected_epoch = 0
 
@@ -68,7 +70,7 @@ class Leadership:
 
     async def send_status(self, request: web.Request) -> web.Response:
         leader, now = self._get_driver().leader, self._follower.clock.get_time()
-        return create_response(build_status(leader, self._hub, self._services.config, now))
+        return create_response(build_status(leader, self._hub, self._services.peers, now))
 
     async def execute_command(self, request: web.Request) -> web.Response:
         command = decode(await read_body(request, MAX_COMMAND_BYTES), OperatorCommand)
@@ -83,13 +85,36 @@ class Leadership:
         await run_until_first_raises(
             self._tick_forever(),
             self._announce_followed_epoch(),
+            self._log_degradations(),
             repeat_forever(self._claim_and_lead, 0.02),
         )
 
     async def _tick_forever(self) -> NoReturn:
+        """The judge's time counts ticks, so that a stall of this process confirms nothing."""
+        follower, hub, judge_time = self._follower, self._hub, 0.0
         while True:
-            await asyncio.sleep(self._follower.tick_seconds)
-            self._hub.tick()
+            await asyncio.sleep(follower.tick_seconds)
+            judge_time += follower.tick_seconds
+            self._judge.update(hub.collect_samples(), follower.workload, judge_time)
+            hub.suspected_names = self._judge.suspected_names
+            hub.set_verdicts(self._judge.verdicts)
+            hub.tick()
+
+    async def _log_degradations(self) -> NoReturn:
+        peers = self._services.peers
+        logged: Degradations = {}
+        while True:
+            for name in sorted(logged.keys() - peers.degradations.keys()):
+                logger.info("%s no longer counts as lost", name)
+            for name, cause in peers.degradations.items():
+                if cause != logged.get(name):
+                    logger.warning("%s counts as lost, because %s", name, cause)
+            logged = peers.degradations
+            await self._follower.changed.wait()
+
+    def _has_healthy_leader(self) -> bool:
+        peers = self._services.peers
+        return self._follower.has_leader and peers.leader_name not in peers.degradations
 
     async def _announce_followed_epoch(self) -> NoReturn:
         while True:
@@ -98,29 +123,37 @@ class Leadership:
 
     async def _claim_and_lead(self) -> None:
         follower, name = self._follower, self._services.config.name
-        await follower.changed.wait_until(lambda: not follower.has_leader)
+        await follower.changed.wait_until(lambda: not self._has_healthy_leader())
         # The stored state lets this node's workers serve published versions without a quorum.
-        if follower.state is None and (stale := await read_state(self._store, linearizable=False)):
+        if follower.encoded_state is not None:
+            self._hub.set_state(follower.encoded_state)
+        elif stale := await read_state(self._store, linearizable=False):
             self._hub.set_state(stale.encoded)
+        if follower.degradation:
+            return
         record = await read_state(self._store) or await self._create_state()
-        if record is None or follower.has_leader:
+        if record is None or self._has_healthy_leader() or follower.degradation:
             return
         if not follower.reaches_majority:
             return  # After a pause, the links that report a live leader must first reconnect.
         state = record.state
-        if follower.is_followed_by_majority(state.leader, state.epoch):
+        is_degraded = state.leader in self._services.peers.degradations
+        if not is_degraded and follower.is_followed_by_majority(state.leader, state.epoch):
             return  # Only this replica's link failed. A claim would make the two alternate.
-        if state.leader not in ("", name) and state.epoch > max(
-            follower.epoch, self._suspected_epoch
-        ):
+        is_unheard = state.epoch > max(follower.epoch, self._suspected_epoch)
+        if is_unheard and not is_degraded and state.leader not in ("", name):
             # No message has arrived from that leader yet, so it gets one full timeout.
             timeout_seconds = MAX_MISSED_TICKS * follower.tick_seconds
-            if not await follower.changed.wait_until(lambda: follower.has_leader, timeout_seconds):
+            if not await follower.changed.wait_until(self._has_healthy_leader, timeout_seconds):
                 self._suspected_epoch = state.epoch
             return
         follower.clock.advance_to(state.updated_at)
         try:
-            await run_until_first_returns(self._lead(record), self._watch_quorum())
+            await run_until_first_returns(
+                self._lead(record),
+                self._watch_quorum(),
+                self._raise_on_later_epoch(state.epoch + 1),
+            )
         except (SupersededError, UnavailableError) as error:
             logger.log(logging.INFO if self._driver else logging.DEBUG, "not leading: %s", error)
         finally:
@@ -147,6 +180,11 @@ class Leadership:
         view = await self._services.blobs.load_view(record.state, self._follower.view)
         self._driver = Driver(self._services, self._store, self._hub, record, view)
         await self._driver.run()
+
+    async def _raise_on_later_epoch(self, epoch: int) -> None:
+        follower = self._follower
+        await follower.changed.wait_until(lambda: follower.epoch > epoch)
+        raise SupersededError(f"another replica leads in epoch {follower.epoch}")
 
     async def _watch_quorum(self) -> None:
         """Step down when cut off or superseded, so that sites move to the real leader."""

@@ -4,12 +4,13 @@ import asyncio
 import contextlib
 import logging
 import secrets
+from collections.abc import Collection
 from dataclasses import dataclass, field
 
 from aiohttp import WSMsgType, web
 
 from secagg.configuration import NodeAddress
-from secagg.coordinator.clock import ClusterClock
+from secagg.coordinator.follower import Follower
 from secagg.coordinator.link_messages import (
     MAX_LINK_MESSAGE_BYTES,
     MAX_MISSED_TICKS,
@@ -21,6 +22,7 @@ from secagg.coordinator.link_messages import (
 )
 from secagg.errors import FormatVersionError, UnavailableError
 from secagg.logs import warn_once
+from secagg.protocol.health import Degradations, HealthReport, NodeSample
 from secagg.protocol.wire import decode, decode_message, encode
 from secagg.transport.websocket import Watchdog
 
@@ -33,6 +35,7 @@ class Link:
     request: web.Request
     watchdog: Watchdog
     last_received_at: float
+    health: HealthReport = field(default_factory=HealthReport)
     name: str = field(default_factory=lambda: secrets.token_hex(8))
     should_send: asyncio.Event = field(default_factory=asyncio.Event)
     events: list[SiteEvent] = field(default_factory=list)
@@ -40,11 +43,13 @@ class Link:
 
 
 class LinkHub:
-    def __init__(self, clock: ClusterClock) -> None:
+    def __init__(self, follower: Follower) -> None:
         self.links: list[Link] = []
         self.closed_links: list[Link] = []
         self.should_wake_driver = asyncio.Event()
-        self._clock = clock
+        self.suspected_names: Collection[str] = ()
+        self._follower, self._clock = follower, follower.clock
+        self._verdicts: Degradations = {}
         self._epoch = self._followed_epoch = 0
         self._state: bytes | None = None
         self._hints = Hints()
@@ -54,6 +59,17 @@ class LinkHub:
         cores = {link.hello.address for link in self.links if not link.hello.is_worker}
         workers = {link.hello.address for link in self.links if link.hello.is_worker}
         return tuple(sorted(cores & workers, key=lambda node: node.name))
+
+    def collect_samples(self) -> dict[str, NodeSample]:
+        samples: dict[str, NodeSample] = {}
+        for link in self.links:
+            sample = samples.get(link.hello.address.name, NodeSample())
+            samples[link.hello.address.name] = (
+                NodeSample(sample.core, [*sample.workers, link.health])
+                if link.hello.is_worker
+                else NodeSample(link.health, sample.workers)
+            )
+        return samples
 
     def set_epoch(self, epoch: int) -> None:
         """0 announces that this replica does not lead."""
@@ -77,6 +93,11 @@ class LinkHub:
     def set_hints(self, hints: Hints) -> None:
         if hints != self._hints:
             self._hints = hints
+            self._wake_senders()
+
+    def set_verdicts(self, verdicts: Degradations) -> None:
+        if verdicts != self._verdicts:
+            self._verdicts = verdicts
             self._wake_senders()
 
     def _wake_senders(self) -> None:
@@ -115,6 +136,7 @@ class LinkHub:
                 link.watchdog.reset()
                 link.last_received_at = self._clock.get_time()
                 batch = decode(frame.data, EventBatch)
+                link.health = batch.health or link.health
                 if batch.events and batch.epoch == self._epoch:
                     link.events += batch.events
                     self.should_wake_driver.set()
@@ -127,7 +149,10 @@ class LinkHub:
         return websocket
 
     async def _send_updates(self, link: Link, websocket: web.WebSocketResponse) -> None:
-        state, hints = None, None
+        hints = verdicts = None
+        state = self._state
+        # `_state` of a replica that does not lead dates from the last election.
+        new_state = state if self._epoch else self._follower.encoded_state or state
         with contextlib.suppress(ConnectionError):
             while True:
                 link.should_send.clear()
@@ -135,9 +160,11 @@ class LinkHub:
                     epoch=self._epoch,
                     followed_epoch=self._followed_epoch,
                     time=self._clock.get_time(),
-                    state=None if self._state is state else self._state,
+                    state=new_state,
                     hints=None if self._hints is hints else self._hints,
+                    verdicts=None if self._verdicts is verdicts else self._verdicts,
                 )
-                state, hints = self._state, self._hints
+                state, hints, verdicts = self._state, self._hints, self._verdicts
                 await websocket.send_bytes(encode(update))
                 await link.should_send.wait()
+                new_state = None if self._state is state else self._state

@@ -1,12 +1,12 @@
 """The leader's report for `secagg status`."""
 
-from secagg.configuration import NodeConfig
 from secagg.coordinator.leader.links import LinkHub
+from secagg.coordinator.peers import Peers
 from secagg.protocol.operations import AttemptStatus, ClusterStatus, NodeStatus
 from secagg.protocol.rounds.leader import Leader
 
 
-def build_status(leader: Leader, hub: LinkHub, config: NodeConfig, now: float) -> ClusterStatus:
+def build_status(leader: Leader, hub: LinkHub, peers: Peers, now: float) -> ClusterStatus:
     state, attempt_status = leader.view.state, None
     if leader.collection is not None:
         run = leader.collection.view
@@ -19,20 +19,21 @@ def build_status(leader: Leader, hub: LinkHub, config: NodeConfig, now: float) -
             deadline=run.attempt.deadline,
             site_counts=leader.collection.count_site_states(now),
         )
-    replica_names = {replica.name for replica in config.replicas}
+    replica_names = {replica.name for replica in peers.config.replicas}
     connected_names = {node.name for node in hub.list_nodes()}
     nodes = tuple(
         NodeStatus(
             name=name,
             is_replica=name in replica_names,
             is_connected=name in connected_names,
+            degradation=peers.degradations.get(name),
             site_count=sum(
                 leader.presence.count_sites(link.name)
                 for link in hub.links
                 if link.hello.address.name == name
             ),
         )
-        for name in sorted(replica_names | connected_names)
+        for name in sorted(replica_names | connected_names | peers.degradations.keys())
     )
     return ClusterStatus(
         time=now,

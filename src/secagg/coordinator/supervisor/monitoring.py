@@ -5,7 +5,6 @@ It asks the node's core and workers over mutual TLS, like any peer.
 """
 
 import asyncio
-import contextlib
 import logging
 import shutil
 from typing import NoReturn
@@ -39,15 +38,19 @@ class _CachedProbe:
         self._lock = asyncio.Lock()
         self._body: bytes | None = None
         self._expires_at = 0.0
+        self.refusal = ""
+        """The error of the last request."""
 
     async def fetch_body(self) -> bytes | None:
         """Return None if the process refuses or does not answer."""
         async with self._lock:
             if get_monotonic_time() >= self._expires_at:
                 self._body = None
-                with contextlib.suppress(SecaggError, TimeoutError):
+                try:
                     async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
                         self._body = await self._client.request(self._endpoint, "GET", self._path)
+                except (SecaggError, TimeoutError) as error:
+                    self.refusal = str(error) or f"no reply within {PROBE_TIMEOUT_SECONDS:g} s"
                 self._expires_at = get_monotonic_time() + CACHE_SECONDS
             return self._body
 
@@ -68,7 +71,7 @@ class _Handlers:
             return web.Response(text="ready\n")
         state = self._read_supervisor_state()
         cause = (
-            "no worker follows a leader"
+            self._worker_probe.refusal
             if state is SupervisorState.SERVING
             else f"the supervisor is {state}"
         )

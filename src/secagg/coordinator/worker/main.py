@@ -14,6 +14,7 @@ from secagg.coordinator.http import (
     send_file,
     serve_forever,
 )
+from secagg.coordinator.probes import create_probe_route
 from secagg.coordinator.replication import BlobReplicator
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.unmasking import list_unmasking_routes
@@ -67,6 +68,7 @@ async def run_worker(services: NodeServices) -> None:
     peer_server = serve_forever(
         [
             web.get("/v1/ready", hub.confirm_readiness),
+            create_probe_route(services.health),
             *list_blob_routes(services.blobs),
             *mirroring.list_routes(),
             *list_unmasking_routes(services),

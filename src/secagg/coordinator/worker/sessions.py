@@ -79,8 +79,10 @@ class SessionHub:
         follower.on_attached = self._resend_sessions
 
     async def confirm_readiness(self, request: web.Request) -> web.Response:
+        if cause := self._follower.degradation:
+            raise UnavailableError(f"it counts as lost, because {cause}")
         if not self._follower.is_ready:
-            raise UnavailableError("this node does not reach a leader")
+            raise UnavailableError("it does not reach a leader")
         return web.Response()
 
     async def handle_session(self, request: web.Request) -> web.StreamResponse:
@@ -220,14 +222,12 @@ class SessionHub:
     async def push_changes_forever(self) -> NoReturn:
         follower, view, hints = self._follower, None, Hints()
         while True:
+            self._update_endpoints()
             if follower.view is view and follower.hints is hints:
                 await follower.changed.wait()
                 continue
             previous_view, previous_hints = view, hints
             view, hints = follower.view, follower.hints
-            if hints.nodes != previous_hints.nodes:
-                # Sites learn of this with their next status.
-                self._endpoints = Endpoints(tuple(node.endpoint for node in hints.nodes))
             if view is None:
                 continue
             if previous_view is not None and view.roster is not previous_view.roster:
@@ -238,6 +238,15 @@ class SessionHub:
             for index in self._list_affected_sites(previous_view, view, cut_off):
                 if (affected := self._sessions.get(index)) is not None:
                     affected.should_send.set()
+
+    def _update_endpoints(self) -> None:
+        """Sites learn of a change with their next status; those of a degraded node, at once."""
+        endpoints = self._follower.create_endpoints_message()
+        if endpoints != self._endpoints:
+            self._endpoints = endpoints
+            if endpoints.is_sender_degraded:
+                for session in self._sessions.values():
+                    session.should_send.set()
 
     def _list_affected_sites(
         self, previous: StateView | None, view: StateView, cut_off: Iterable[int]

@@ -1,0 +1,166 @@
+"""Samples of a round's work, timed by each core: an fsync, a store read and a download per peer.
+
+Durations count timer steps, not seconds, so that a busy event loop implicates no disk or peer.
+"""
+
+import asyncio
+import contextlib
+import functools
+import math
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, NoReturn
+
+from aiohttp import web
+
+from secagg.concurrency import (
+    get_monotonic_time,
+    run_until_first_raises,
+    run_until_first_returns,
+    sleep_excluding_stalls,
+)
+from secagg.configuration import NodeAddress
+from secagg.coordinator.health_reporter import HealthReporter
+from secagg.coordinator.http import parse_integer, send_bytes
+from secagg.coordinator.services import NodeServices
+from secagg.errors import SecaggError
+from secagg.protocol.health import MAX_PROBE_BYTES, PROBE_SECONDS
+from secagg.storage.files import sync_probe_file
+from secagg.storage.store import Store
+
+_PROBE_PATH = "/v1/probe"
+_SHORT_PROBE_BYTES = 128 * 1024
+_STEP_SECONDS = PROBE_SECONDS / 8
+_FULL_PROBE_VALID_SECONDS = 60.0
+_ABSENT_KEY = "secagg/probe"
+
+
+def create_probe_route(health: HealthReporter) -> web.RouteDef:
+    zeros = memoryview(bytes(MAX_PROBE_BYTES))  # Pages that are only read take no memory.
+
+    async def send_probe(request: web.Request) -> web.StreamResponse:
+        size = parse_integer(request, "size", maximum=MAX_PROBE_BYTES)
+        health.exclude_sent_bytes(size)
+        return await send_bytes(request, zeros[:size])
+
+    return web.get(_PROBE_PATH, send_probe)
+
+
+class PathProbe:
+    """Measures one peer's rate. `measure_download` returns the rate of a download of a given size.
+
+    A short download understates the rate of a long path. A full one then corrects it, and its
+    result stands for as long as the short one takes about the same time.
+    """
+
+    def __init__(self, measure_download: Callable[[int], Awaitable[float]]) -> None:
+        self._measure_download = measure_download
+        self._short_rate = self._full_rate = 0.0
+        self._expires_at = -math.inf
+
+    async def measure_rate(self, required_rate: float) -> float:
+        full_size = int(required_rate * PROBE_SECONDS)
+        short_size = min(_SHORT_PROBE_BYTES, full_size)
+        rate = await self._measure_download(short_size)
+        if rate >= required_rate or rate < short_size / PROBE_SECONDS:
+            return rate
+        is_similar = self._short_rate / 2 < rate < 2 * self._short_rate
+        if not is_similar or get_monotonic_time() > self._expires_at:
+            self._short_rate, self._full_rate = rate, await self._measure_download(full_size)
+            is_sufficient = self._full_rate >= required_rate
+            self._expires_at = get_monotonic_time() + _FULL_PROBE_VALID_SECONDS * is_sufficient
+        return self._full_rate
+
+
+class Probes:
+    def __init__(self, services: NodeServices, store: Store | None) -> None:
+        """A replica probes every node. An aggregator has no `store`, and probes the replicas."""
+        self._services, self._store = services, store
+        self._health = services.health
+        self._paths: dict[NodeAddress, PathProbe] = {}
+
+    async def run(self) -> NoReturn:
+        probes = [self._probe_paths, lambda: self._time_probe("disk_seconds", self._write_disk())]
+        if (store := self._store) is not None:
+            probes.append(lambda: self._time_probe("store_seconds", self._read_store(store)))
+        await run_until_first_raises(*map(self._repeat_probe, probes))
+
+    async def _repeat_probe(self, probe: Callable[[], Awaitable[None]]) -> NoReturn:
+        follower = self._services.follower
+        await follower.changed.wait_until(lambda: follower.state)
+        while True:
+            next_time = get_monotonic_time() + follower.workload.interval_seconds
+            await probe()
+            await asyncio.sleep(next_time - get_monotonic_time())
+
+    async def _time_probe(self, field_name: str, probe: Coroutine[Any, Any, bool]) -> None:
+        """A probe that is still running counts once it has outlasted the previous one."""
+        seconds = 0.0
+
+        async def count_steps() -> bool:
+            nonlocal seconds
+            while True:
+                await asyncio.sleep(_STEP_SECONDS)
+                seconds += _STEP_SECONDS
+                if seconds > getattr(self._health.report, field_name):
+                    self._health.set_measurements(**{field_name: seconds})
+
+        has_succeeded = await run_until_first_returns(probe, count_steps())
+        self._health.set_measurements(**{field_name: seconds if has_succeeded else math.inf})
+
+    async def _write_disk(self) -> bool:
+        path = self._services.directory.data_directory / "fsync-probe"
+        try:
+            await asyncio.to_thread(sync_probe_file, path)
+        except OSError as error:
+            self._health.report_failure(f"it cannot write {path}: {error.strerror}")
+            return False
+        return True
+
+    async def _read_store(self, store: Store) -> bool:
+        """A read that hangs is abandoned, so that it does not outlast the store's recovery."""
+
+        async def read_key() -> None:
+            await store.get(_ABSENT_KEY)
+
+        with contextlib.suppress(SecaggError):
+            await run_until_first_returns(read_key(), sleep_excluding_stalls(2 * PROBE_SECONDS))
+            return True
+        return False
+
+    async def _probe_paths(self) -> None:
+        config, required_rate = self._services.config, self._services.follower.workload.flow_rate
+        linked_nodes = self._services.peers.linked_nodes if config.is_replica else ()
+        self._paths = {
+            node: self._paths.get(node) or PathProbe(functools.partial(self._download, node))
+            for node in (*config.replicas, *linked_nodes)
+            if node.name != config.name
+        }
+
+        async def probe_path(name: str, path: PathProbe) -> None:
+            rate = await path.measure_rate(required_rate)
+            rates = self._health.report.probe_rates | {name: rate}
+            self._health.set_measurements(
+                probe_rates={
+                    node.name: rates[node.name] for node in self._paths if node.name in rates
+                }
+            )
+
+        await asyncio.gather(*(probe_path(node.name, path) for node, path in self._paths.items()))
+
+    async def _download(self, node: NodeAddress, size: int) -> float:
+        """Return the rate in bytes a second. The download ends after `PROBE_SECONDS`."""
+        peers, byte_count, started_at = self._services.peers, 0, get_monotonic_time()
+
+        async def receive_bytes() -> None:
+            nonlocal byte_count
+            endpoint = peers.get_worker_endpoint(node)
+            async with peers.client.open_response(
+                endpoint, "GET", _PROBE_PATH, params={"size": size}, timeout_seconds=None
+            ) as response:
+                async for chunk in response.content.iter_any():
+                    byte_count += len(chunk)
+
+        with contextlib.suppress(SecaggError):
+            await run_until_first_returns(receive_bytes(), sleep_excluding_stalls(PROBE_SECONDS))
+        seconds = get_monotonic_time() - started_at if byte_count == size else PROBE_SECONDS
+        return byte_count / min(seconds, PROBE_SECONDS) if seconds else math.inf

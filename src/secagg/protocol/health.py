@@ -1,0 +1,254 @@
+"""Which nodes are degraded, from the work that they complete. No verdict affects safety.
+
+A node's slowness at a task is the time that it takes, divided by the time that a round allows.
+A node is suspected while that exceeds 1 and is several times that of a majority of the replicas,
+so an overload of the whole cluster suspects nobody. A lasting suspicion is a verdict. Every replica
+judges all nodes, and a node is degraded once a majority of the replicas agrees.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Self
+
+from secagg.protocol.settings import Settings
+from secagg.protocol.wire import Document
+
+PROBE_SECONDS = 1.0
+"""The time that a round allows for one fsync, one read of the store or one full transfer probe."""
+MAX_PROBE_BYTES = 8 * 2**20
+_MIN_PROBE_BYTES = 16 * 1024
+_MIN_PEER_RATIO = 4.0
+_MAX_BUSY_SLOWNESS = 16.0
+"""Up to this slowness, a node that moves its share of the round's bytes is busy, not degraded."""
+_MIN_BUSY_DISK_RATE = 20e6
+"""Bytes a second. Fewer received bytes explain no slow fsync, however small that share is."""
+_CONFIRMATION_INTERVALS = 2.5
+"""Of the probe interval, so that three consecutive probes must agree."""
+_HOLD_GROWTH_FACTOR = 4
+_MAX_HOLD_ROUNDS = 8
+
+Degradations = dict[str, str]
+"""The cause by node name."""
+
+
+class HealthReport(Document, frozen=True, kw_only=True):
+    """One process's measurements. Rates are in bytes a second. Only a core runs probes."""
+
+    received_rate: float = 0.0
+    sent_rate: float = 0.0
+    failure: str = ""
+    disk_seconds: float = 0.0
+    store_seconds: float = 0.0
+    probe_rates: dict[str, float] = {}  # noqa: RUF012 - msgspec copies the default
+    """Of one download from each other node."""
+
+
+@dataclass(frozen=True)
+class NodeSample:
+    """The latest reports of the connected processes of a node."""
+
+    core: HealthReport | None = None
+    workers: Sequence[HealthReport] = ()
+
+    @property
+    def reports(self) -> list[HealthReport]:
+        return [self.core, *self.workers] if self.core else list(self.workers)
+
+    def find_missing_process(self) -> str | None:
+        if self.core is None:
+            return "its core process is not connected" if self.workers else "it is not connected"
+        return None if self.workers else "none of its workers is connected"
+
+
+@dataclass(frozen=True)
+class Workload:
+    """What a round demands of each node. Rates are in bytes a second."""
+
+    flow_rate: float
+    """Of one connection, so that a model crosses it in half of the reserve for publication."""
+    node_rate: float
+    """Of all connections in one direction, so that the node's share of the uploads fits."""
+    interval_seconds: float
+    round_seconds: float
+
+    @classmethod
+    def create(
+        cls, settings: Settings, model_bytes: int, sample_size: int, node_count: int
+    ) -> Self:
+        window_seconds = settings.upload_window_seconds
+        probe_bytes = PROBE_SECONDS * 2 * model_bytes / (settings.round_seconds - window_seconds)
+        flow_rate = min(max(probe_bytes, _MIN_PROBE_BYTES), MAX_PROBE_BYTES) / PROBE_SECONDS
+        return cls(
+            flow_rate=flow_rate,
+            node_rate=max(flow_rate, sample_size * model_bytes / node_count / window_seconds),
+            interval_seconds=max(PROBE_SECONDS, settings.heartbeat_seconds),
+            round_seconds=settings.round_seconds,
+        )
+
+
+def _divide(required: float, actual: float) -> float:
+    return required / actual if actual > 0 else math.inf
+
+
+def _measure_slowness(
+    name: str, samples: Mapping[str, NodeSample], workload: Workload
+) -> dict[str, tuple[float, str]]:
+    """Return the slowness and its description for each task, the most specific cause first.
+
+    A direction counts by its fastest path, so a slow node or one broken path implicates no other.
+    """
+    reports, core = samples[name].reports, samples[name].core or HealthReport()
+    received_rate = sum(report.received_rate for report in reports)
+    sent_rate = sum(report.sent_rate for report in reports)
+    failure = next((report.failure for report in reports if report.failure), "")
+    cores = (sample.core for sample in samples.values() if sample.core)
+    outbound_rate = max(
+        (item.probe_rates[name] for item in cores if name in item.probe_rates), default=math.inf
+    )
+    inbound_rate = max(core.probe_rates.values(), default=math.inf)
+
+    def excuse_load(slowness: float, total_rate: float, min_busy_rate: float = 0.0) -> float:
+        total_slowness = _divide(max(workload.node_rate, min_busy_rate), total_rate)
+        return max(slowness / _MAX_BUSY_SLOWNESS, min(slowness, total_slowness))
+
+    def describe_rate(rate: float) -> str:
+        return f"{rate * 8e-6:.3g} Mbps, expected at least {workload.flow_rate * 8e-6:.3g}"
+
+    return {
+        "failure": (math.inf if failure else 0.0, failure),
+        "disk": (
+            excuse_load(core.disk_seconds / PROBE_SECONDS, received_rate, _MIN_BUSY_DISK_RATE),
+            f"an fsync takes {core.disk_seconds:.1f} s or more",
+        ),
+        "outbound": (
+            excuse_load(_divide(workload.flow_rate, outbound_rate), sent_rate),
+            f"it sends to other nodes at {describe_rate(outbound_rate)}",
+        ),
+        "inbound": (
+            excuse_load(_divide(workload.flow_rate, inbound_rate), received_rate),
+            f"it receives from other nodes at {describe_rate(inbound_rate)}",
+        ),
+        "store": (
+            excuse_load(core.store_seconds / PROBE_SECONDS, received_rate, _MIN_BUSY_DISK_RATE),
+            f"its etcd member answers no read within {PROBE_SECONDS:g} s",
+        ),
+    }
+
+
+def find_slow_nodes(
+    samples: Mapping[str, NodeSample], replica_names: Collection[str], workload: Workload
+) -> Degradations:
+    """Compare the nodes that have all their processes with the fastest majority of the replicas."""
+    slowness_by_name = {
+        name: _measure_slowness(name, samples, workload)
+        for name, sample in samples.items()
+        if not sample.find_missing_process()
+    }
+    replicas = [slowness_by_name[name] for name in replica_names if name in slowness_by_name]
+    majority_size = len(replica_names) // 2 + 1
+    if len(replicas) < majority_size:
+        return {}
+    causes: Degradations = {}
+    for name, tasks in slowness_by_name.items():
+        for task, (slowness, description) in tasks.items():
+            reference = sorted(replica[task][0] for replica in replicas)[majority_size - 1]
+            if slowness > max(1.0, _MIN_PEER_RATIO * reference):
+                causes.setdefault(name, description)
+    return causes
+
+
+@dataclass
+class _NodeHistory:
+    suspected_since: float | None = None
+    is_missing: bool = False
+    cause: str = ""
+    """Of the last verdict for slowness, which lasts until `held_until`."""
+    held_until: float = -math.inf
+    hold_seconds: float = 0.0
+
+
+class Judge:
+    """One replica's verdicts. A slow node stays out for a time that grows with each relapse."""
+
+    def __init__(self, replica_names: Collection[str]) -> None:
+        self.verdicts: Degradations = {}
+        self.suspected_names: Collection[str] = ()
+        """The nodes with a verdict, and those whose suspicion is not confirmed yet."""
+        self._replica_names = replica_names
+        self._histories: dict[str, _NodeHistory] = defaultdict(_NodeHistory)
+
+    def update(self, samples: Mapping[str, NodeSample], workload: Workload, now: float) -> None:
+        samples = dict.fromkeys(self._replica_names, NodeSample()) | dict(samples)
+        slow_nodes = find_slow_nodes(samples, self._replica_names, workload)
+        confirmation_seconds = _CONFIRMATION_INTERVALS * workload.interval_seconds
+        missing_nodes: Degradations = {}
+        held_nodes: Degradations = {}
+        suspected_names = set()
+        for name, sample in sorted(samples.items()):
+            history, missing_process = self._histories[name], sample.find_missing_process()
+            cause = missing_process or slow_nodes.get(name)
+            # The probes of a node that has just returned date from its absence.
+            if not cause or (history.is_missing and not missing_process):
+                history.suspected_since = None
+            elif history.suspected_since is None:
+                history.suspected_since = now
+            elif now - history.suspected_since >= confirmation_seconds:
+                if missing_process:
+                    missing_nodes[name] = cause
+                else:
+                    _hold_node(history, cause, 2 * confirmation_seconds, workload, now)
+            history.is_missing = bool(missing_process)
+            if now < history.held_until and name not in missing_nodes:
+                held_nodes[name] = history.cause
+            if cause:
+                suspected_names.add(name)
+        if 2 * len(missing_nodes.keys() & self._replica_names) >= len(self._replica_names):
+            self.verdicts = {}  # This replica may be the one that is cut off.
+        else:
+            ordered = sorted(held_nodes.items(), key=lambda item: item[0] not in self.verdicts)
+            self.verdicts = _keep_majority([*missing_nodes.items(), *ordered], self._replica_names)
+        self.suspected_names = suspected_names | self.verdicts.keys()
+
+
+def _hold_node(
+    history: _NodeHistory, cause: str, min_hold_seconds: float, workload: Workload, now: float
+) -> None:
+    if now >= history.held_until:
+        max_hold_seconds = _MAX_HOLD_ROUNDS * workload.round_seconds
+        is_relapse = now < history.held_until + max_hold_seconds
+        grown_seconds = min(_HOLD_GROWTH_FACTOR * history.hold_seconds, max_hold_seconds)
+        history.hold_seconds = grown_seconds if is_relapse else min_hold_seconds
+        history.cause = cause
+    history.held_until = now + history.hold_seconds
+
+
+def _keep_majority(
+    candidates: Iterable[tuple[str, str]], replica_names: Collection[str]
+) -> Degradations:
+    """Drop the later replicas of `candidates` as far as a majority must remain."""
+    degradations: Degradations = {}
+    remaining_count = (len(replica_names) - 1) // 2
+    for name, cause in candidates:
+        if name in replica_names:
+            remaining_count -= 1
+        if name not in replica_names or remaining_count >= 0:
+            degradations[name] = cause
+    return degradations
+
+
+def combine_verdicts(
+    verdicts_by_replica: Mapping[str, Degradations], replica_names: Collection[str]
+) -> Degradations:
+    """Return the nodes that a majority of the replicas judges degraded."""
+    causes_by_name: dict[str, list[str]] = defaultdict(list)
+    for _, verdicts in sorted(verdicts_by_replica.items()):
+        for name, cause in verdicts.items():
+            causes_by_name[name].append(cause)
+    agreed = (
+        (name, causes[0])
+        for name, causes in sorted(causes_by_name.items())
+        if 2 * len(causes) > len(replica_names)
+    )
+    return _keep_majority(agreed, replica_names)

@@ -1,0 +1,84 @@
+"""Opens a site's control connection. While one node is silent, the others are tried too."""
+
+import asyncio
+import contextlib
+from collections.abc import Sequence
+from typing import NoReturn
+
+import aiohttp
+
+from secagg.concurrency import run_until_first_returns, sleep_excluding_stalls
+from secagg.errors import UnavailableError
+from secagg.protocol.messages import Endpoint
+from secagg.transport.client import NodeClient, translate_network_errors
+from secagg.transport.errors import RequestError
+
+Session = tuple[Endpoint, aiohttp.ClientWebSocketResponse]
+
+_MAX_NODE_MESSAGE_BYTES = 16 * 2**20
+_FIRST_HEDGE_SECONDS = 0.5
+_RESTART_TIMEOUT_FACTOR = 3
+
+
+async def close_websocket(websocket: aiohttp.ClientWebSocketResponse, code: int) -> None:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(0.2):
+            await websocket.close(code=code)
+
+
+class SessionOpener:
+    def __init__(self, client: NodeClient) -> None:
+        self._client = client
+        self._unhedged_attempt_count = 0
+        """Consecutive attempts that failed before their first hedge."""
+
+    async def open_session(
+        self, endpoints: Sequence[Endpoint], reply_seconds: float | None
+    ) -> Session:
+        """The first answer wins. `reply_seconds` is None until a node has stated the settings."""
+        first, *others = endpoints
+        hedge_seconds = reply_seconds or _FIRST_HEDGE_SECONDS
+        timeout_seconds = max(5.0, 3 * reply_seconds) if reply_seconds else 15.0
+        if self._unhedged_attempt_count >= len(endpoints):
+            # Every node refused promptly, so all sites will return at once. Hedging against the
+            # resulting queue would multiply it.
+            hedge_seconds *= _RESTART_TIMEOUT_FACTOR
+            timeout_seconds *= _RESTART_TIMEOUT_FACTOR
+        self._unhedged_attempt_count += 1
+        sessions: list[Session] = []
+
+        async def connect_node(endpoint: Endpoint) -> None:
+            websocket = await self._client.connect_websocket(
+                endpoint,
+                "/v1/session",
+                timeout_seconds=None,
+                max_message_bytes=_MAX_NODE_MESSAGE_BYTES,
+            )
+            sessions.append((endpoint, websocket))
+
+        async def connect_later(endpoint: Endpoint, delay_seconds: float) -> None:
+            while True:
+                await sleep_excluding_stalls(delay_seconds)
+                self._unhedged_attempt_count = 0
+                with contextlib.suppress(UnavailableError, RequestError):
+                    return await connect_node(endpoint)
+
+        async def raise_on_timeout() -> NoReturn:
+            await sleep_excluding_stalls(timeout_seconds)
+            with translate_network_errors(first):
+                raise TimeoutError
+
+        try:
+            await run_until_first_returns(
+                connect_node(first),
+                *(
+                    connect_later(item, index * hedge_seconds)
+                    for index, item in enumerate(others, 1)
+                ),
+                raise_on_timeout(),
+            )
+            self._unhedged_attempt_count = 0
+            return sessions.pop(0)
+        finally:
+            for _, unused_websocket in sessions:
+                await close_websocket(unused_websocket, aiohttp.WSCloseCode.OK)
