@@ -2,8 +2,8 @@
 
 import asyncio
 import contextlib
-import os
 import subprocess
+import sys
 import threading
 import time
 from pathlib import Path
@@ -13,13 +13,13 @@ import uvloop
 from msgspec.structs import replace
 from safetensors.numpy import load_file
 
-from secagg import Site
 from secagg.administration.client import ClusterClient
 from secagg.administration.provisioning import create_federation, create_numbered_rows
 from secagg.protocol.operations import ChangeSettings
 from secagg.protocol.wire import unpack_indexes
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.site.agent import SiteAgent
+from secagg.site.round_log import RoundLog
 from secagg.site.training import TrainerRunner
 from secagg.storage.blobs import BlobStore
 from tests.integration import base_case
@@ -91,22 +91,24 @@ class Deployment:
 
     def start_site_thread(self, site_id, trainer=base_case.train, observer=None):
         directory = self.get_site_directory(site_id)
-        if observer is None:
-            coroutine = Site(directory.path).run_async(trainer)
-        else:
-            produce_update = TrainerRunner(trainer).produce_update
-            coroutine = SiteAgent(directory, produce_update, observer=observer).run()
+        log = RoundLog(TrainerRunner(trainer).produce_update)
+        coroutine = SiteAgent(directory, log.produce_update, observer=observer or log).run()
         self.threads[site_id] = SiteThread(coroutine)
         return self.threads[site_id]
 
     def start_site_process(self, site_id, *arguments, trainer="train", fault=""):
         path = self.get_site_directory(site_id).path
         reference = f"tests.integration.site_process:{trainer}"
+        command = [*COMMAND, "site", "run", path, "--trainer", reference, *map(str, arguments)]
+        if fault:
+            command = [sys.executable, "-m", "tests.integration.site_process", path, fault]
+        return self.start_site_command(site_id, command)
+
+    def start_site_command(self, site_id, command, working_directory=REPOSITORY_PATH):
         with (self.path / f"{site_id}.log").open("a") as log_file:
             self.processes[site_id] = subprocess.Popen(
-                [*COMMAND, "site", "run", path, "--trainer", reference, *map(str, arguments)],
-                cwd=REPOSITORY_PATH,
-                env=os.environ | {"SITE_FAULT": fault},
+                command,
+                cwd=working_directory,
                 stdout=log_file,
                 stderr=log_file,
                 start_new_session=True,

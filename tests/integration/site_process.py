@@ -1,13 +1,21 @@
-"""The trainer module of `secagg site run` in these tests. SITE_FAULT is `STEP:SIGNAL`, a signal
-that the process sends to itself at that step of its first main run."""
+"""The trainer module of `secagg site run` in these tests.
+
+As a program, `DIRECTORY STEP:SIGNAL` runs a site that sends itself the signal at that step of its
+first main run.
+"""
 
 import os
 import random
 import signal
+import sys
 import time
+from pathlib import Path
 
-from secagg.site import api
+import uvloop
+
+from secagg.configuration import ClientDirectory
 from secagg.site.agent import SiteAgent
+from secagg.site.training import TrainerRunner
 from tests.integration.base_case import train
 from tests.integration.steps import StepObserver
 
@@ -22,9 +30,8 @@ def block(model, context):
     time.sleep(3600)
 
 
-if fault := os.environ.get("SITE_FAULT"):
-    step, signal_name = fault.split(":")
+if __name__ == "__main__":
+    step, signal_name = sys.argv[2].split(":")
     observer = StepObserver(step, lambda: os.kill(os.getpid(), signal.Signals[signal_name]))
-    api.SiteAgent = lambda *arguments, **options: SiteAgent(
-        *arguments, **options | {"observer": observer}
-    )
+    directory = ClientDirectory(Path(sys.argv[1]))
+    uvloop.run(SiteAgent(directory, TrainerRunner(train).produce_update, observer=observer).run())

@@ -30,6 +30,7 @@ from tests.integration.base_case import (
     assert_version,
     train,
 )
+from tests.integration.deployment import SiteThread
 from tests.integration.steps import Gate, StepObserver
 from tests.support.commands import COMMAND, read_json_output, run_command
 from tests.support.replica_group import wait_until
@@ -105,7 +106,8 @@ def test_invalid_result_stays_out_of_the_sum_and_the_site_recovers(create_deploy
             return trainers[context.version](model)
         return train(model, context)
 
-    deployment.start_site_thread(SITE_D, train_site_d)
+    site = Site(deployment.get_site_directory(SITE_D).path)
+    deployment.threads[SITE_D] = SiteThread(site.run_async(train_site_d))
     deployment.start_training()
 
     for version, expected_message in enumerate(INVALID_TRAINERS, 1):
@@ -115,30 +117,6 @@ def test_invalid_result_stays_out_of_the_sum_and_the_site_recovers(create_deploy
     assert_version(deployment, len(trainers) + 1, ALL_SITES, MEAN_OF_ALL)
     exclusions = list(map(deployment.list_exclusions, deployment.list_attempts()))
     assert exclusions == [{SITE_D: Exclusion.TRAINING_FAILED}] * len(trainers) + [{}]
-
-
-def test_blocked_trainer_is_cut_off_and_its_late_result_is_discarded(create_deployment):
-    deployment = create_deployment(round_seconds=16)
-    should_return = threading.Event()
-
-    def train_site_d(model, context):
-        if context.version == 0:
-            should_return.wait()
-            model["weight"] += 1000
-        return train(model, context)
-
-    deployment.start_site_thread(SITE_D, train_site_d)
-    deployment.start_training()
-    assert_version(deployment, 1, SITES_WITHOUT_D, MEAN_WITHOUT_D)
-
-    deployment.change_settings(max_versions=2, round_seconds=120)
-    deployment.wait_for_status(
-        lambda status: status.attempt and status.attempt.site_counts.get("committed") == 3,
-        "only D has not uploaded",
-    )
-    should_return.set()
-
-    assert_version(deployment, 2, ALL_SITES, MEAN_OF_ALL)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])

@@ -64,7 +64,10 @@ def test_sites_train_through_proxy(source, federation, proxy_credentials, monkey
         address = f"{ENCODED_CREDENTIALS}@127.0.0.1:{proxy.port}"
         if source == "environment":
             monkeypatch.setenv("HTTPS_PROXY", address)
-            monkeypatch.setattr("secagg.transport.proxy._LOOPBACK_HOSTS", ())
+            # The agents are child processes, which inherit `sys.path`.
+            statement = "from secagg.transport import proxy; proxy._LOOPBACK_HOSTS = ()"
+            (federation.path / "sitecustomize.py").write_text(statement)
+            monkeypatch.syspath_prepend(federation.path)
         url = None if source == "environment" else f"{source}://{address}"
         run_sites(federation, [add_one] * 3, proxy=url)
     assert proxy.uploaded_bytes > 3 * 4 * VALUE_COUNT

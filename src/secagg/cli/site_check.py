@@ -1,27 +1,31 @@
 """`secagg site check`."""
 
 import contextlib
-import sys
 
 from secagg.administration.progress import ProgressCallback
 from secagg.cli.options import DEFAULT_TIMEOUT_SECONDS, AsJson, SitePath, Timeout
 from secagg.cli.output import print_json, print_line, show_progress
-from secagg.cli.sites import Proxy, TrainerReference, load_trainer
+from secagg.cli.sites import Proxy, TrainerArguments, TrainerReference, import_numpy_without_threads
 from secagg.errors import SecaggError
+
+_STDERR_DESCRIPTOR = 2
 
 
 def check_site(
     directory: SitePath,
     trainer: TrainerReference,
+    trainer_arguments: TrainerArguments = None,
     proxy: Proxy = None,
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
     as_json: AsJson = False,
 ) -> None:
     """Test credentials, nodes, link and trainer, and estimate whether the deadline is met."""
+    import_numpy_without_threads()
     import uvloop
 
     from secagg.administration.directories import require_site_directory
     from secagg.site.check import Finding, Outcome, SiteCheck
+    from secagg.site.processes.trainer_child import TrainerCommand
 
     findings: list[Finding] = []
     progress_stack = contextlib.ExitStack()
@@ -41,10 +45,13 @@ def check_site(
                 print_line(f"{'':<21} Remedy: {finding.remedy}")
 
     # What the trainer prints must not corrupt the JSON.
-    with progress_stack, contextlib.redirect_stdout(sys.stderr if as_json else sys.stdout):
+    command = TrainerCommand(
+        trainer, trainer_arguments or (), _STDERR_DESCRIPTOR if as_json else None
+    )
+    with progress_stack:
         check = SiteCheck(
             require_site_directory(directory),
-            load_trainer(trainer),
+            command,
             report_finding,
             report_progress,
             proxy,

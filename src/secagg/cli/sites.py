@@ -1,13 +1,9 @@
 """`secagg site`."""
 
 import importlib
-import operator
 import os
-import sys
-import traceback
-from collections.abc import Callable
 from pathlib import Path
-from typing import Annotated, Any, cast
+from typing import Annotated
 
 import typer
 
@@ -33,43 +29,25 @@ TrainerReference = Annotated[
     ),
 ]
 Proxy = Annotated[str | None, typer.Option(metavar="URL", help="Default: HTTPS_PROXY.")]
+TrainerArguments = Annotated[
+    list[str] | None,
+    typer.Argument(metavar="[-- ARGUMENT...]", help="The trainer's own command-line arguments."),
+]
 
 
-def load_trainer(reference: str) -> Callable[..., Any]:
-    module_name, _, function_name = reference.partition(":")
-    if not module_name or not function_name or "/" in module_name or module_name.endswith(".py"):
-        raise ConfigurationError(
-            f"trainer={reference!r} is invalid: expected MODULE:FUNCTION, such as my_model:train "
-            "for the function train in my_model.py of the working directory"
-        )
-    sys.path.insert(0, os.getcwd())
-    try:
-        module = importlib.import_module(module_name)
-    except Exception as error:
-        frames = traceback.extract_tb(error.__traceback__)[1:]
-        frames = [frame for frame in frames if "importlib" not in frame.filename]
-        location = (
-            f"at {frames[-1].filename}:{frames[-1].lineno}" if frames else f"from {os.getcwd()}"
-        )
-        raise ConfigurationError(
-            f"cannot import trainer module {module_name!r} {location}: "
-            f"{type(error).__name__}: {error}"
-        ) from None
-    try:
-        trainer = operator.attrgetter(function_name)(module)
-    except AttributeError:
-        trainer = None
-    if not callable(trainer):
-        raise ConfigurationError(
-            f"trainer module {module_name!r} ({module.__file__}) has no function {function_name!r}"
-        )
-    return cast(Callable[..., Any], trainer)
+def import_numpy_without_threads() -> None:
+    """The agent needs no BLAS, whose idle threads spin. The trainer inherits no limit."""
+    if "OPENBLAS_NUM_THREADS" not in os.environ:
+        os.environ["OPENBLAS_NUM_THREADS"] = "1"
+        importlib.import_module("numpy")
+        del os.environ["OPENBLAS_NUM_THREADS"]
 
 
 @app.command("run")
 def run_site(
     directory: SitePath,
     trainer: TrainerReference,
+    trainer_arguments: TrainerArguments = None,
     until_version: Annotated[
         int | None, typer.Option(min=0, help="Exit once this version is published.")
     ] = None,
@@ -78,9 +56,11 @@ def run_site(
     log_level: LogLevel = None,
 ) -> None:
     """Train in every attempt that samples this site."""
-    from secagg import Site
+    import_numpy_without_threads()
     from secagg.administration.directories import require_site_directory
     from secagg.identity.certificates import create_subject, load_certificate
+    from secagg.site.processes.agent_loop import run_with_trainer_child
+    from secagg.site.processes.trainer_child import TrainerCommand
 
     site = require_site_directory(directory)
     configure_logging(site.config.name, log_format=log_format, log_level=log_level)
@@ -91,7 +71,8 @@ def run_site(
                 f"the certificate in {directory} is for {subject.rfc4514_string()}, expected "
                 f"site {site.config.name}; pass a site directory"
             )
-    Site(site.path, proxy=proxy).run(load_trainer(trainer), until_version=until_version)
+    command = TrainerCommand(trainer, trainer_arguments or ())
+    run_with_trainer_child(site, command, proxy, until_version)
 
 
 @app.command("request")

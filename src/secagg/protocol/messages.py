@@ -35,6 +35,8 @@ class UploadState(StrEnum):
 
 class WithdrawalReason(StrEnum):
     TRAINING_FAILED = "training_failed"
+    TRAINING_TIMED_OUT = "training_timed_out"
+    TRAINER_CRASHED = "trainer_crashed"
     RESTARTED = "restarted"
     REFUSED_REQUEST = "refused_request"
 

@@ -26,6 +26,8 @@ class Exclusion(StrEnum):
     LINK_TOO_SLOW = "link_too_slow"
     MISSED_DEADLINE = "missed_deadline"
     TRAINING_FAILED = "training_failed"
+    TRAINING_TIMED_OUT = "training_timed_out"
+    TRAINER_CRASHED = "trainer_crashed"
     RESTARTED = "restarted"
     REFUSED_REQUEST = "refused_request"
 

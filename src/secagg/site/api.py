@@ -1,56 +1,61 @@
 """The public entry point of a site."""
 
 import asyncio
+import atexit
 import os
-from concurrent.futures import ThreadPoolExecutor
+import threading
 from pathlib import Path
 
-import uvloop
-
+from secagg.concurrency import run_in_thread_to_completion
 from secagg.configuration import ClientDirectory
-from secagg.core_dumps import disable_core_dumps
 from secagg.errors import ConfigurationError
-from secagg.site.agent import SiteAgent
-from secagg.site.round_log import RoundLog
-from secagg.site.training import Trainer, TrainerRunner
+from secagg.site.processes.agent_child import AgentChild
+from secagg.site.processes.lifetime import STOP_TIMEOUT_SECONDS
+from secagg.site.processes.ranks import connect_as_rank
+from secagg.site.processes.trainer_host import announce_and_serve_calls
+from secagg.site.training import Trainer
 
 
 class Site:
-    """One enrolled site. `proxy` is an HTTP proxy URL; the default is HTTPS_PROXY."""
+    """One enrolled site. `proxy` is an HTTP proxy URL; the default is HTTPS_PROXY.
+
+    The trainer runs in this process. A child process runs the protocol and holds the keys.
+    """
 
     def __init__(self, directory: str | os.PathLike[str], *, proxy: str | None = None) -> None:
-        self._directory, self._proxy = ClientDirectory(Path(directory)), proxy
-        self.site_id = self._directory.config.name
+        self._path, self._proxy = Path(directory).absolute(), proxy
+        self.site_id = ClientDirectory(Path(directory)).config.name
 
     def run(self, trainer: Trainer, until_version: int | None = None) -> None:
-        """Take part in rounds until `until_version` is published, or forever."""
-        try:
-            asyncio.get_running_loop()
-        except RuntimeError:
-            pass
-        else:
-            return self._run_in_thread(trainer, until_version)
-        uvloop.run(self.run_async(trainer, until_version))
+        """Take part in rounds until `until_version` is published, or forever.
+
+        The calling thread runs `trainer`.
+        """
+        if channel := connect_as_rank(self._path):
+            return announce_and_serve_calls(channel, trainer)
+        agent = self._start_agent(trainer, until_version)
+        agent.serve_calls()
+        agent.outcome.result()
 
     async def run_async(self, trainer: Trainer, until_version: int | None = None) -> None:
+        """Like `run`, but one background thread runs `trainer`."""
+        if channel := connect_as_rank(self._path):
+            return await asyncio.to_thread(announce_and_serve_calls, channel, trainer)
+        agent = self._start_agent(trainer, until_version)
+        thread = threading.Thread(target=agent.serve_calls, name="secagg-trainer", daemon=True)
+        thread.start()
+        try:
+            await asyncio.wrap_future(agent.outcome)
+        finally:
+            await run_in_thread_to_completion(agent.stop)
+            if thread.is_alive():
+                # Native code, such as PyTorch's, aborts if the interpreter exits under it.
+                atexit.register(thread.join, STOP_TIMEOUT_SECONDS)
+
+    def _start_agent(self, trainer: Trainer, until_version: int | None) -> AgentChild:
         if not callable(trainer):
             raise ConfigurationError(
                 f"trainer has type {type(trainer).__name__}, expected a function"
             )
-        disable_core_dumps()
-        log = RoundLog(TrainerRunner(trainer).produce_update)
-        agent = SiteAgent(self._directory, log.produce_update, observer=log, proxy=self._proxy)
-        await agent.run(until_version)
-
-    def _run_in_thread(self, trainer: Trainer, until_version: int | None) -> None:
-        """A notebook's thread already runs an event loop, so the site gets its own thread."""
-        loop = uvloop.new_event_loop()
-        task = loop.create_task(self.run_async(trainer, until_version))
-        with ThreadPoolExecutor(1) as executor:
-            future = executor.submit(loop.run_until_complete, task)
-            future.add_done_callback(lambda _: loop.close())
-            try:
-                future.result()
-            finally:
-                if not future.done():
-                    loop.call_soon_threadsafe(task.cancel)
+        until_version = None if until_version is None else int(until_version)
+        return AgentChild(self._path, trainer, self._proxy, until_version)

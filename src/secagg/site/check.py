@@ -6,11 +6,11 @@ It sends only read requests and probes that hold zeros, so the training result n
 
 import asyncio
 import contextlib
+import functools
 import re
 import shutil
 import tempfile
 import time
-import traceback
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
@@ -24,7 +24,7 @@ from secagg.identity.certificates import load_certificate, parse_subject
 from secagg.identity.tls import create_client_context
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_policy
-from secagg.protocol.messages import Endpoint
+from secagg.protocol.messages import Endpoint, WithdrawalReason
 from secagg.protocol.operations import ClusterStatus
 from secagg.protocol.rounds.pacing import Pacing
 from secagg.protocol.vector.model import Model
@@ -32,7 +32,11 @@ from secagg.protocol.wire import decode, decode_message
 from secagg.site.deadline_estimate import DeadlineEstimate
 from secagg.site.guard import read_guard_state
 from secagg.site.link_measurement import fetch_model, measure_upload_rate
-from secagg.site.training import TRAINER_DIRECTORY_NAME, TrainContext, Trainer, TrainerRunner
+from secagg.site.processes.trainer_child import TrainerChild, TrainerCommand
+from secagg.site.processes.trainer_client import TrainerClient, TrainerProcess
+from secagg.site.sockets import create_socket
+from secagg.site.training import TRAINER_DIRECTORY_NAME, TrainContext, TrainerError
+from secagg.storage.files import TEMPORARY_SUFFIX
 from secagg.transport.client import NodeClient
 from secagg.transport.errors import ErrorCode, RequestError
 from secagg.transport.proxy import select_proxy
@@ -65,7 +69,7 @@ class _CheckFailedError(Exception):
 @dataclass(frozen=True)
 class SiteCheck:
     directory: ClientDirectory
-    trainer: Trainer
+    trainer_command: TrainerCommand
     report_finding: Callable[[Finding], None]
     report_progress: Callable[[int, int], None]
     """Called with the received bytes and the size of the model."""
@@ -73,15 +77,22 @@ class SiteCheck:
     timeout_seconds: float = 15.0
 
     async def run(self) -> None:
+        async with TrainerChild(self.directory, self.trainer_command).start() as trainer:
+            await self._run_checks(trainer)
+
+    async def _run_checks(self, trainer: TrainerProcess) -> None:
+        socket_factory = functools.partial(create_socket, socket_factory=None)
         try:
             self._check_credentials()
-            async with NodeClient(self.directory, proxy=self.proxy) as client:
+            async with NodeClient(
+                self.directory, proxy=self.proxy, socket_factory=socket_factory
+            ) as client:
                 endpoint, head = await self._check_nodes(client)
                 status = await self._check_leader(client, endpoint)
                 model, estimate = await self._check_link(client, endpoint, head, status)
             with _copy_trainer_directory(self.directory) as trainer_directory:
                 training_seconds = await self._check_training(
-                    model, head.version, estimate, trainer_directory
+                    trainer, model, head.version, estimate, trainer_directory
                 )
             self.report_finding(evaluate_deadline(estimate, training_seconds))
         except _CheckFailedError as error:
@@ -185,23 +196,32 @@ class SiteCheck:
         )
 
     async def _check_training(
-        self, model: Model, version: int, estimate: DeadlineEstimate, trainer_directory: Path
+        self,
+        trainer: TrainerProcess,
+        model: Model,
+        version: int,
+        estimate: DeadlineEstimate,
+        trainer_directory: Path,
     ) -> float:
         settings, started_at = estimate.settings, get_monotonic_time()
         budget_seconds = estimate.safe_seconds - estimate.get_transfer_total(is_narrow=False)
         context = TrainContext(
             self.directory.config.name, version, time.time() + budget_seconds, trainer_directory
         )
+        client = TrainerClient(trainer, lambda: settings.upload_window_seconds)
         try:
-            async with asyncio.timeout(settings.upload_window_seconds):
-                update = await TrainerRunner(self.trainer).produce_update(model, context)
-        except TimeoutError:
-            detail = f"the trainer did not return within {settings.upload_window_seconds:.0f} s"
-            remedy = "train on fewer records, or stop at context.deadline"
-            raise _CheckFailedError("training", detail, remedy) from None
-        except Exception as error:
+            async with contextlib.aclosing(client):
+                update = await client.produce_update(model, context)
+        except SecaggError as error:
+            detail = str(error).removeprefix("trainer raised ")
             remedy = "fix the trainer; docs/site-guide.md states its contract"
-            raise _CheckFailedError("training", _describe_exception(error), remedy) from None
+            if (
+                isinstance(error, TrainerError)
+                and error.reason is WithdrawalReason.TRAINING_TIMED_OUT
+            ):
+                detail = f"the trainer did not return within {settings.upload_window_seconds:.0f} s"
+                remedy = "train on fewer records, or stop at context.deadline"
+            raise _CheckFailedError("training", detail, remedy) from None
         seconds = get_monotonic_time() - started_at
         changed_count = sum(magnitude > 0 for magnitude in update.magnitudes)
         self._report_result(
@@ -213,7 +233,7 @@ class SiteCheck:
         if missing_names := [name for name in settings.metrics if name not in update.metrics]:
             detail = f"the result lacks {missing_names}, which the federation averages"
             self._report_result(
-                "metrics", detail, "add them to the metrics that the trainer returns"
+                "metrics", detail, "return each of them as one number in the metrics"
             )
         return seconds
 
@@ -223,7 +243,9 @@ def _copy_trainer_directory(directory: ClientDirectory) -> Iterator[Path]:
     """The result of the check is discarded, so the state that its trainer saves must be too."""
     with tempfile.TemporaryDirectory(prefix="secagg-check-") as copy_path:
         if (source_path := directory.data_directory / TRAINER_DIRECTORY_NAME).exists():
-            shutil.copytree(source_path, copy_path, dirs_exist_ok=True)
+            # A running site's temporary files vanish during the copy.
+            ignore = shutil.ignore_patterns(f".*{TEMPORARY_SUFFIX}")
+            shutil.copytree(source_path, copy_path, ignore=ignore, dirs_exist_ok=True)
         yield Path(copy_path)
 
 
@@ -277,11 +299,3 @@ def _select_node_remedy(error: SecaggError, endpoint: Endpoint, has_proxy: bool)
     if has_proxy:
         return f"check that the proxy runs and allows CONNECT to {address}, and that the node runs"
     return f"allow outbound TCP to {address} or pass --proxy, and check that the node runs"
-
-
-def _describe_exception(error: BaseException) -> str:
-    cause = error.__cause__ or error
-    if isinstance(cause, SecaggError):
-        return str(cause)
-    frame = traceback.extract_tb(cause.__traceback__)[-1]
-    return f"{type(cause).__name__} at {frame.filename}:{frame.lineno}: {cause}"

@@ -8,6 +8,7 @@ from secagg.concurrency import get_monotonic_time
 from secagg.errors import ProtocolError
 from secagg.protocol.descriptor import Descriptor, RunKind
 from secagg.protocol.messages import KeysRequest, NodeMessage, Status, UploadState
+from secagg.protocol.settings import Settings
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.update import Update
 from secagg.protocol.wire import compute_digest, decode
@@ -22,6 +23,7 @@ class RoundLog(SiteObserver):
 
     def __init__(self, produce_update: UpdateProducer) -> None:
         self._produce_update = produce_update
+        self.round_seconds = Settings().round_seconds
         self._node_name: str | None = None
         self._logged_node_names: set[str] = set()
         """Since the last new version, so that a site that cycles through the nodes logs little."""
@@ -73,6 +75,7 @@ class RoundLog(SiteObserver):
             self._main_run = compute_digest(request.descriptor)
 
     def _log_status(self, status: Status) -> None:
+        self.round_seconds = status.round_seconds
         is_current = status.run is not None and status.run == self._main_run
         if is_current and status.upload_state is UploadState.COMMITTED:
             logger.info("attempt %d: upload committed", self._attempt)

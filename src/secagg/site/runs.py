@@ -228,8 +228,8 @@ class RunHandler:
 
     async def _upload_when_trained(self, run: _Run, request: UploadRequest) -> WithdrawalReason:
         """Return only after a failure. Otherwise `_leave_run` cancels the task."""
-        if (result := await asyncio.shield(run.training)) is None:
-            return WithdrawalReason.TRAINING_FAILED
+        if isinstance(result := await asyncio.shield(run.training), WithdrawalReason):
+            return result
         try:
             [upload] = run.participant.create_uploads(*result)
             await self._audit_log.record_event(

@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from secagg.errors import SecaggError
+from secagg.protocol.messages import WithdrawalReason
 from secagg.protocol.vector.model import DTYPE_NAMES, Model, Segment, Tensor, split_range
 from secagg.protocol.vector.update import MAX_SAMPLE_COUNT, Update
 
@@ -39,7 +40,7 @@ class TrainContext:
 @dataclass(frozen=True, repr=False)
 class TrainResult:
     model: Mapping[str, NDArray[Any]]
-    """The whole trained model. Do not modify the arrays until the trainer is called again."""
+    """The whole trained model. It is copied when the trainer returns."""
     sample_count: int
     metrics: Mapping[str, float] = field(default_factory=dict)
     """Those named in the setting `metrics` are averaged under the masks."""
@@ -47,6 +48,14 @@ class TrainResult:
 
 Trainer = Callable[[dict[str, NDArray[Any]], TrainContext], TrainResult]
 UpdateProducer = Callable[[Model, TrainContext], Awaitable[Update]]
+
+
+class TrainerError(SecaggError):
+    """A call gave no result. The site withdraws from the run with `reason`."""
+
+    def __init__(self, reason: WithdrawalReason, message: str) -> None:
+        super().__init__(message)
+        self.reason = reason
 
 
 class InvalidResultError(SecaggError):
@@ -155,7 +164,7 @@ def _convert_tensor(tensor: Tensor, trained: Any) -> NDArray[Any]:
         )
     if values.dtype != tensor.dtype:
         # NumPy promotes silently, so another dtype is accepted where the model's can hold it.
-        with np.errstate(over="ignore", invalid="ignore"):
+        with np.errstate(all="ignore"):
             converted = values.astype(tensor.dtype)
         if tensor.is_integer and not np.array_equal(converted, values):
             raise InvalidResultError(
@@ -166,7 +175,10 @@ def _convert_tensor(tensor: Tensor, trained: Any) -> NDArray[Any]:
 
 
 class TrainerRunner:
-    """Runs the trainer in a daemon thread, one call at a time, so the site stays responsive."""
+    """Runs a trainer in the agent's own process, for the demo and other groups of many agents.
+
+    Only for the project's own trainers: users' code runs in `secagg.site.processes`.
+    """
 
     def __init__(self, trainer: Trainer) -> None:
         self._trainer = trainer

@@ -8,17 +8,18 @@ from pathlib import Path
 
 from secagg.errors import SecaggError
 from secagg.protocol.manifest import Manifest
+from secagg.protocol.messages import WithdrawalReason
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.update import Update
 from secagg.site.connection import Connection
 from secagg.site.downloads import Downloader
 from secagg.site.model_cache import ModelCache
-from secagg.site.training import TrainContext, UpdateProducer
+from secagg.site.training import TrainContext, TrainerError, UpdateProducer
 
 logger = logging.getLogger(__name__)
 
-TrainingResult = tuple[Model, Update] | None
-"""None after a failure, which is logged."""
+TrainingResult = tuple[Model, Update] | WithdrawalReason
+"""The cause of a failure is logged."""
 
 
 class UpdateSource:
@@ -43,7 +44,9 @@ class UpdateSource:
         self, base: Manifest, attempt: int, seconds_left: float
     ) -> asyncio.Task[TrainingResult]:
         task, self._deadline = self._task, time.time() + seconds_left
-        has_failed = task is not None and task.done() and task.result() is None
+        has_failed = (
+            task is not None and task.done() and isinstance(task.result(), WithdrawalReason)
+        )
         if (
             task is None
             or base.version != self._version
@@ -60,6 +63,13 @@ class UpdateSource:
             self._task = None
 
     async def _train_on_base(self, base: Manifest) -> TrainingResult:
+        """A call that outlasts its attempt and then fails does not cost the retry too."""
+        while True:
+            attempt, result = self._attempt, await self._call_trainer(base)
+            if attempt == self._attempt or not isinstance(result, WithdrawalReason):
+                return result
+
+    async def _call_trainer(self, base: Manifest) -> TrainingResult:
         await self._connection.changed.wait_until(
             lambda: self._downloader.held_digest == base.model.digest
         )
@@ -74,6 +84,10 @@ class UpdateSource:
                 self._site_id,
                 base.version,
                 error,
-                exc_info=None if isinstance(error, SecaggError) else error.__cause__ or error,
+                exc_info=error.__cause__ or (None if isinstance(error, SecaggError) else error),
             )
-            return None
+            return (
+                error.reason
+                if isinstance(error, TrainerError)
+                else WithdrawalReason.TRAINING_FAILED
+            )

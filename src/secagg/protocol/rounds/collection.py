@@ -20,6 +20,13 @@ from secagg.protocol.rounds.state import Phase
 from secagg.protocol.rounds.view import RunView
 from secagg.protocol.wire import list_positions
 
+_TRAINER_EXCLUSIONS = (
+    Exclusion.TRAINING_FAILED,
+    Exclusion.TRAINING_TIMED_OUT,
+    Exclusion.TRAINER_CRASHED,
+)
+"""Such a site cannot upload, but still serves on the committee."""
+
 
 class PhaseCollection:
     def __init__(self, view: RunView, presence: Presence, now: float) -> None:
@@ -83,7 +90,7 @@ class PhaseCollection:
             return
         if isinstance(answer, Withdrawal):
             exclusion = Exclusion(answer.reason.value)
-            if exclusion is not Exclusion.TRAINING_FAILED or self.view.run.phase is Phase.UPLOAD:
+            if exclusion not in _TRAINER_EXCLUSIONS or self.view.run.phase is Phase.UPLOAD:
                 self._withdrawals[position] = exclusion
         elif PHASE_BY_ANSWER_TYPE[type(answer)] is self.view.run.phase:
             self.answers[position] = answer
@@ -109,9 +116,14 @@ class PhaseCollection:
 
     def list_exclusions(self, now: float) -> dict[int, Exclusion]:
         return {
-            position: self.get_exclusion(position, now) or Exclusion.MISSED_DEADLINE
+            position: self.get_exclusion(position, now) or self._explain_missed_deadline(position)
             for position in self.pending
         }
+
+    def _explain_missed_deadline(self, position: int) -> Exclusion:
+        if self.view.run.phase is Phase.UPLOAD and self._get_activity(position) == "training":
+            return Exclusion.TRAINING_TIMED_OUT
+        return Exclusion.MISSED_DEADLINE
 
     def update_estimates(self, now: float) -> None:
         """Find the pending uploads that cannot finish by their deadlines."""
@@ -172,8 +184,11 @@ class PhaseCollection:
             return view.run.exclusions[position].value
         if position in self.pending and (exclusion := self.get_exclusion(position, now)):
             return exclusion.value
-        report = self._presence.get_report(view.context.sample[position])
-        if report.run != view.run.digest:
+        return self._get_activity(position)
+
+    def _get_activity(self, position: int) -> str:
+        report = self._presence.get_report(self.view.context.sample[position])
+        if report.run != self.view.run.digest:
             return "connected"
         if report.upload_bytes_left is not None:
             return "uploading"

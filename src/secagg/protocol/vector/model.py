@@ -126,11 +126,14 @@ class Model:
         start_byte = first.byte_offset + segments[0].start * first.dtype.itemsize
         return self.data[start_byte : last.byte_offset + segments[-1].stop * last.dtype.itemsize]
 
-    def copy_arrays(self) -> dict[str, NDArray[Any]]:
+    def get_arrays(self) -> dict[str, NDArray[Any]]:
         return {
-            tensor.name: self.get_values(index).reshape(tensor.shape).copy()
+            tensor.name: self.get_values(index).reshape(tensor.shape)
             for index, tensor in enumerate(self.tensors)
         }
+
+    def copy_arrays(self) -> dict[str, NDArray[Any]]:
+        return {name: values.copy() for name, values in self.get_arrays().items()}
 
     def allocate_successor(self) -> "Model":
         """Return a writable model with the same header and undefined values."""

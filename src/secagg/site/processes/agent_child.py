@@ -1,0 +1,111 @@
+"""The agent as a child of the user's process, which keeps the trainer."""
+
+import contextlib
+import os
+import subprocess
+import sys
+import threading
+from collections.abc import Iterable
+from concurrent.futures import Future
+from pathlib import Path
+
+import msgspec
+
+from secagg.errors import SecaggError
+from secagg.site.processes.agent_messages import AgentFailure, AgentOptions, AgentOutput
+from secagg.site.processes.channel import Channel
+from secagg.site.processes.interruption import InterruptibleTrainer
+from secagg.site.processes.lifetime import STOP_TIMEOUT_SECONDS, describe_exit, get_python_command
+from secagg.site.processes.trainer_host import CallInterrupted, serve_calls
+from secagg.site.training import Trainer
+
+
+class AgentChild:
+    """Starts the agent. Once it has exited, `outcome` is set and a running call is interrupted."""
+
+    def __init__(
+        self, site_directory: Path, trainer: Trainer, proxy: str | None, until_version: int | None
+    ) -> None:
+        self.outcome: Future[None] = Future()
+        self.outcome.set_running_or_notify_cancel()
+        self._trainer = InterruptibleTrainer(trainer)
+        self._channel, self._child_socket = Channel.create_pair()
+        self._process: subprocess.Popen[bytes] | None = None
+        self._options = AgentOptions(
+            site_directory=str(site_directory),
+            proxy=proxy,
+            until_version=until_version,
+            trainer_process_id=os.getpid(),
+            channel_descriptor=self._child_socket.fileno(),
+        )
+        # The kernel kills the agent when its parent thread ends, so this thread starts it.
+        self._monitor = threading.Thread(target=self._monitor_agent, name="secagg-log", daemon=True)
+        self._monitor.start()
+
+    def serve_calls(self) -> None:
+        """Call the trainer on this thread until the agent exits. An exception stops the agent."""
+        with self._channel.socket, self._trainer.handle_interrupt_signal():
+            try:
+                with contextlib.suppress(CallInterrupted):
+                    serve_calls(self._channel, self._trainer.call)
+            finally:
+                # A process that the trainer forked also unwinds through here.
+                if os.getpid() == self._options.trainer_process_id:
+                    self.stop()
+
+    def stop(self) -> None:
+        """Return once the agent has exited, and so has released the site's directory."""
+        self._channel.shut_down()
+        self._monitor.join(STOP_TIMEOUT_SECONDS)
+        while self._monitor.is_alive():
+            if self._process is not None:
+                self._process.kill()
+            self._monitor.join(STOP_TIMEOUT_SECONDS)
+
+    def _monitor_agent(self) -> None:
+        try:
+            self._run_agent()
+        except Exception as error:
+            self.outcome.set_exception(error)
+        else:
+            self.outcome.set_result(None)
+        self._channel.shut_down()
+        self._trainer.interrupt()
+
+    def _run_agent(self) -> None:
+        environment = os.environ | {
+            "PYTHONPATH": os.pathsep.join(filter(None, map(str, sys.path))),
+            "OPENBLAS_NUM_THREADS": "1",
+        }
+        read_descriptor, write_descriptor = os.pipe()
+        with open(read_descriptor, "rb") as output:
+            with self._child_socket, open(write_descriptor, "wb"):
+                self._process = subprocess.Popen(
+                    [
+                        *get_python_command("secagg.site.processes.agent_main"),
+                        str(write_descriptor),
+                    ],
+                    env=environment,
+                    stdin=subprocess.PIPE,
+                    pass_fds=[self._child_socket.fileno(), write_descriptor],
+                )
+            with self._process as process:
+                assert process.stdin is not None
+                with contextlib.suppress(BrokenPipeError), process.stdin:
+                    process.stdin.write(msgspec.json.encode(self._options))
+                failure = _forward_logs(output)
+        if failure is not None:
+            raise failure.to_exception()
+        if process.returncode != 0:
+            raise SecaggError(f"the site's agent process {describe_exit(process.returncode)}")
+
+
+def _forward_logs(lines: Iterable[bytes]) -> AgentFailure | None:
+    for line in lines:
+        if not line.endswith(b"\n"):  # The agent was killed while it wrote.
+            break
+        output: AgentOutput = msgspec.json.decode(line, type=AgentOutput)
+        if isinstance(output, AgentFailure):
+            return output
+        output.emit()
+    return None

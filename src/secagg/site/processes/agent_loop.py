@@ -1,0 +1,48 @@
+"""The agent's process: a `SiteAgent` whose updates come from a trainer in another process."""
+
+import asyncio
+import contextlib
+import signal
+
+import uvloop
+
+from secagg.configuration import ClientDirectory
+from secagg.core_dumps import disable_core_dumps
+from secagg.site.agent import SiteAgent
+from secagg.site.processes.trainer_child import TrainerChild, TrainerCommand
+from secagg.site.processes.trainer_client import TrainerClient, TrainerProcess, get_call_timeout
+from secagg.site.round_log import RoundLog
+
+
+async def run_agent(
+    directory: ClientDirectory,
+    trainer: TrainerProcess,
+    proxy: str | None,
+    until_version: int | None,
+) -> None:
+    client = TrainerClient(trainer, lambda: get_call_timeout(log.round_seconds))
+    log: RoundLog = RoundLog(client.produce_update)
+    async with contextlib.aclosing(client):
+        await SiteAgent(directory, log.produce_update, observer=log, proxy=proxy).run(until_version)
+
+
+def run_with_trainer_child(
+    directory: ClientDirectory,
+    command: TrainerCommand,
+    proxy: str | None,
+    until_version: int | None,
+) -> None:
+    """The trainer has its own session, so SIGINT and SIGTERM are passed on to it as SIGTERM."""
+
+    async def run_site() -> None:
+        if task := asyncio.current_task():
+            asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
+        async with TrainerChild(directory, command).start() as trainer:
+            await run_agent(directory, trainer, proxy, until_version)
+
+    disable_core_dumps()
+    try:
+        uvloop.run(run_site())
+    except asyncio.CancelledError:
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        signal.raise_signal(signal.SIGTERM)

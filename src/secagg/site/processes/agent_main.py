@@ -1,0 +1,98 @@
+"""The agent's process under `Site.run`. It imports no user code, and logs through its parent."""
+
+import asyncio
+import contextlib
+import logging
+import logging.handlers
+import queue
+import signal
+import socket
+import sys
+from pathlib import Path
+from typing import BinaryIO
+
+import msgspec
+import uvloop
+
+from secagg.concurrency import run_in_thread_to_completion, run_until_first_returns
+from secagg.configuration import ClientDirectory
+from secagg.core_dumps import disable_core_dumps
+from secagg.errors import SecaggError
+from secagg.site.processes.agent_loop import run_agent
+from secagg.site.processes.agent_messages import AgentFailure, AgentOptions, AgentOutput, LogLine
+from secagg.site.processes.channel import Call, Channel, Packet
+from secagg.site.processes.lifetime import exit_with_parent
+from secagg.site.processes.ranks import RankServer
+from secagg.site.processes.trainer_client import TrainerProcess
+
+_IGNORED_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2)
+"""They may reach the whole process group, and the parent's handlers decide if the site stops."""
+
+
+class _TrainerParent:
+    """The process that called `Site.run`."""
+
+    def __init__(self, channel: Channel, ranks: RankServer) -> None:
+        self._channel, self._ranks = channel, ranks
+        self._answers: asyncio.Queue[Packet] = asyncio.Queue()
+
+    async def receive_until_shutdown(self) -> None:
+        while packet := await self._channel.receive_async():
+            self._answers.put_nowait(packet)
+            del packet  # It holds the trained model.
+
+    async def exchange(self, call: Call, model_data: memoryview) -> Packet:
+        with self._ranks.offer_call(call, model_data):
+            await run_in_thread_to_completion(lambda: self._channel.send(call, [model_data]))
+            return await self._answers.get()
+
+
+class _ParentHandler(logging.Handler):
+    def __init__(self, stream: BinaryIO) -> None:
+        super().__init__()
+        self._stream = stream
+
+    def emit(self, record: logging.LogRecord) -> None:
+        self.write_output(LogLine(vars(record)))
+
+    def write_output(self, output: AgentOutput) -> None:
+        self._stream.write(msgspec.json.encode(output, enc_hook=str) + b"\n")
+        self._stream.flush()
+
+
+async def _run_until_shutdown(options: AgentOptions) -> None:
+    directory = ClientDirectory(Path(options.site_directory))
+    ranks = RankServer(directory.path)
+    trainer = _TrainerParent(Channel(socket.socket(fileno=options.channel_descriptor)), ranks)
+    await run_until_first_returns(
+        trainer.receive_until_shutdown(),
+        ranks.serve_ranks(options.trainer_process_id),
+        run_agent(
+            directory, TrainerProcess(trainer.exchange), options.proxy, options.until_version
+        ),
+    )
+
+
+def main() -> None:
+    disable_core_dumps()
+    for signal_number in _IGNORED_SIGNALS:
+        signal.signal(signal_number, signal.SIG_IGN)
+    options = msgspec.json.decode(sys.stdin.buffer.read(), type=AgentOptions)
+    exit_with_parent(options.trainer_process_id)
+    # A thread writes the records, because the parent reads none while its trainer holds the GIL.
+    records: queue.SimpleQueue[logging.LogRecord] = queue.SimpleQueue()
+    logging.getLogger().addHandler(logging.handlers.QueueHandler(records))
+    logging.getLogger("secagg").setLevel(logging.DEBUG)
+    with open(int(sys.argv[1]), "wb") as stream:
+        listener = logging.handlers.QueueListener(records, handler := _ParentHandler(stream))
+        try:
+            with contextlib.ExitStack() as stack:
+                listener.start()
+                stack.callback(listener.stop)
+                uvloop.run(_run_until_shutdown(options))
+        except (SecaggError, OSError) as error:
+            handler.write_output(AgentFailure.from_exception(error))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,96 @@
+"""Data-parallel ranks that a trainer starts by repeating its own command, as Lightning does.
+
+Such a framework expects every rank to run the same program. So a further rank does not start a
+second site: it connects to the agent of its parent, rank 0, and gets each of that process's calls.
+Only the result of rank 0 is used.
+"""
+
+import asyncio
+import contextlib
+import functools
+import logging
+import os
+import socket
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NoReturn
+
+from secagg.concurrency import Notifier, run_in_thread_to_completion, wait_until_cancelled
+from secagg.site.processes.channel import Call, Channel, Failed
+
+logger = logging.getLogger(__name__)
+
+_CREDENTIALS = struct.Struct("iII")
+
+
+def _get_address(site_directory: Path, trainer_process_id: int) -> str:
+    status = site_directory.stat()
+    return f"\0secagg-ranks-{status.st_dev}-{status.st_ino}-{trainer_process_id}"
+
+
+def _is_same_user(sock: socket.socket) -> bool:
+    """An abstract socket has no file permissions."""
+    credentials = sock.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
+    user_id: int = _CREDENTIALS.unpack(credentials)[1]
+    return user_id == os.geteuid()
+
+
+def connect_as_rank(site_directory: Path) -> Channel | None:
+    """Return None unless this process is a further rank of the site's trainer."""
+    if "LOCAL_RANK" not in os.environ:
+        return None
+    sock = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    if sock.connect_ex(_get_address(site_directory, os.getppid())) == 0 and _is_same_user(sock):
+        return Channel(sock)
+    sock.close()
+    return None
+
+
+class RankServer:
+    def __init__(self, site_directory: Path) -> None:
+        self._site_directory = site_directory
+        self._call: tuple[Call, memoryview] | None = None
+        self._call_count = 0
+        self._changed = Notifier()
+
+    @contextlib.contextmanager
+    def offer_call(self, call: Call, model_data: memoryview) -> Iterator[None]:
+        self._call = (call, model_data)
+        self._call_count += 1
+        self._changed.notify()
+        try:
+            yield
+        finally:
+            self._call = None
+
+    async def serve_ranks(self, trainer_process_id: int) -> NoReturn:
+        """A cancellation disconnects the ranks, which then exit."""
+        with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener:
+            try:
+                listener.bind(_get_address(self._site_directory, trainer_process_id))
+            except OSError as error:
+                logger.warning("the trainer cannot start data-parallel ranks: %s", error)
+                await wait_until_cancelled()
+            listener.listen()
+            listener.setblocking(False)
+            async with asyncio.TaskGroup() as tasks:
+                while True:
+                    sock, _ = await asyncio.get_running_loop().sock_accept(listener)
+                    tasks.create_task(self._serve_rank(sock))
+        raise AssertionError("a task group suppresses no exception")
+
+    async def _serve_rank(self, sock: socket.socket) -> None:
+        """Each message of a rank, `Ready` or a result, asks for the next call."""
+        channel, served_count = Channel(sock), 0
+        with sock, contextlib.suppress(OSError):
+            while _is_same_user(sock) and (packet := await channel.receive_async()):
+                if isinstance(packet.message, Failed) and packet.message.traceback:
+                    logger.error("a further rank failed: %s", packet.message.description)
+                del packet  # It may hold a trained model.
+                while self._call is None or self._call_count == served_count:
+                    await self._changed.wait()
+                served_count = self._call_count
+                await run_in_thread_to_completion(
+                    functools.partial(channel.send, self._call[0], [self._call[1]])
+                )

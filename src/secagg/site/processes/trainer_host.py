@@ -1,0 +1,82 @@
+"""The trainer's side of the channel. It calls the trainer on the current thread."""
+
+import contextlib
+import os
+import signal
+import sys
+import traceback
+
+import numpy as np
+
+from secagg.protocol.vector.model import Model
+from secagg.site.processes.channel import Call, Channel, Failed, Ready, Returned
+from secagg.site.training import InvalidResultError, Trainer, validate_result
+
+
+class CallInterrupted(BaseException):
+    """Raised inside a trainer whose site has stopped."""
+
+
+def announce_and_serve_calls(channel: Channel, trainer: Trainer) -> None:
+    with channel.socket:
+        channel.send(Ready())
+        serve_calls(channel, trainer)
+
+
+def serve_calls(channel: Channel, trainer: Trainer) -> None:
+    """Return once the channel is shut down."""
+    while _serve_call(channel, trainer):
+        for stream in (sys.stdout, sys.stderr):  # A signal may end this process at any time.
+            with contextlib.suppress(AttributeError, OSError, ValueError):
+                stream.flush()
+
+
+def _serve_call(channel: Channel, trainer: Trainer) -> bool:
+    packet = channel.receive()
+    if packet is None or not isinstance(packet.message, Call):
+        return False
+    context, base, process_id = packet.message.context, Model(packet.model_data), os.getpid()
+    header, tensors, arrays = (
+        bytes(base.data[: base.header_bytes]),
+        base.tensors,
+        base.copy_arrays(),
+    )
+    del packet, base  # This frees the shared memory, before a forked worker can inherit it.
+    try:
+        returned_value = trainer(arrays, context)
+        if os.getpid() != process_id:
+            sys.exit()
+        result = validate_result(tensors, returned_value)
+        buffers = [values.reshape(-1).view(np.uint8).data for values in result.model.values()]
+        channel.send(Returned(result.sample_count, dict(result.metrics)), [header, *buffers])
+    except BaseException as error:
+        if os.getpid() != process_id or _is_stop_request(error):
+            raise
+        if isinstance(error, InvalidResultError):
+            channel.send(create_failure(str(error)))
+        else:
+            description = f"trainer raised {_describe_exception(error)}"
+            channel.send(create_failure(description, "".join(traceback.format_exception(error))))
+    return True
+
+
+def _is_stop_request(error: BaseException) -> bool:
+    """`sys.exit` in a trainer fails one call, unless a signal handler or Ctrl-C caused it."""
+    if not isinstance(error, SystemExit):
+        return isinstance(error, KeyboardInterrupt | CallInterrupted)
+    handlers = map(signal.getsignal, signal.valid_signals())
+    handler_codes = {getattr(getattr(item, "func", item), "__code__", None) for item in handlers}
+    return isinstance(error.__context__, KeyboardInterrupt | CallInterrupted) or any(
+        frame.f_code in handler_codes for frame, _ in traceback.walk_tb(error.__traceback__)
+    )
+
+
+def _describe_exception(error: BaseException) -> str:
+    frame = traceback.extract_tb(error.__traceback__)[-1]
+    return f"{type(error).__name__} at {frame.filename}:{frame.lineno}: {error}"
+
+
+def create_failure(description: str, traceback_text: str = "") -> Failed:
+    """A file name may hold surrogates, which MessagePack cannot encode."""
+    texts = (description, traceback_text)
+    return Failed(*(text.encode(errors="backslashreplace").decode() for text in texts))

@@ -1,0 +1,83 @@
+"""The trainer's process under `secagg site run` and `secagg site check`.
+
+Its options are in the environment, so that `sys.argv` holds only the trainer's own arguments, and
+so that a framework can start further ranks by repeating this command.
+"""
+
+import faulthandler
+import importlib
+import operator
+import os
+import socket
+import sys
+import traceback
+from pathlib import Path
+from typing import cast
+
+import msgspec
+
+from secagg.errors import ConfigurationError
+from secagg.logs import configure_logging
+from secagg.site.processes.channel import Channel
+from secagg.site.processes.lifetime import STACK_DUMP_SIGNAL, exit_with_parent
+from secagg.site.processes.ranks import connect_as_rank
+from secagg.site.processes.trainer_host import announce_and_serve_calls, create_failure
+from secagg.site.processes.trainer_options import OPTIONS_VARIABLE, TrainerOptions
+from secagg.site.training import Trainer
+
+
+def load_trainer(reference: str, import_directory: str) -> Trainer:
+    module_name, _, function_name = reference.partition(":")
+    if not module_name or not function_name or "/" in module_name or module_name.endswith(".py"):
+        raise ConfigurationError(
+            f"trainer={reference!r} is invalid: expected MODULE:FUNCTION, such as my_model:train "
+            "for the function train in my_model.py of the working directory"
+        )
+    sys.path.insert(0, import_directory)
+    try:
+        module = importlib.import_module(module_name)
+    except (Exception, SystemExit) as error:
+        frames = traceback.extract_tb(error.__traceback__)[1:]
+        frames = [frame for frame in frames if "importlib" not in frame.filename]
+        location = (
+            f"at {frames[-1].filename}:{frames[-1].lineno}"
+            if frames
+            else f"from {import_directory}"
+        )
+        raise ConfigurationError(
+            f"cannot import trainer module {module_name!r} {location}: "
+            f"{type(error).__name__}: {error}"
+        ) from None
+    try:
+        trainer = operator.attrgetter(function_name)(module)
+    except AttributeError:
+        trainer = None
+    if not callable(trainer):
+        raise ConfigurationError(
+            f"trainer module {module_name!r} ({module.__file__}) has no function {function_name!r}"
+        )
+    return cast(Trainer, trainer)
+
+
+def main() -> None:
+    options = msgspec.json.decode(os.environ[OPTIONS_VARIABLE], type=TrainerOptions)
+    if os.getppid() == options.agent_process_id:
+        exit_with_parent(options.agent_process_id)
+        channel: Channel | None = Channel(socket.socket(fileno=options.channel_descriptor))
+    else:
+        channel = connect_as_rank(Path(options.site_directory))
+    if channel is None:
+        sys.exit("secagg: the parent of this trainer process is neither its agent nor rank 0")
+    faulthandler.enable()
+    faulthandler.register(STACK_DUMP_SIGNAL, chain=True)
+    configure_logging(options.site_id)
+    try:
+        trainer = load_trainer(options.reference, options.import_directory)
+    except ConfigurationError as error:
+        channel.send(create_failure(str(error)))
+        return
+    announce_and_serve_calls(channel, trainer)
+
+
+if __name__ == "__main__":
+    main()

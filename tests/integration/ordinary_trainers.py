@@ -1,0 +1,109 @@
+"""Trainers that do what ordinary training scripts do, for `test_trainer_processes`.
+
+`secagg site run` imports this module. As a program, `DIRECTORY FUNCTION VERSION` calls `Site.run`.
+"""
+
+import argparse
+import ctypes
+import logging
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+from secagg import Site
+from tests.integration.base_case import train
+
+executor = ProcessPoolExecutor(1)
+ranks = []
+
+
+def record_call(context):
+    with (context.data_directory / "calls").open("a") as file:
+        print(context.version, os.getpid(), file=file)
+
+
+def use_whole_process(model, context):
+    """Holds the GIL for longer than the liveness timeout, which is 3 s."""
+    assert threading.current_thread() is threading.main_thread()
+    assert "aiohttp" not in sys.modules
+    signal.signal(signal.SIGUSR1, lambda *_: None)
+    np.seterr(all="raise")
+    os.chdir("/")
+    if context.version == 0:
+        if (process_id := os.fork()) == 0:
+            sys.exit(7)
+        assert os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1]) == 7
+        ctypes.PyDLL(None).sleep(12)
+    assert executor.submit(abs, -1).result() == 1
+    return train(model, context)
+
+
+def parse_arguments(model, context):
+    parser = argparse.ArgumentParser()
+    parser.add_argument("--epochs", type=int)
+    assert parser.parse_args().epochs == 3
+    return train(model, context)
+
+
+def overwrite_result(model, context):
+    result = train(model, context)
+    threading.Timer(0.05, model["weight"].fill, [1000]).start()
+    return result
+
+
+def start_rank(model, context):
+    """Like Lightning's `ddp`: repeat this command once, then meet the other rank in every call."""
+    if "LOCAL_RANK" in os.environ:
+        (context.data_directory / f"rank-{context.version}").write_bytes(model["weight"].tobytes())
+        return None
+    if not ranks:
+        command = [sys.executable, "-m", sys.modules["__main__"].__spec__.name, *sys.argv[1:]]
+        ranks.append(subprocess.Popen(command, env=os.environ | {"LOCAL_RANK": "1"}))
+    path = context.data_directory / f"rank-{context.version}"
+    while not path.exists() or path.read_bytes() != model["weight"].tobytes():
+        assert ranks[0].poll() is None
+        time.sleep(0.01)
+    return train(model, context)
+
+
+def fork_and_block(model, context):
+    executor.submit(abs, -1).result()
+    record_call(context)
+    time.sleep(3600)
+
+
+def exit_on_sigterm(model, context):
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(42))
+    record_call(context)
+    time.sleep(3600)
+
+
+def hang_on_version_0(model, context):
+    record_call(context)
+    while context.version == 0 and not (context.data_directory / "release").exists():
+        time.sleep(0.01)
+    return train(model, context)
+
+
+def crash_in_turn(model, context):
+    executor.submit(abs, -1).result()
+    if context.version == 0:
+        ctypes.string_at(0)
+    elif context.version == 1:
+        os._exit(3)
+    elif context.version == 2:
+        sys.exit(3)
+    return train(model, context)
+
+
+if __name__ == "__main__":
+    logging.basicConfig(level="INFO")
+    Site(Path(sys.argv[1])).run(globals()[sys.argv[2]], int(sys.argv[3]))
+    executor.shutdown()

@@ -1,0 +1,211 @@
+"""The trainer and the agent share no interpreter, under `secagg site run` and under `Site.run`."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import sys
+import threading
+import time
+
+import psutil
+import pytest
+
+from secagg import Site
+from secagg.errors import SecaggError
+from secagg.protocol.operations import Exclusion
+from secagg.site.guard import open_guard
+from tests.integration import ordinary_trainers
+from tests.integration.base_case import (
+    ALL_SITES,
+    MEAN_OF_ALL,
+    MEAN_WITHOUT_D,
+    SITE_A,
+    SITE_B,
+    SITE_D,
+    SITES_WITHOUT_D,
+    assert_version,
+    train,
+)
+from tests.support.commands import COMMAND
+from tests.support.replica_group import has_exited, wait_until
+
+MODULE = ordinary_trainers.__name__
+ENTRY_POINTS = ["command", "script"]
+
+
+def start_site(deployment, entry_point, function_name, *arguments, site_id=SITE_D, version=99):
+    path = deployment.get_site_directory(site_id).path
+    command = [sys.executable, "-m", MODULE, path, function_name, str(version)]
+    if entry_point == "command":
+        options = [f"--trainer={MODULE}:{function_name}", f"--until-version={version}"]
+        command = [*COMMAND, "site", "run", path, *options, *arguments]
+    return deployment.start_site_command(site_id, command)
+
+
+def list_calls(deployment, site_id=SITE_D):
+    """Return the version and the process ID of each recorded call."""
+    path = deployment.get_site_directory(site_id).data_directory / "trainer" / "calls"
+    lines = path.read_text().splitlines() if path.exists() else []
+    return [tuple(map(int, line.split())) for line in lines]
+
+
+def take_log(deployment):
+    """Remove the log, in which a `Deployment` expects no traceback."""
+    text = (path := deployment.path / f"{SITE_D}.log").read_text()
+    path.unlink()
+    return text
+
+
+def list_exclusions(deployment):
+    return list(map(deployment.list_exclusions, deployment.list_attempts()))
+
+
+@pytest.mark.parametrize("function_name", ["use_whole_process", "overwrite_result", "start_rank"])
+def test_ordinary_trainer_is_counted(create_deployment, function_name):
+    deployment = create_deployment(max_versions=2)
+    processes = [
+        start_site(deployment, entry_point, function_name, site_id=site_id, version=2)
+        for entry_point, site_id in zip(ENTRY_POINTS, (SITE_A, SITE_B), strict=True)
+    ]
+
+    def train_slowly(model, context):
+        time.sleep(0.5)  # The other sites upload after the calibration, which waits for this one.
+        return train(model, context)
+
+    deployment.start_training(train_slowly)
+
+    assert_version(deployment, 1, ALL_SITES, MEAN_OF_ALL)
+    assert_version(deployment, 2, ALL_SITES, MEAN_OF_ALL)
+    assert [process.wait(60) for process in processes] == [0, 0]
+    assert list_exclusions(deployment) == [{}, {}]
+
+
+def test_trainer_gets_only_its_own_arguments(create_deployment):
+    deployment = create_deployment()
+    start_site(deployment, "command", "parse_arguments", "--", "--epochs", "3")
+    deployment.start_training()
+
+    assert_version(deployment, 1, ALL_SITES, MEAN_OF_ALL)
+
+
+@pytest.mark.parametrize("entry_point", ENTRY_POINTS)
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_forked_worker_does_not_hold_the_lock(create_deployment, entry_point, signal_number):
+    deployment = create_deployment()
+    process = start_site(deployment, entry_point, "fork_and_block")
+    deployment.start_training()
+    wait_until(lambda: list_calls(deployment), "the trainer runs")
+    descendants = psutil.Process(process.pid).children(recursive=True)
+    [worker] = [item for item in descendants if item.cmdline() == item.parent().cmdline()]
+
+    try:
+        process.send_signal(signal_number)
+
+        assert process.wait(60) == -signal_number
+        for item in descendants:
+            if item != worker or (entry_point, signal_number) == ("command", signal.SIGTERM):
+                wait_until(lambda item=item: has_exited(item), "the site's processes have exited")
+        with open_guard(deployment.get_site_directory(SITE_D).data_directory):
+            assert_version(deployment, 1, SITES_WITHOUT_D, MEAN_WITHOUT_D)
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            worker.kill()
+
+
+def test_signal_handler_of_the_trainer_ends_the_script(create_deployment):
+    deployment = create_deployment()
+    process = start_site(deployment, "script", "exit_on_sigterm")
+    deployment.start_training()
+    wait_until(lambda: list_calls(deployment), "the trainer runs")
+
+    os.killpg(process.pid, signal.SIGTERM)
+
+    assert process.wait(60) == 42
+
+
+@pytest.mark.parametrize("entry_point", ENTRY_POINTS)
+def test_final_version_ends_a_site_whose_trainer_blocks(create_deployment, entry_point):
+    deployment = create_deployment(round_seconds=16)
+    process = start_site(deployment, entry_point, "fork_and_block", version=1)
+    deployment.start_training()
+
+    assert process.wait(120) == 0
+    assert len(list_calls(deployment)) == 1
+
+
+def test_hung_call_is_named_and_its_process_is_replaced(create_deployment):
+    deployment = create_deployment(round_seconds=20)
+    start_site(deployment, "command", "hang_on_version_0")
+    deployment.start_training()
+    assert_version(deployment, 1, SITES_WITHOUT_D, MEAN_WITHOUT_D)
+
+    deployment.change_settings(max_versions=2, round_seconds=120)
+
+    assert_version(deployment, 2, ALL_SITES, MEAN_OF_ALL)
+    assert list_exclusions(deployment) == [{SITE_D: Exclusion.TRAINING_TIMED_OUT}, {}]
+    (_, first_process_id), (_, second_process_id) = list_calls(deployment)
+    assert first_process_id != second_process_id and not psutil.pid_exists(first_process_id)
+    assert "in hang_on_version_0" in take_log(deployment)
+
+
+def test_hung_closure_delays_no_later_round_and_its_result_is_discarded(create_deployment):
+    deployment = create_deployment(round_seconds=20)
+    start_site(deployment, "script", "hang_on_version_0")
+    deployment.start_training()
+    assert_version(deployment, 1, SITES_WITHOUT_D, MEAN_WITHOUT_D)
+
+    # The wait for a version would time out if a round waited for its deadline.
+    deployment.change_settings(max_versions=4, round_seconds=3600)
+
+    assert_version(deployment, 4, SITES_WITHOUT_D, MEAN_WITHOUT_D)
+    assert list_exclusions(deployment) == [{SITE_D: Exclusion.TRAINING_TIMED_OUT}] * 4
+    (deployment.get_site_directory(SITE_D).data_directory / "trainer" / "release").touch()
+    log_path = deployment.path / f"{SITE_D}.log"
+    wait_until(lambda: "returned after" in log_path.read_text(), "the hung call has returned")
+    deployment.change_settings(max_versions=5)
+    assert_version(deployment, 5, ALL_SITES, MEAN_OF_ALL)
+    assert [version for version, _ in list_calls(deployment)] == [0, 4]
+
+
+def test_crashed_trainer_is_named_and_replaced(create_deployment):
+    deployment = create_deployment(max_versions=4, round_seconds=3600)
+    start_site(deployment, "command", "crash_in_turn")
+    deployment.start_training()
+
+    assert_version(deployment, 4, ALL_SITES, MEAN_OF_ALL)
+    reasons = [Exclusion.TRAINER_CRASHED] * 2 + [Exclusion.TRAINING_FAILED]
+    assert list_exclusions(deployment) == [*({SITE_D: reason} for reason in reasons), {}]
+    log = take_log(deployment)
+    assert "Segmentation fault" in log and "exited with code 3" in log
+
+
+def test_run_async_uses_one_thread_and_reports_a_killed_agent(create_deployment, caplog):
+    caplog.set_level("INFO")
+    deployment, threads = create_deployment(max_versions=3), []
+
+    def record_thread(model, context):
+        threads.append(threading.current_thread())
+        return train(model, context)
+
+    def train_and_kill_agent():
+        for site_id in SITES_WITHOUT_D:
+            deployment.start_site_thread(site_id)
+        deployment.wait_for_connected_sites(4)
+        deployment.change_settings(paused=False)
+        assert_version(deployment, 3, ALL_SITES, MEAN_OF_ALL)
+        [agent] = [
+            item for item in psutil.Process().children() if "agent_main" in str(item.cmdline())
+        ]
+        agent.kill()
+
+    async def run_site():
+        site = Site(deployment.get_site_directory(SITE_D).path)
+        await asyncio.gather(site.run_async(record_thread), asyncio.to_thread(train_and_kill_agent))
+
+    with pytest.raises(SecaggError, match="agent process was ended by signal 9"):
+        asyncio.run(run_site())
+
+    assert threads == threads[:1] * 3
+    messages = [record.message for record in caplog.records if record.process != os.getpid()]
+    assert any(message.startswith("trained on version 2") for message in messages)
