@@ -16,7 +16,7 @@ from secagg.errors import UnavailableError
 from secagg.protocol.operations import ChangeSettings, ClusterStatus
 from secagg.protocol.wire import BlobRef
 from secagg.simulation.nodes.local_cluster import LocalCluster
-from secagg.simulation.nodes.resource_usage import is_group_stopped, list_group_members
+from secagg.simulation.nodes.resource_usage import is_group_stopped, list_role_processes
 from secagg.simulation.records import history as events
 from secagg.simulation.records.history import Event, History
 from secagg.simulation.runner import run_simulation
@@ -92,14 +92,14 @@ class ClusterControl:
             )
 
     @contextlib.contextmanager
-    def record_fault(self, *names: str) -> Iterator[None]:
+    def record_fault(self, *names: str, is_degradation: bool = False) -> Iterator[None]:
         """Tell the history checker that the replicas are faulty for the whole block.
 
         A publication inside a block that names a majority is a violation. If one can be in
         progress, enter after the fault has taken effect and leave before it is undone.
         """
         index = next(self._fault_indexes)
-        self.history.append_event(events.FaultInjected(index, names, 0.0))
+        self.history.append_event(events.FaultInjected(index, names, 0.0, is_degradation))
         yield
         self.history.append_event(events.FaultEnded(index))
 
@@ -147,15 +147,7 @@ class ClusterControl:
 
     def list_processes(self, name: str, *roles: str) -> list[psutil.Process]:
         """A role is "supervisor" or one of `PROCESS_ROLES`."""
-        group_id, processes = self.cluster.get_process_id(name), []
-        for _, process in list_group_members({group_id}):
-            with contextlib.suppress(psutil.NoSuchProcess):
-                words = {process.name(), *process.cmdline()}
-                if not words.isdisjoint(roles) or (
-                    process.pid == group_id and "supervisor" in roles
-                ):
-                    processes.append(process)
-        return processes
+        return list_role_processes(self.cluster.get_process_id(name), *roles)
 
 
 def run_script(

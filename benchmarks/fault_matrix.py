@@ -27,6 +27,12 @@ from secagg.simulation.workload.scenario import DROPOUT_PHASES, FAULT_PHASES
 
 ACTIONS = ("kill", "pause", "partition", "wipe", "rollback")
 OUTAGE_ACTIONS = ACTIONS[:3]
+DEGRADATIONS = {
+    "throttle": {"action": "throttle", "mbps": 0.1},
+    "slow_disk": {"action": "slow_disk", "fsync_seconds": 2},
+    **{f"hung_{role}": {"action": "hang", "process": role} for role in ("etcd", "core", "worker")},
+}
+"""0.1 Mbps is to the 200,000 parameters of a case what 10 Mbps is to 20 million."""
 DROPOUT_MODES = ("silent", "close", "restart")
 
 Table = dict[str, Any]
@@ -93,6 +99,29 @@ def iterate_minority_cases(seed: int, replica_count: int, round_seconds: int) ->
         )
 
 
+def iterate_degraded_cases(seed: int, replica_count: int) -> Iterator[Case]:
+    """The target stays degraded for the rest of the run."""
+    for target in ("leader", "follower"):
+        faults = {
+            f"{name}-{target}-{phase}": {**fault, "phase": phase}
+            for (name, fault), phase in itertools.product(DEGRADATIONS.items(), FAULT_PHASES)
+        }
+        faults[f"corrupt_upload-{target}-upload"] = {
+            "action": "corrupt_upload",
+            "phase": "upload",
+            "progress": 0.5,
+        }
+        for label, fault in faults.items():
+            yield _create_case(
+                f"degraded_{replica_count}",
+                seed,
+                {**fault, "target": target},
+                replica_count=replica_count,
+                round_seconds=600,
+                label=label,
+            )
+
+
 def iterate_outage_cases(seed: int, replica_count: int, *, is_long: bool) -> Iterator[Case]:
     """A short outage resumes the attempt. A long one outlasts its deadline."""
     actions = OUTAGE_ACTIONS if replica_count > 1 else ("kill", "pause")
@@ -150,6 +179,7 @@ def list_cases(seed: int) -> list[Case]:
             for replica_count, is_long in itertools.product((1, 3, 5), (False, True))
             for case in iterate_outage_cases(seed, replica_count, is_long=is_long)
         ),
+        *(case for replica_count in (3, 5) for case in iterate_degraded_cases(seed, replica_count)),
         *iterate_dropout_cases(seed),
         *iterate_slow_link_cases(seed),
     ]

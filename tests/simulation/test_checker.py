@@ -67,9 +67,9 @@ def change_last(event_type, **fields):
     return [*CORRECT[:index], replace(CORRECT[index], **fields), *CORRECT[index + 1 :]]
 
 
-def create_fault(replicas, start, stop, index=0):
+def create_fault(replicas, start, stop, index=0, is_degradation=False):
     return [
-        events.FaultInjected(index, tuple(replicas), 0.5, time=start),
+        events.FaultInjected(index, tuple(replicas), 0.5, is_degradation, time=start),
         events.FaultEnded(index, time=stop),
     ]
 
@@ -137,12 +137,17 @@ PLANTED = {
         [*CORRECT, *create_fault("a", 302, 304), ABORT],
         "P6: attempt 3 aborted with too_few_survivors",
     ),
+    "abort_under_degraded_replica": (
+        [*CORRECT, *create_fault("a", 302, 304, is_degradation=True), ABORT],
+        "P6: attempt 3 aborted with too_few_survivors",
+    ),
     "fault_not_injected": ([*CORRECT, events.RunFailed("faults[0]")], "run: faults[0]"),
 }
 ALLOWED = {
     "correct": CORRECT,
     "lagging_reader": [*CORRECT, events.VersionRead(1, 1, get_digest(1))],
     "minority_fault": [*CORRECT, *create_fault("a", 205, 220)],
+    "degraded_majority": [*CORRECT, *create_fault("ab", 205, 220, is_degradation=True)],
     "abort_without_majority": [
         *CORRECT,
         *create_fault("a", 302, 306),

@@ -1,15 +1,24 @@
+import contextlib
 import os
 import socket
+import time
 
 import pytest
 
 from secagg.simulation.nodes.partition_proxy import PartitionProxy
+from secagg.simulation.nodes.throttles import Throttles
 
 
 @pytest.fixture
-def network():
+def throttles(tmp_path):
+    with contextlib.closing(Throttles(tmp_path / "throttles", "abc")) as throttles:
+        yield throttles
+
+
+@pytest.fixture
+def network(throttles):
     """This process is node "a". Yields the proxy and a function that connects to node "b"."""
-    proxy = PartitionProxy(lambda: {os.getpgid(0): "a"})
+    proxy = PartitionProxy(lambda: {os.getpgid(0): "a"}, throttles)
     listener = socket.create_server(("127.0.0.1", 0))
     with socket.create_server(("127.0.0.1", 0)) as server:
         proxy.forward_port("b", listener, server.getsockname()[1])
@@ -48,3 +57,28 @@ def test_partition_blocks_new_connections_only_on_its_paths(network):
         client.sendall(b"request")
         with server.accept()[0] as peer:
             assert peer.recv(10) == b"request"
+
+
+@pytest.mark.parametrize("throttled_name", ["a", "b"])
+def test_throttle_limits_both_directions(network, throttles, throttled_name):
+    _, server, connect = network
+    throttles.set_rate(throttled_name, 0.8)
+    with connect() as client, server.accept()[0] as peer:
+        for sender, receiver in ((client, peer), (peer, client)):
+            start = time.monotonic()
+            sender.sendall(bytes(50_000))
+            with receiver.makefile("rb") as stream:
+                assert stream.read(50_000) == bytes(50_000)
+            assert time.monotonic() - start >= 0.39
+
+
+def test_throttle_is_shared_between_instances_and_skips_other_paths(throttles):
+    with contextlib.closing(Throttles(throttles.path, "abc")) as other:
+        throttles.set_rate("a", 8)
+        first_time = throttles.reserve_bytes("a", "b", 10**9)
+
+        assert other.reserve_bytes("a", None, 10**6) == pytest.approx(first_time + 1, abs=1e-6)
+        assert other.reserve_bytes("b", "a", 1) < first_time
+        assert other.reserve_bytes("a", "a", 1) == other.reserve_bytes("b", "c", 1) == 0
+        throttles.set_rate("a", None)
+        assert other.reserve_bytes("a", "b", 1) == 0

@@ -11,6 +11,7 @@ from secagg.simulation.workload.scenario import parse_scenario, read_scenario, r
 
 MINIMAL = "versions = 2\nfederation = {sites = 10}\nmodel = {parameters = 100}\n"
 SCENARIO_PATHS = sorted((Path(__file__).parents[2] / "scenarios").glob("*.toml"))
+LINK = "[[links]]\nfraction = 1\ndown_mbps = 1\nup_mbps = 1\n"
 
 
 def format_fault(action, target, attempt=1):
@@ -63,6 +64,14 @@ def test_defaults():
         (MINIMAL.replace("10}", "10, sample_size = 11}"), "sample_size=11"),
         (MINIMAL.replace("10}", "10, organizations = 11}"), "organizations=11"),
         (MINIMAL.replace("100}", "100, tensors = 101}"), "model.tensors=101"),
+        (MINIMAL + LINK + "rate_range = [1, 0.5]", "links[0].rate_range[0]=1"),
+        (MINIMAL + LINK + "rate_range = [0, 1]", "links[0].rate_range[0]"),
+        (MINIMAL + LINK + "rate_seconds = 5", "requires rate_range"),
+        (MINIMAL + format_fault("throttle", "leader"), "requires mbps"),
+        (MINIMAL + format_fault("slow_disk", "leader"), "requires fsync_seconds"),
+        (MINIMAL + format_fault("hang", "leader"), "requires process"),
+        (MINIMAL + format_fault("kill", "leader") + "mbps = 1", "faults[0].mbps applies"),
+        (MINIMAL + format_fault("corrupt_upload", "leader"), "expected 'upload'"),
         ("versions = ", "Invalid value"),
     ],
 )

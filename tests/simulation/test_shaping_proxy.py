@@ -4,17 +4,21 @@ import asyncio
 import base64
 import contextlib
 import random
+import tempfile
 import time
+from pathlib import Path
 
+import numpy as np
 import pytest
 import uvloop
 
-from secagg.simulation.sites.shaping_proxy import Pacer, ShapingProxy
+from secagg.simulation.nodes.throttles import Throttles
+from secagg.simulation.sites.shaping_proxy import Pacer, RateProcess, ShapingProxy
 from secagg.simulation.workload.scenario import Link
 
 
 @contextlib.asynccontextmanager
-async def start_proxy(link):
+async def start_proxy(link, node_mbps=None):
     """Yield a function that connects to an echo server through the proxy."""
 
     async def echo_stream(reader, writer):
@@ -34,10 +38,15 @@ async def start_proxy(link):
 
     server = await asyncio.start_server(echo_stream, "127.0.0.1")
     port = server.sockets[0].getsockname()[1]
-    proxy = ShapingProxy(link, seed=1, target_ports=[port])
-    task = asyncio.create_task(proxy.serve_forever())
-    yield connect
-    task.cancel()
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        contextlib.closing(Throttles(Path(directory, "throttles"), ["node"])) as throttles,
+    ):
+        throttles.set_rate("node", node_mbps)
+        proxy = ShapingProxy(link, 1, {port: "node"}, throttles)
+        task = asyncio.create_task(proxy.serve_forever())
+        yield connect
+        task.cancel()
     server.close()
 
 
@@ -55,6 +64,7 @@ async def echo_bytes(connect, site, size):
     [
         pytest.param(Link(1, 100, 2), [100_000, 150_000], 1.0, id="shared_up_rate"),
         pytest.param(Link(1, 2, 100), [100_000, 150_000], 1.0, id="shared_down_rate"),
+        pytest.param(Link(1, 100, 4, rate_range=(0.4, 0.5)), [250_000], 1.0, id="rate_range"),
         pytest.param(Link(1, 1000, 1000), [25_000_000], 0.2, id="gigabit"),
         pytest.param(Link(1, 100, 100, rtt_ms=200), [1], 0.39, id="handshake_and_round_trip"),
     ],
@@ -95,3 +105,29 @@ def test_pacer_recovers_late_timers_but_not_idle_time():
 
     assert now == pytest.approx(1.005)
     assert pacer.reserve_bytes(250_000, 60.0) == pytest.approx(61.0)
+
+
+def test_sites_share_the_rate_of_a_throttled_node():
+    async def measure_seconds():
+        async with start_proxy(Link(1, 100, 100), node_mbps=4) as connect:
+            start = time.monotonic()
+            await asyncio.gather(*(echo_bytes(connect, site, 125_000) for site in range(4)))
+            return time.monotonic() - start
+
+    assert uvloop.run(measure_seconds()) >= 1.0
+
+
+def test_rate_factor_is_uniform_and_changes_at_exponential_intervals():
+    rates = RateProcess(Link(1, 2, 2, rate_range=(0.6, 1.0), rate_seconds=45), 1, 7, 0.0)
+    factors = np.array([rates.get_factor(now) for now in range(200_000)])
+    intervals = np.diff(np.flatnonzero(np.diff(factors)))
+
+    assert np.quantile(factors, [0, 0.25, 0.5, 1]) == pytest.approx([0.6, 0.7, 0.8, 1], abs=0.02)
+    assert (intervals.mean(), intervals.std()) == pytest.approx((45, 45), rel=0.1)
+
+
+def test_rate_factor_without_rate_seconds_is_constant_for_each_site():
+    link = Link(1, 2, 2, rate_range=(0.6, 1.0))
+    first, second = (RateProcess(link, 1, site, 0.0) for site in range(2))
+
+    assert first.get_factor(0.0) == first.get_factor(1e9) != second.get_factor(0.0)

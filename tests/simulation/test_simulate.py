@@ -105,6 +105,23 @@ def test_minority_fault_aborts_nothing(tmp_path, action, replicas):
     assert list_field(report, "survivor_count") == [17, 17, 17]
 
 
+@pytest.mark.parametrize(
+    ("fault", "min_seconds"),
+    [
+        # Three replicas receive 20 uploads of 800 kB.
+        pytest.param({"action": "throttle", "mbps": 10}, 4.0, id="throttle"),
+        # The keys, the shares, a checkpoint and the version are each stored before the next.
+        pytest.param({"action": "slow_disk", "fsync_seconds": 0.25}, 1.0, id="slow_disk"),
+    ],
+)
+def test_degradation_of_all_replicas_slows_the_round(tmp_path, fault, min_seconds):
+    faults = [{"attempt": 1, "phase": "keys", "target": "all", **fault}]
+    report = simulate(tmp_path, format_scenario(1, 3, faults=faults))
+
+    assert list_field(report, "survivor_count") == [20]
+    assert list_field(report, "round_seconds")[0] >= min_seconds
+
+
 def test_single_replica_resumes_after_a_kill_in_every_phase(tmp_path):
     faults = [
         {"attempt": 1, "phase": phase, "action": "kill", "target": "all", "duration_seconds": 0}

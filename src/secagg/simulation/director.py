@@ -74,7 +74,7 @@ class Director:
         self._roster = verify_roster(node.config.authority_key, self._genesis.signed_roster)
         self._tasks = asyncio.TaskGroup()
         self._client = ClusterClient(federation.path, timeout_seconds=2.0)
-        self._fleet = SiteFleet(groups, self._handle_message)
+        self._fleet = SiteFleet(groups, cluster, self._handle_message)
         self._injector = FaultInjector(
             scenario, cluster, self._tasks, self._record_event, self._find_leader
         )
@@ -222,7 +222,7 @@ class Director:
         while self._injector.has_majority and time.monotonic() < deadline:
             with contextlib.suppress(UnavailableError):
                 self._leader = (await self._client.get_status()).leader
-                if not self._injector.is_faulty(self._leader):
+                if not self._injector.is_unavailable(self._leader):
                     break
             await asyncio.sleep(0.05)
         return self._leader

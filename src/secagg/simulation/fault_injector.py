@@ -1,14 +1,21 @@
 """Applies a scenario's faults to a local cluster, and ends them after their duration."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable
 
+import psutil
+
 from secagg.simulation.nodes.local_cluster import LocalCluster
+from secagg.simulation.nodes.resource_usage import list_role_processes
+from secagg.simulation.nodes.staged_uploads import corrupt_staged_uploads
 from secagg.simulation.records import history as events
 from secagg.simulation.workload.population import Stream, create_generator
-from secagg.simulation.workload.scenario import Scenario
+from secagg.simulation.workload.scenario import Fault, Scenario
 
 _STOPPING_ACTIONS = ("kill", "wipe", "rollback")
+_DISABLING_ACTIONS = (*_STOPPING_ACTIONS, "pause", "partition")
+_STAGING_POLL_SECONDS = 0.005
 
 
 class FaultInjector:
@@ -24,12 +31,13 @@ class FaultInjector:
         self._record_event, self._find_leader = record_event, find_leader
         self._lock = asyncio.Lock()
         self._active_targets: dict[int, tuple[str, ...]] = {}
+        self._hung_processes: dict[int, list[psutil.Process]] = {}
         self._snapshot_versions: dict[str, list[int]] = {name: [] for name in cluster.nodes}
         self.pending_indexes = set(range(len(scenario.faults)))
 
     @property
     def has_majority(self) -> bool:
-        return len(self._list_faulty_replicas()) < self._scenario.majority_size
+        return len(self._list_faulty_replicas(*_DISABLING_ACTIONS)) < self._scenario.majority_size
 
     @property
     def is_majority_lost_permanently(self) -> bool:
@@ -37,12 +45,13 @@ class FaultInjector:
             name
             for index, targets in self._active_targets.items()
             if self._scenario.faults[index].duration_seconds is None
+            and not self._scenario.faults[index].is_degradation
             for name in targets
         }
         return len(names) >= self._scenario.majority_size
 
-    def is_faulty(self, name: str) -> bool:
-        return name in self._list_faulty_replicas()
+    def is_unavailable(self, name: str) -> bool:
+        return name in self._list_faulty_replicas(*_DISABLING_ACTIONS)
 
     def record_blobs(self, attempt: int) -> None:
         for name in self._cluster.nodes:
@@ -69,10 +78,15 @@ class FaultInjector:
             # Simultaneous faults all take effect before any slow disk operation.
             await asyncio.to_thread(self._apply_active_faults)
             for index in indexes:
-                self.pending_indexes.remove(index)
+                fault, targets = self._scenario.faults[index], self._active_targets[index]
                 self._record_event(
-                    events.FaultInjected(index, self._active_targets[index], progress)
+                    events.FaultInjected(index, targets, progress, fault.is_degradation)
                 )
+                if fault.action == "corrupt_upload":
+                    self._tasks.create_task(self._corrupt_uploads(index, targets))
+                    await asyncio.sleep(0)  # Its first pass precedes the release of the sites.
+                else:
+                    self.pending_indexes.remove(index)
             for index in indexes:
                 await self._damage_disks(index, base_version)
                 if (seconds := self._scenario.faults[index].duration_seconds) is not None:
@@ -104,12 +118,49 @@ class FaultInjector:
         stopped = self._list_faulty_replicas(*_STOPPING_ACTIONS)
         paused, isolated = map(self._list_faulty_replicas, ("pause", "partition"))
         cluster.pause_nodes(*paused, *stopped)
-        if any(fault.action == "partition" for fault in self._scenario.faults):
+        if self._scenario.has_action("partition"):
             cluster.partition_nodes(*isolated)
             cluster.heal_nodes(*names - isolated)
+        for name in names:
+            self._degrade_node(name)
         cluster.kill_nodes(*stopped)
         cluster.start_nodes(*names - stopped - paused)
         cluster.resume_nodes(*names - paused)
+        self._hang_processes(names - stopped - paused)
+
+    def _list_active_faults(self, name: str) -> list[Fault]:
+        faults = self._scenario.faults
+        return [faults[index] for index, names in self._active_targets.items() if name in names]
+
+    def _degrade_node(self, name: str) -> None:
+        faults = self._list_active_faults(name)
+        if self._scenario.has_action("throttle"):
+            rates = [fault.mbps for fault in faults if fault.mbps]
+            self._cluster.throttle_node(name, min(rates, default=None))
+        if self._scenario.has_action("slow_disk"):
+            delays = [fault.fsync_seconds for fault in faults if fault.fsync_seconds]
+            self._cluster.set_fsync_delay(name, max(delays, default=0.0))
+
+    def _hang_processes(self, running_names: set[str]) -> None:
+        """Follows `resume_nodes`, which continues every process. A replacement does not hang."""
+        for index, targets in self._active_targets.items():
+            if role := self._scenario.faults[index].process:
+                if index not in self._hung_processes:
+                    group_ids = map(self._cluster.get_process_id, running_names & set(targets))
+                    self._hung_processes[index] = [
+                        process
+                        for group_id in group_ids
+                        for process in list_role_processes(group_id, role)[:1]
+                    ]
+                for process in self._hung_processes[index]:
+                    with contextlib.suppress(psutil.NoSuchProcess):
+                        process.suspend()
+
+    async def _corrupt_uploads(self, index: int, names: tuple[str, ...]) -> None:
+        """The fault is injected once a target has a staged upload."""
+        while not sum(corrupt_staged_uploads(self._cluster.nodes[name]) for name in names):
+            await asyncio.sleep(_STAGING_POLL_SECONDS)
+        self.pending_indexes.remove(index)
 
     async def _damage_disks(self, index: int, base_version: int) -> None:
         fault = self._scenario.faults[index]

@@ -44,8 +44,8 @@ async def run_simulation(
         gate_path = directory / "gate"
         with LocalCluster(
             federation.path,
-            is_partitionable=script is not None
-            or any(fault.action == "partition" for fault in scenario.faults),
+            is_partitionable=script is not None or scenario.has_action("partition", "throttle"),
+            has_fsync_filter=script is not None or scenario.has_action("slow_disk"),
             environment={"SECAGG_PUBLISH_GATE": str(gate_path)},
             process_groups=groups,
         ) as cluster:

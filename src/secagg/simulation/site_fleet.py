@@ -7,6 +7,7 @@ from collections.abc import Callable
 from secagg.administration.provisioning import Federation
 from secagg.concurrency import get_core_count
 from secagg.errors import SecaggError
+from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.simulation.nodes.process_groups import ProcessGroups
 from secagg.simulation.records.channel import (
     Channel,
@@ -33,8 +34,13 @@ def count_site_hosts(scenario: Scenario, sample_size: int) -> int:
 
 
 class SiteFleet:
-    def __init__(self, groups: ProcessGroups, handle: Callable[[Channel, Message], None]) -> None:
-        self._groups, self._handle = groups, handle
+    def __init__(
+        self,
+        groups: ProcessGroups,
+        cluster: LocalCluster,
+        handle: Callable[[Channel, Message], None],
+    ) -> None:
+        self._groups, self._cluster, self._handle = groups, cluster, handle
         self._hosts: list[Channel] = []
         self._proxies: list[Channel] = []
         self._host_tasks: list[asyncio.Task[None]] = []
@@ -52,7 +58,7 @@ class SiteFleet:
     ) -> None:
         """Return once every site has connected."""
         host_count = count_site_hosts(scenario, federation.policy.sample_size)
-        proxy_ports = await self._start_proxies(scenario, federation, host_count, tasks)
+        proxy_ports = await self._start_proxies(scenario, host_count, tasks)
         directory = self._groups.temporary_directory
         for index in range(host_count):
             channel, process_id = await start_worker(self._groups, directory / "sites.log")
@@ -88,16 +94,20 @@ class SiteFleet:
             channel.close()
 
     async def _start_proxies(
-        self, scenario: Scenario, federation: Federation, host_count: int, tasks: asyncio.TaskGroup
+        self, scenario: Scenario, host_count: int, tasks: asyncio.TaskGroup
     ) -> list[tuple[int, ...]]:
         """Return the ports of each proxy process."""
-        if not scenario.links:
+        if not scenario.proxy_links:
             return [()]
-        target_ports = tuple(node.config.address.ports.site for node in federation.node_directories)
+        node_names = {
+            node.config.address.ports.site: name for name, node in self._cluster.nodes.items()
+        }
         log_path = self._groups.temporary_directory / "proxies.log"
         for _ in range(math.ceil(host_count / _HOSTS_PER_PROXY)):
             channel, _ = await start_worker(self._groups, log_path)
-            channel.send_message(StartProxies(scenario, target_ports))
+            channel.send_message(
+                StartProxies(scenario, node_names, str(self._cluster.throttles.path))
+            )
             self._proxies.append(channel)
         ports = []
         for channel in self._proxies:

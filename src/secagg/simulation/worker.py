@@ -11,6 +11,7 @@ from pathlib import Path
 
 from secagg.logs import configure_logging
 from secagg.protocol.vector.model import Model
+from secagg.simulation.nodes.throttles import Throttles
 from secagg.simulation.records.channel import (
     Channel,
     CompareVersion,
@@ -32,7 +33,11 @@ _SITE_THREAD_COUNT = 3
 
 async def _run_proxies(channel: Channel, task: StartProxies) -> None:
     scenario = task.scenario
-    proxies = [ShapingProxy(link, scenario.seed, task.target_ports) for link in scenario.links]
+    throttles = Throttles(Path(task.throttle_path), list(task.node_names.values()))
+    proxies = [
+        ShapingProxy(link, scenario.seed, task.node_names, throttles)
+        for link in scenario.proxy_links
+    ]
     channel.send_message(ProxiesStarted(tuple(proxy.port for proxy in proxies)))
     await asyncio.gather(*(proxy.serve_forever() for proxy in proxies))
 

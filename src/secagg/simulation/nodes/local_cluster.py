@@ -11,6 +11,7 @@ import signal
 import socket
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from collections.abc import Iterator, Mapping
@@ -24,6 +25,7 @@ from secagg.administration.directories import FederationDirectory
 from secagg.administration.ports import LOOPBACK_HOST
 from secagg.configuration import NodeDirectory, Ports, encode_config
 from secagg.errors import SecaggError
+from secagg.simulation.nodes import fsync_delay
 from secagg.simulation.nodes.partition_proxy import PartitionProxy
 from secagg.simulation.nodes.process_groups import ProcessGroups, signal_group
 from secagg.simulation.nodes.resource_usage import (
@@ -33,6 +35,7 @@ from secagg.simulation.nodes.resource_usage import (
     measure_groups,
 )
 from secagg.simulation.nodes.snapshots import copy_node_data, delete_changed_files
+from secagg.simulation.nodes.throttles import Throttles
 
 _EXIT_TIMEOUT_SECONDS = 60.0
 _FORWARDED_PORT_NAMES = ("peer", "core", "supervisor", "etcd_client", "etcd_peer")
@@ -43,6 +46,7 @@ class LocalCluster:
 
     `is_partitionable` rewrites the node configurations so that all traffic between nodes passes a
     proxy. It requires a federation that has never run, and binds the federation to this instance.
+    `has_fsync_filter` starts the nodes under the filter that `set_fsync_delay` needs.
     """
 
     def __init__(
@@ -50,6 +54,7 @@ class LocalCluster:
         federation_directory: Path,
         *,
         is_partitionable: bool = False,
+        has_fsync_filter: bool = False,
         environment: Mapping[str, str] | None = None,
         process_groups: ProcessGroups | None = None,
     ) -> None:
@@ -58,7 +63,7 @@ class LocalCluster:
             node.config.name: node
             for node in FederationDirectory(federation_directory).node_directories
         }
-        self._environment = environment
+        self._environment, self._has_fsync_filter = environment, has_fsync_filter
         self._owns_groups = process_groups is None
         self._groups = process_groups or ProcessGroups()
         self._lock = threading.RLock()
@@ -66,6 +71,8 @@ class LocalCluster:
         self._cpu_seconds: dict[subprocess.Popen[bytes], float] = {}
         self._paused_names: set[str] = set()
         self._isolated_names: set[str] = set()
+        self._control_directory = Path(tempfile.mkdtemp(dir=self._groups.temporary_directory))
+        self.throttles = Throttles(self._control_directory / "throttles", list(self.nodes))
         self._proxy = self._start_proxy() if is_partitionable else None
 
     def __enter__(self) -> Self:
@@ -78,6 +85,7 @@ class LocalCluster:
         self.kill_nodes(*self.nodes)
         if self._proxy:
             self._proxy.close()
+        self.throttles.close()
         if self._owns_groups:
             self._groups.close()
 
@@ -91,14 +99,7 @@ class LocalCluster:
             for name in names:
                 if name not in self._processes:
                     self._processes[name] = self._groups.start_process(
-                        [
-                            sys.executable,
-                            "-m",
-                            "secagg",
-                            "coordinator",
-                            "run",
-                            self.nodes[name].path,
-                        ],
+                        self._get_command(name),
                         self.get_log_path(name),
                         environment=self._environment,
                     )
@@ -150,6 +151,21 @@ class LocalCluster:
     def cut_path(self, first_name: str, second_name: str) -> None:
         """Cut two nodes off from each other for good. Both still reach the others."""
         self._get_proxy().cut_route(first_name, second_name)
+
+    def throttle_node(self, name: str, mbps: float | None) -> None:
+        """Limit each direction of the node's traffic to peers and to proxied sites; None heals."""
+        self._get_proxy()
+        self.throttles.set_rate(name, mbps)
+
+    def set_fsync_delay(self, name: str, seconds: float) -> None:
+        """Delay every later fsync of the node's processes, etcd included. A restart keeps it."""
+        if not self._has_fsync_filter:
+            raise SecaggError("an fsync delay requires LocalCluster(has_fsync_filter=True)")
+        path = self._get_fsync_delay_path(name)
+        with self._lock:
+            temporary_path = path.with_suffix(".new")
+            temporary_path.write_text(str(seconds))
+            temporary_path.replace(path)
 
     @contextlib.contextmanager
     def expect_exit(self, name: str) -> Iterator[None]:
@@ -252,6 +268,16 @@ class LocalCluster:
                 sum(usage.anonymous_bytes for usage in usages.values()),
             )
 
+    def _get_command(self, name: str) -> list[str]:
+        command = [sys.executable, "-m", "secagg", "coordinator", "run", str(self.nodes[name].path)]
+        if not self._has_fsync_filter:
+            return command
+        delay_path = self._get_fsync_delay_path(name)
+        return [sys.executable, "-I", "-S", fsync_delay.__file__, str(delay_path), *command]
+
+    def _get_fsync_delay_path(self, name: str) -> Path:
+        return self._control_directory / f"{name}.fsync-delay"
+
     def _signal_nodes(self, names: tuple[str, ...], signal_number: int) -> list[str]:
         running_names = [name for name in names if name in self._processes]
         for name in running_names:
@@ -260,7 +286,9 @@ class LocalCluster:
 
     def _get_proxy(self) -> PartitionProxy:
         if self._proxy is None:
-            raise SecaggError("a partition requires LocalCluster(is_partitionable=True)")
+            raise SecaggError(
+                "a partition or throttle requires LocalCluster(is_partitionable=True)"
+            )
         return self._proxy
 
     def _set_isolated_nodes(self, names: set[str]) -> None:
@@ -274,7 +302,7 @@ class LocalCluster:
         return {process.pid: name for name, process in self._processes.copy().items()}
 
     def _start_proxy(self) -> PartitionProxy:
-        proxy = PartitionProxy(self._get_node_names)
+        proxy = PartitionProxy(self._get_node_names, self.throttles)
         addresses = {}
         for name, node in self.nodes.items():
             ports = {"site": node.config.address.ports.site}

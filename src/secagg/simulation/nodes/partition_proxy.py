@@ -1,4 +1,4 @@
-"""TCP port forwarding between nodes, with partitions that behave as a black hole.
+"""TCP port forwarding between nodes, with throttles, and partitions that behave as a black hole.
 
 Across a partition no byte, FIN or RST is delivered. Established connections continue after the
 partition heals, as they do when TCP retransmits. The proxy runs on its own thread.
@@ -17,6 +17,7 @@ import uvloop
 from secagg.administration.ports import LOOPBACK_HOST
 from secagg.concurrency import Notifier
 from secagg.simulation.nodes.socket_owner import SocketOwners
+from secagg.simulation.nodes.throttles import Throttles
 
 _BUFFER_BYTES = 256 * 1024
 _POLL_SECONDS = 0.05
@@ -26,9 +27,11 @@ Route = frozenset[str | None]
 
 
 class PartitionProxy:
-    def __init__(self, get_node_names: Callable[[], Mapping[int, str]]) -> None:
+    def __init__(
+        self, get_node_names: Callable[[], Mapping[int, str]], throttles: Throttles
+    ) -> None:
         """`get_node_names` returns the name of each running node by its process group ID."""
-        self._owners = SocketOwners(get_node_names)
+        self._owners, self._throttles = SocketOwners(get_node_names), throttles
         self._isolated_names: frozenset[str] = frozenset()
         self._cut_routes: set[Route] = set()
         self._changed = Notifier()
@@ -92,7 +95,8 @@ class PartitionProxy:
     ) -> None:
         with contextlib.closing(writer), contextlib.suppress(OSError):
             addresses = map(writer.get_extra_info, ("peername", "sockname"))
-            route = frozenset((name, await self._owners.find_owner(*addresses)))
+            client_name = await self._owners.find_owner(*addresses)
+            route = frozenset((name, client_name))
             early_data = b""
             while not self._is_open(route):
                 with contextlib.suppress(TimeoutError):
@@ -104,22 +108,34 @@ class PartitionProxy:
                 LOOPBACK_HOST, port, limit=_BUFFER_BYTES
             )
             with contextlib.closing(node_writer):
+                # An autotuned buffer would hold seconds of a throttled link's data.
+                for stream in (writer, node_writer):
+                    if not stream.is_closing():
+                        endpoint = stream.get_extra_info("socket")
+                        endpoint.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _BUFFER_BYTES)
                 node_writer.write(early_data)
                 await asyncio.gather(
-                    self._copy_stream(route, reader, node_writer),
-                    self._copy_stream(route, node_reader, writer),
+                    self._copy_stream(client_name, name, reader, node_writer),
+                    self._copy_stream(name, client_name, node_reader, writer),
                 )
 
     async def _copy_stream(
-        self, route: Route, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+        self,
+        source: str | None,
+        sink: str | None,
+        reader: asyncio.StreamReader,
+        writer: asyncio.StreamWriter,
     ) -> None:
+        route, throttles = frozenset((source, sink)), self._throttles
+
         async def wait_for_route() -> None:
             while not self._is_open(route):
                 await self._changed.wait()
 
         try:
             while True:
-                data = await reader.read(_BUFFER_BYTES)
+                data = await reader.read(throttles.limit_quantum(source, sink, _BUFFER_BYTES))
+                await throttles.pass_bytes(source, sink, len(data))
                 await wait_for_route()
                 if writer.is_closing():
                     return

@@ -30,6 +30,19 @@ def list_group_members(group_ids: Collection[int]) -> list[tuple[int, psutil.Pro
     return members
 
 
+def list_role_processes(group_id: int, *roles: str) -> list[psutil.Process]:
+    """Return the processes of a node. A role is "supervisor", "etcd", "core" or "worker"."""
+    processes = []
+    for _, process in list_group_members({group_id}):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            words = (
+                {"supervisor"} if process.pid == group_id else {process.name(), *process.cmdline()}
+            )
+            if not words.isdisjoint(roles):
+                processes.append(process)
+    return processes
+
+
 def is_group_stopped(group_id: int) -> bool:
     """A thread obeys SIGSTOP only after its current system call has returned."""
     halted_statuses = (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE, psutil.STATUS_DEAD)

@@ -22,7 +22,9 @@ class _Message(msgspec.Struct, frozen=True, tag=True):
 
 class StartProxies(_Message, frozen=True):
     scenario: Scenario
-    target_ports: tuple[int, ...]
+    node_names: dict[int, str]
+    """By site port, in the order of `LocalCluster.nodes`."""
+    throttle_path: str
 
 
 class ProxiesStarted(_Message, frozen=True):

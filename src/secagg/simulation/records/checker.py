@@ -157,7 +157,8 @@ def _check_outcomes(history: History, limits: Limits) -> Iterator[str]:
         if seconds > limits.max_attempt_seconds and (record.version or not is_disturbed):
             yield f"attempt {record.attempt} ended after {seconds:.1f} s, past its deadline"
     read_times = history.get_first_read_times()
-    for start, stop in _list_fault_intervals(history, limits.majority_size, 0.0):
+    outages = _list_fault_intervals(history, limits.majority_size, 0.0, counts_degraded=False)
+    for start, stop in outages:
         for version, manifest in history.get_manifests().items():
             if start < manifest.published_at and read_times.get(version, math.inf) < stop:
                 yield f"version {version} was published without a majority of replicas"
@@ -198,13 +199,18 @@ def _check_fault_tolerance(history: History, limits: Limits) -> Iterator[str]:
 
 
 def _list_fault_intervals(
-    history: History, min_replica_count: int, recovery_seconds: float
+    history: History,
+    min_replica_count: int,
+    recovery_seconds: float,
+    *,
+    counts_degraded: bool = True,
 ) -> list[Interval]:
     """Return the maximal intervals in which at least `min_replica_count` replicas were faulty."""
     end_times = {event.fault_index: event.time for event in history.list_events(events.FaultEnded)}
     faults = [
         (fault.time, end_times.get(fault.fault_index, math.inf) + recovery_seconds, fault.replicas)
         for fault in history.list_events(events.FaultInjected)
+        if counts_degraded or not fault.is_degradation
     ]
     times = sorted({moment for start, stop, _ in faults for moment in (start, stop)})
     intervals: list[Interval] = []

@@ -124,6 +124,8 @@ class FaultInjected(Event, frozen=True):
     fault_index: int
     replicas: tuple[str, ...]
     progress: float
+    is_degradation: bool = False
+    """The replicas count as lost for P6, but may still be part of a majority for P4."""
 
 
 class FaultEnded(Event, frozen=True):

@@ -7,22 +7,21 @@ quantum at a time, so concurrent connections share it equally. Rates apply to TC
 import asyncio
 import base64
 import contextlib
+import math
 import re
 import socket
 import struct
 import time
-from collections.abc import Collection
+from collections.abc import Mapping
 
 from secagg.administration.ports import LOOPBACK_HOST
+from secagg.simulation.nodes.throttles import ETHERNET_SEGMENT_BYTES, Throttles, get_departure_time
 from secagg.simulation.workload.population import Stream, create_generator
 from secagg.simulation.workload.scenario import Link
 
 _QUANTUM_SECONDS = 0.04
 _MIN_QUANTUM_BYTES = 512
 _MAX_QUANTUM_BYTES = 512 * 1024
-_MAX_TIMER_DELAY_SECONDS = 0.1
-"""Link time lost to a timer that is late by at most this much is recovered."""
-_ETHERNET_SEGMENT_BYTES = 1448
 _MAX_HEADER_BYTES = 8192
 _REQUEST_PATTERN = re.compile(
     rb"CONNECT (\S+):(\d+) .*?\r\nProxy-Authorization: Basic (\S+)\r\n", re.DOTALL | re.IGNORECASE
@@ -50,25 +49,47 @@ class Pacer:
         self.quantum_seconds = self.quantum_bytes / self._bytes_per_second
         self._free_at = float("-inf")
 
-    def reserve_bytes(self, size: int, now: float) -> float:
+    def reserve_bytes(self, size: int, now: float, rate_factor: float = 1.0) -> float:
         """Return the time at which the last of `size` bytes has left."""
-        if now - self._free_at > _MAX_TIMER_DELAY_SECONDS:
-            self._free_at = now
-        self._free_at += size / self._bytes_per_second
+        seconds = size / (self._bytes_per_second * rate_factor)
+        self._free_at = get_departure_time(self._free_at, seconds, now)
         return max(self._free_at, now)
 
 
+class RateProcess:
+    """The factor of both rates of one site's link, as a function of time."""
+
+    def __init__(self, link: Link, seed: int, site_index: int, start_time: float) -> None:
+        self._link, self._factor = link, 1.0
+        self._generator = create_generator(seed, Stream.RATES, site_index)
+        self._next_draw_time = start_time
+
+    def get_factor(self, now: float) -> float:
+        """`now` must not decrease between calls."""
+        link = self._link
+        while link.rate_range and self._next_draw_time <= now:
+            self._factor = self._generator.uniform(*link.rate_range)
+            self._next_draw_time += (
+                self._generator.exponential(link.rate_seconds) if link.rate_seconds else math.inf
+            )
+        return self._factor
+
+
 class _SiteLink:
-    def __init__(self, link: Link) -> None:
+    def __init__(self, link: Link, seed: int, site_index: int) -> None:
+        self.rates = RateProcess(link, seed, site_index, time.monotonic())
         self.up, self.down = Pacer(link.up_mbps), Pacer(link.down_mbps)
         self.connection_tasks: set[asyncio.Task[None]] = set()
 
 
 class ShapingProxy:
-    """Serves the sites of one link class. It connects only to `target_ports` on loopback."""
+    """Serves the sites of one link class. It connects only to the ports in `node_names`."""
 
-    def __init__(self, link: Link, seed: int, target_ports: Collection[int]) -> None:
-        self._link, self._seed, self._target_ports = link, seed, target_ports
+    def __init__(
+        self, link: Link, seed: int, node_names: Mapping[int, str], throttles: Throttles
+    ) -> None:
+        self._link, self._seed = link, seed
+        self._node_names, self._throttles = node_names, throttles
         self._sites: dict[int, _SiteLink] = {}
         self._listener = _create_socket(link.up_mbps)
         self._listener.bind((LOOPBACK_HOST, 0))
@@ -94,7 +115,7 @@ class ShapingProxy:
         with client, contextlib.suppress(OSError, ValueError):
             site_index, port = await self._read_request(client)
             if site_index not in self._sites:
-                self._sites[site_index] = _SiteLink(self._link)
+                self._sites[site_index] = _SiteLink(self._link, self._seed, site_index)
                 if self._link.reset_seconds:
                     tasks.create_task(self._reset_connections(site_index, self._link.reset_seconds))
             site = self._sites[site_index]
@@ -110,11 +131,7 @@ class ShapingProxy:
                 break
             header += data
         match = _REQUEST_PATTERN.match(header)
-        if (
-            not match
-            or match[1] != LOOPBACK_HOST.encode()
-            or int(match[2]) not in self._target_ports
-        ):
+        if not match or match[1] != LOOPBACK_HOST.encode() or int(match[2]) not in self._node_names:
             await loop.sock_sendall(client, b"HTTP/1.1 403 Forbidden\r\n\r\n")
             raise ValueError("the request is not a CONNECT to a node of the simulation")
         return int(base64.b64decode(match[3]).partition(b":")[0]), int(match[2])
@@ -128,13 +145,13 @@ class ShapingProxy:
                 await loop.sock_connect(server, (LOOPBACK_HOST, port))
                 await loop.sock_sendall(client, b"HTTP/1.1 200 OK\r\n\r\n")
                 async with asyncio.TaskGroup() as tasks:
-                    for source, sink, pacer in (
-                        (client, server, site.up),
-                        (server, client, site.down),
+                    for source, sink, pacer, ends in (
+                        (client, server, site.up, (None, self._node_names[port])),
+                        (server, client, site.down, (self._node_names[port], None)),
                     ):
                         in_flight_count = int(rtt_seconds / 2 / pacer.quantum_seconds) + 16
                         queue: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(in_flight_count)
-                        tasks.create_task(_pace_stream(source, pacer, queue))
+                        tasks.create_task(self._pace_stream(source, pacer, site.rates, ends, queue))
                         tasks.create_task(_deliver_stream(queue, sink, rtt_seconds / 2))
                 is_closed_cleanly = True
             except* OSError:
@@ -146,6 +163,28 @@ class ShapingProxy:
                             socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)
                         )
 
+    async def _pace_stream(
+        self,
+        source: socket.socket,
+        pacer: Pacer,
+        rates: RateProcess,
+        ends: tuple[str | None, str | None],
+        queue: asyncio.Queue[tuple[float, bytes]],
+    ) -> None:
+        while True:
+            size = self._throttles.limit_quantum(*ends, pacer.quantum_bytes)
+            try:
+                data = source.recv(size)
+            except BlockingIOError:
+                data = await asyncio.get_running_loop().sock_recv(source, size)
+            await self._throttles.pass_bytes(*ends, len(data))
+            now = time.monotonic()
+            departure_time = pacer.reserve_bytes(len(data), now, rates.get_factor(now))
+            await queue.put((departure_time, data))
+            if not data:
+                return
+            await asyncio.sleep(departure_time - time.monotonic())
+
 
 def _create_socket(receive_mbps: float) -> socket.socket:
     """With loopback's 64 KiB segments, the sender's kernel would buffer seconds of a slow link."""
@@ -154,25 +193,10 @@ def _create_socket(receive_mbps: float) -> socket.socket:
     endpoint.setblocking(False)
     endpoint.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     if quantum_bytes < _MAX_QUANTUM_BYTES:
-        segment_bytes = min(max(quantum_bytes // 8, _ETHERNET_SEGMENT_BYTES), 32_000)
+        segment_bytes = min(max(quantum_bytes // 8, ETHERNET_SEGMENT_BYTES), 32_000)
         endpoint.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, segment_bytes)
         endpoint.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, max(2 * quantum_bytes, 8192))
     return endpoint
-
-
-async def _pace_stream(
-    source: socket.socket, pacer: Pacer, queue: asyncio.Queue[tuple[float, bytes]]
-) -> None:
-    while True:
-        try:
-            data = source.recv(pacer.quantum_bytes)
-        except BlockingIOError:
-            data = await asyncio.get_running_loop().sock_recv(source, pacer.quantum_bytes)
-        departure_time = pacer.reserve_bytes(len(data), time.monotonic())
-        await queue.put((departure_time, data))
-        if not data:
-            return
-        await asyncio.sleep(departure_time - time.monotonic())
 
 
 async def _deliver_stream(

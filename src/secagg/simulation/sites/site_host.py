@@ -145,7 +145,7 @@ class SiteHost:
     async def _run_until_return(self, site: int, models: SimulatedModelCache) -> None:
         """Run one agent until it vanishes, and wait until the site is due to return."""
         proxy_ports, link_index = self._task.proxy_ports, self._population.link_indexes[site]
-        link = self._scenario.links[link_index] if proxy_ports else None
+        link = self._scenario.proxy_links[link_index] if proxy_ports else None
         self._probes[site] = probe = SiteProbe(self, site, link)
         agent = SiteAgent(
             self._federation.get_site_directory(format_site_id(site)),

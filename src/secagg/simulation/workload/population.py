@@ -5,6 +5,7 @@ Every process derives the same values from the scenario. A site's index is its r
 
 from collections.abc import Sequence
 from enum import IntEnum
+from statistics import fmean
 
 import numpy as np
 from numpy.typing import NDArray
@@ -29,6 +30,7 @@ class Stream(IntEnum):
     SITE_UPDATE = 9
     FAULT_TARGETS = 10
     UPDATE_SCALES = 11
+    RATES = 12
 
 
 def create_generator(seed: int, stream: Stream, *keys: int) -> np.random.Generator:
@@ -75,7 +77,8 @@ class Population:
         seconds = self.get_train_seconds(site_index)
         if self._scenario.links:
             link = self._scenario.links[self.link_indexes[site_index]]
-            seconds += 8e-6 * (down_bytes / link.down_mbps + up_bytes / link.up_mbps)
+            full_rate_seconds = 8e-6 * (down_bytes / link.down_mbps + up_bytes / link.up_mbps)
+            seconds += full_rate_seconds / fmean(link.rate_range or (1.0,))
         return seconds
 
     def draw_dropouts(self, attempt: int, sample: Sequence[int]) -> dict[int, Dropout]:

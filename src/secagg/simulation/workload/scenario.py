@@ -26,6 +26,7 @@ DropoutPhase = Literal[
 FaultPhase = Literal["keys", "shares", "upload", "confirm", "reveal", "publish"]
 DROPOUT_PHASES: tuple[DropoutPhase, ...] = get_args(DropoutPhase)
 FAULT_PHASES: tuple[FaultPhase, ...] = get_args(FaultPhase)
+_PARAMETER_BY_ACTION = {"throttle": "mbps", "slow_disk": "fsync_seconds", "hang": "process"}
 
 
 class _Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -78,6 +79,8 @@ class Link(_Table, frozen=True):
     up_mbps: Positive
     rtt_ms: NonNegative = 0.0
     reset_seconds: Positive | None = None
+    rate_range: tuple[Positive, Positive] | None = None
+    rate_seconds: Positive | None = None
 
 
 class Dropout(_Table, frozen=True):
@@ -94,10 +97,28 @@ class Dropout(_Table, frozen=True):
 class Fault(_Table, frozen=True):
     attempt: PositiveInt
     phase: FaultPhase
-    action: Literal["kill", "pause", "partition", "wipe", "rollback"]
+    action: Literal[
+        "kill",
+        "pause",
+        "partition",
+        "wipe",
+        "rollback",
+        "throttle",
+        "slow_disk",
+        "hang",
+        "corrupt_upload",
+    ]
     target: Literal["leader", "follower", "majority", "all"]
     progress: Fraction = 0.5
     duration_seconds: NonNegative | None = None
+    mbps: Positive | None = None
+    fsync_seconds: Positive | None = None
+    process: Literal["etcd", "core", "worker"] | None = None
+
+    @property
+    def is_degradation(self) -> bool:
+        """Whether the target may still vote and store blobs."""
+        return self.action in ("throttle", "slow_disk", "hang", "corrupt_upload")
 
     @property
     def loses_data(self) -> bool:
@@ -124,6 +145,16 @@ class Scenario(_Table, frozen=True):
     @property
     def majority_size(self) -> int:
         return self.federation.replicas // 2 + 1
+
+    @property
+    def proxy_links(self) -> tuple[Link, ...]:
+        """Empty if sites connect directly. A throttle needs a proxy even for unshaped links."""
+        if not self.links and self.has_action("throttle"):
+            return (Link(fraction=1.0, down_mbps=1e12, up_mbps=1e12),)
+        return self.links
+
+    def has_action(self, *actions: str) -> bool:
+        return any(fault.action in actions for fault in self.faults)
 
     def merge_settings(self) -> dict[str, Any]:
         """Return the `secagg init --set` values: `[settings]` and the keys of other tables."""
@@ -164,6 +195,7 @@ def parse_scenario(text: str) -> Scenario:
     except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
         raise ConfigurationError(str(error).replace("`$.", "`")) from None
     _validate_sizes(scenario)
+    _validate_links(scenario)
     _validate_dropouts(scenario)
     _validate_faults(scenario)
     return scenario
@@ -195,6 +227,15 @@ def _validate_sizes(scenario: Scenario) -> None:
         ("timing.train_seconds[0]", train_seconds[0], "train_seconds[1]", train_seconds[1]),
     ):
         _require_at_most(*comparison)
+
+
+def _validate_links(scenario: Scenario) -> None:
+    for index, link in enumerate(scenario.links):
+        if link.rate_range:
+            low, high = link.rate_range
+            _require_at_most(f"links[{index}].rate_range[0]", low, "rate_range[1]", high)
+        elif link.rate_seconds:
+            raise ConfigurationError(f"links[{index}].rate_seconds requires rate_range")
     total = sum(link.fraction for link in scenario.links)
     if scenario.links and abs(total - 1) > 1e-6:
         raise ConfigurationError(f"links.fraction values sum to {total:g}, expected 1")
@@ -211,13 +252,30 @@ def _validate_dropouts(scenario: Scenario) -> None:
             )
 
 
+def _validate_action_parameters(prefix: str, fault: Fault) -> None:
+    for action, key in _PARAMETER_BY_ACTION.items():
+        if fault.action == action and getattr(fault, key) is None:
+            raise ConfigurationError(f"{prefix} has action={action!r}, which requires {key}")
+        if fault.action != action and getattr(fault, key) is not None:
+            raise ConfigurationError(
+                f"{prefix}.{key} applies to action={action!r}, not to action={fault.action!r}"
+            )
+    if fault.action == "corrupt_upload" and fault.phase != "upload":
+        raise ConfigurationError(
+            f"{prefix} has action='corrupt_upload' and phase={fault.phase!r}, expected 'upload'"
+        )
+
+
 def _validate_faults(scenario: Scenario) -> None:
     replica_count = scenario.federation.replicas
     lost_disk_counts: Counter[object] = Counter()
     for index, fault in enumerate(scenario.faults):
         prefix = f"faults[{index}]"
         _require_at_most(f"{prefix}.attempt", fault.attempt, "max_attempts", scenario.attempt_limit)
-        if replica_count == 1 and (fault.target == "follower" or fault.action == "partition"):
+        _validate_action_parameters(prefix, fault)
+        if replica_count == 1 and (
+            fault.target == "follower" or fault.action == "partition" or fault.process == "etcd"
+        ):
             raise ConfigurationError(
                 f"{prefix} has action={fault.action!r} and target={fault.target!r}, which needs "
                 "another replica, but federation.replicas=1"
