@@ -1,4 +1,4 @@
-"""Mask expansion, the linear checksum and bit packing: the loops over every model parameter.
+"""Masks, the linear checksum, bit packing and rotation: the loops over every model parameter.
 
 All backends return identical bits. The fastest one that the CPU supports is selected at import,
 unless the environment variable SECAGG_KERNEL names another, such as `library`. The C backends
@@ -24,6 +24,7 @@ __all__ = [
     "KernelArgumentError",
     "add_masks",
     "add_packed",
+    "apply_hadamard",
     "compute_checksum",
     "get_backend_name",
     "get_packed_size",
@@ -53,7 +54,7 @@ def add_masks(
     Seeds are concatenated AES-128 keys. The mask of a seed is its AES-128-CTR keystream, with a
     128-bit big-endian counter that starts at 0, read as little-endian uint32.
     """
-    _validate_accumulator(words)
+    _validate_output("words", words, np.uint32)
     word_offset = _validate_integer("word_offset", word_offset, 0, _MAX_OFFSET)
     _validate_seeds("added_seeds", added_seeds)
     _validate_seeds("subtracted_seeds", subtracted_seeds)
@@ -116,7 +117,7 @@ def add_packed(
     `packed` has the format and the exact size that `pack_words` returns, and must not overlap
     `words`. Its padding bits are ignored.
     """
-    _validate_accumulator(words)
+    _validate_output("words", words, np.uint32)
     width = _validate_integer("width", width, 1, 32)
     shift = _validate_integer("shift", shift, 0, 31)
     expected_size = get_packed_size(len(words), width)
@@ -134,6 +135,17 @@ def add_packed(
                 _backend.add_packed(words, byte_view, width, shift, subtract)
 
 
+def apply_hadamard(values: NDArray[np.float64]) -> None:
+    """Replace `values` by their Walsh-Hadamard transform, without normalization.
+
+    Stage k, in ascending order, replaces each pair (a, b) at distance 2^k by (a + b, a - b).
+    """
+    _validate_output("values", values, np.float64)
+    if len(values).bit_count() != 1:
+        raise KernelArgumentError(f"values has length {len(values)}, expected a power of two")
+    _backend.apply_hadamard(values)
+
+
 def _validate_seeds(name: str, seeds: bytes) -> None:
     if len(seeds) % SEED_BYTES:
         raise KernelArgumentError(
@@ -141,7 +153,7 @@ def _validate_seeds(name: str, seeds: bytes) -> None:
         )
 
 
-def _validate_array(name: str, array: object, dtype: type[np.integer[Any]]) -> None:
+def _validate_array(name: str, array: object, dtype: type[np.number[Any]]) -> None:
     if not isinstance(array, np.ndarray):
         raise KernelArgumentError(f"{name} has type {type(array).__name__}, expected ndarray")
     if array.dtype != dtype or array.ndim != 1:
@@ -151,12 +163,12 @@ def _validate_array(name: str, array: object, dtype: type[np.integer[Any]]) -> N
         )
 
 
-def _validate_accumulator(words: NDArray[np.uint32]) -> None:
-    _validate_array("words", words, np.uint32)
-    flags = words.flags
+def _validate_output(name: str, array: NDArray[Any], dtype: type[np.number[Any]]) -> None:
+    _validate_array(name, array, dtype)
+    flags = array.flags
     if not (flags.writeable and flags.c_contiguous):
         raise KernelArgumentError(
-            f"words has writeable={flags.writeable} and c_contiguous={flags.c_contiguous}, "
+            f"{name} has writeable={flags.writeable} and c_contiguous={flags.c_contiguous}, "
             "expected both to be True"
         )
 

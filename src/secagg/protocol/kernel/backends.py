@@ -19,6 +19,7 @@ class Backend:
     compute_checksum: Callable[[NDArray[np.int64], int, bytes], int]
     pack_words: Callable[[NDArray[np.uint32], int], bytes]
     add_packed: Callable[[NDArray[np.uint32], memoryview, int, int, bool], None]
+    apply_hadamard: Callable[[NDArray[np.float64]], None]
 
 
 def list_backends() -> dict[str, Backend]:
@@ -34,6 +35,7 @@ def list_backends() -> dict[str, Backend]:
                 partial(_native.compute_checksum, name),
                 partial(_native.pack_words, name),
                 partial(_native.add_packed, name),
+                partial(_native.apply_hadamard, name),
             )
     backends["library"] = Backend(
         "library",
@@ -41,6 +43,7 @@ def list_backends() -> dict[str, Backend]:
         library.compute_checksum,
         library.pack_words,
         library.add_packed,
+        library.apply_hadamard,
     )
     return backends
 

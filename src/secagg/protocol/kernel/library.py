@@ -110,3 +110,13 @@ def add_packed(
         tile = words[start : start + _TILE_LENGTH]
         packed_tile = packed[start * width // 8 : get_packed_size(start + len(tile), width)]
         operation(tile, _unpack_words(packed_tile, len(tile), width) << np.uint32(shift), out=tile)
+
+
+def apply_hadamard(values: NDArray[np.float64], /) -> None:
+    """Each stage combines neighbors and rotates the index bits, which is faster than strides."""
+    source, target, half = values, np.empty_like(values), len(values) // 2
+    for _ in range(half.bit_length()):
+        np.add(source[0::2], source[1::2], out=target[:half])
+        np.subtract(source[0::2], source[1::2], out=target[half:])
+        source, target = target, source
+    values[:] = source

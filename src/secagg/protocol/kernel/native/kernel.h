@@ -33,11 +33,14 @@ void add_masks(const Variant *variant, uint8_t *words, size_t word_count, uint64
 uint64_t compute_checksum(const Variant *variant, const uint8_t *values, size_t value_count,
                           uint64_t index_offset, const uint8_t *seed);
 
-/* The packing functions require AVX2, which every variant implies. */
+/* The remaining functions require AVX2, which every variant implies. */
 void pack_words(uint8_t *packed, const uint8_t *words, size_t word_count, unsigned width);
 
 void add_packed(uint8_t *words, size_t word_count, const uint8_t *packed, unsigned width,
                 unsigned shift, bool subtract);
+
+/* `values` holds doubles, and `value_count` is a power of two. */
+void apply_hadamard(uint8_t *values, size_t value_count);
 
 static inline size_t get_packed_size(size_t word_count, unsigned width)
 {
