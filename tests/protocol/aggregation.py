@@ -5,6 +5,7 @@ Each survivor adds one random mask that the coordinator removes, so 600 sites co
 
 import functools
 import random
+from collections.abc import Sequence
 from dataclasses import dataclass
 from fractions import Fraction
 
@@ -13,12 +14,14 @@ import numpy as np
 
 from secagg.protocol.descriptor import RunKind
 from secagg.protocol.kernel import add_masks
+from secagg.protocol.settings import Settings
 from secagg.protocol.sharing.keys import MaskSeeds
 from secagg.protocol.vector.decoding import DecodedVersion, decode_calibration
 from secagg.protocol.vector.delta import apply_delta
 from secagg.protocol.vector.encoding import Encoding, UploadFormat
 from secagg.protocol.vector.error_bounds import decode_tensor_bounds
-from secagg.protocol.vector.masking import MaskedUpload
+from secagg.protocol.vector.masking import create_masked_uploads
+from secagg.protocol.vector.planning import plan_encoding
 from secagg.protocol.vector.precision import Scales, plan_steps
 from secagg.protocol.vector.summation import PartialSum
 from secagg.protocol.wire import encode
@@ -57,6 +60,8 @@ class Aggregation:
     dropped_bits: bytes | None = None
     survivors: list | None = None
     has_slow_downloads: bool = False
+    narrow_positions: Sequence[int] = ()
+    """If any, the production planner chooses the encoding, and `dropped_bits` is not used."""
 
     def __post_init__(self):
         size = len(self.results)
@@ -79,6 +84,20 @@ class Aggregation:
         )
 
     def create_format(self, scales):
+        encoding = encode(self._create_encoding(scales))
+        return UploadFormat(self.membership.create_context(), encoding, self.base)
+
+    def _create_encoding(self, scales):
+        if self.narrow_positions:
+            return plan_encoding(
+                self.base,
+                scales,
+                Settings(modulus_bits=self.modulus_bits, metrics=("loss",)),
+                sample_size=len(self.results),
+                participant_count=len(self.results),
+                narrow_positions=self.narrow_positions,
+                can_split=True,
+            )
         steps = plan_steps(
             self.base,
             scales,
@@ -86,17 +105,19 @@ class Aggregation:
             sample_size=len(self.results),
             dropped_bits=self.dropped_bits,
         )
-        encoding = Encoding(
+        return Encoding(
             modulus_bits=self.modulus_bits,
             steps=steps,
             dropped_bits=self.dropped_bits,
             metric_names=("loss",),
         )
-        return UploadFormat(self.membership.create_context(), encode(encoding), self.base)
 
     def create_upload(self, upload_format, position):
+        return self.create_uploads(upload_format, position)[0]
+
+    def create_uploads(self, upload_format, position):
         seeds, update = MaskSeeds(added=get_mask_seed(position)), self.updates[position]
-        return MaskedUpload(
+        return create_masked_uploads(
             upload_format,
             position,
             self.base,
@@ -106,10 +127,15 @@ class Aggregation:
             private_seed=get_mask_seed(position)[::-1],
         )
 
-    def sum_uploads(self, upload_format):
+    def sum_uploads(self, upload_format, missing_extensions=()):
         total = PartialSum(upload_format)
         for position in self.survivors:
-            total.add_upload(position, read_upload(self.create_upload(upload_format, position)))
+            slots = upload_format.list_slots(position)
+            for slot, upload in zip(
+                slots, self.create_uploads(upload_format, position), strict=True
+            ):
+                if upload.part == 0 or position not in missing_extensions:
+                    total.add_upload(slot, read_upload(upload))
         return total
 
     def remove_masks(self, upload_format, total, positions):
@@ -126,10 +152,12 @@ class Aggregation:
         trailer = self.remove_masks(upload_format, self.sum_uploads(upload_format), self.survivors)
         return decode_calibration(upload_format, trailer, len(self.survivors))
 
-    def aggregate(self, scales=None, *, corrupt_sum=None, unmasked_positions=None):
+    def aggregate(
+        self, scales=None, *, corrupt_sum=None, unmasked_positions=None, missing_extensions=()
+    ):
         scales = scales or self.compute_scales()
         upload_format = self.create_format(scales)
-        total = self.sum_uploads(upload_format)
+        total = self.sum_uploads(upload_format, missing_extensions)
         if corrupt_sum is not None:
             corrupt_sum(upload_format, total)
         trailer = self.remove_masks(upload_format, total, unmasked_positions or self.survivors)
@@ -141,6 +169,7 @@ class Aggregation:
             previous_scales=scales,
             survivor_positions=self.survivors,
             has_slow_downloads=self.has_slow_downloads,
+            has_all_extensions=not missing_extensions,
         )
 
     def compute_errors(self, version, name):

@@ -43,6 +43,7 @@ def test_dither_preserves_values_that_no_site_changed(previous_factor):
     aggregation = create_aggregation(3, 4096)
     for result in aggregation.results:
         result.model["weight"][:2048] = 0
+    aggregation = Aggregation(aggregation.base_arrays, aggregation.results)
 
     version = aggregation.aggregate(aggregation.compute_scales(previous_factor))
 

@@ -11,9 +11,9 @@ from hypothesis import strategies as st
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.vector.decoding import DecodedVersion, DecodingFailure
 from secagg.protocol.vector.error_bounds import decode_tensor_bounds
-from secagg.protocol.vector.masking import BLOCK_WORDS, UpdateChangedError
 from secagg.protocol.vector.model import BLOCK_VALUES, DTYPE_NAMES, MAX_TENSOR_COUNT
 from secagg.protocol.vector.precision import get_headroom, get_max_dropped_bits
+from secagg.protocol.vector.quantization import UnencodableUpdateError, UpdateChangedError
 from secagg.protocol.vector.summation import PartialSum
 from secagg.site.training import TrainResult
 from tests.protocol.aggregation import Aggregation, create_gaussian_results, read_upload
@@ -323,7 +323,7 @@ def test_frozen_tensor_stays_identical_and_can_be_unfrozen(dtype, values, droppe
 
 @pytest.mark.parametrize("modulus_bits", [32, 21])
 def test_tensors_across_block_boundaries_are_decoded(modulus_bits):
-    sizes = {"first": BLOCK_VALUES - 3, "second": 7, "third": BLOCK_WORDS + 11}
+    sizes = {"first": BLOCK_VALUES - 3, "second": 7, "third": 2 * BLOCK_VALUES + 11}
     base = {name: np.ones(size, np.float32) for name, size in sizes.items()}
     results = create_gaussian_results(base, 3, 0.1, 0)
     aggregation = Aggregation(base, results, modulus_bits, bytes([0, 0, 1]))
@@ -333,10 +333,10 @@ def test_tensors_across_block_boundaries_are_decoded(modulus_bits):
 
 @pytest.mark.parametrize("dropped_bits", [0, 5])
 def test_upload_resumes_at_any_offset_with_identical_bytes(dropped_bits):
-    aggregation = create_aggregation(3, BLOCK_WORDS + 5, dropped_bits=bytes([dropped_bits] * 3))
+    aggregation = create_aggregation(3, BLOCK_VALUES + 5, dropped_bits=bytes([dropped_bits] * 3))
     upload_format = aggregation.create_format(aggregation.compute_scales())
     upload = aggregation.create_upload(upload_format, 1)
-    boundaries = [BLOCK_WORDS * (32 - dropped_bits) // 8, upload_format.get_vector_size(1)]
+    boundaries = [BLOCK_VALUES * (32 - dropped_bits) // 8, upload_format.get_vector_size(1)]
     offsets = [upload.size - 1, *(item + shift for item in boundaries for shift in (1, 0, -1)), 1]
     offsets += np.random.default_rng(0).integers(0, upload.size, 10).tolist()
 
@@ -353,10 +353,29 @@ def test_upload_refuses_second_vector_under_same_masks():
     aggregation = create_aggregation()
     upload = aggregation.create_upload(aggregation.create_format(aggregation.compute_scales()), 0)
     read_upload(upload)
-    aggregation.results[0].model["weight"][3] += 0.01
+    aggregation.results[0].model["weight"][3] /= 2
 
-    with pytest.raises(UpdateChangedError, match="modified while it was being uploaded"):
+    with pytest.raises(UpdateChangedError, match="modified after the trainer returned it"):
         upload.read_from(0)
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf, 1e30, -0.05, 0.0])
+@pytest.mark.parametrize("history_factor", [1.0, 1e-30], ids=["encoded", "sent_as_noise"])
+def test_upload_of_values_overwritten_before_the_first_read_never_completes(value, history_factor):
+    aggregation = create_aggregation()
+    upload_format = aggregation.create_format(aggregation.compute_scales(history_factor))
+    upload = aggregation.create_upload(upload_format, 0)
+    aggregation.results[0].model["weight"][:] = value
+
+    with pytest.raises(UpdateChangedError):
+        read_upload(upload)
+
+
+def test_update_that_no_step_can_encode_is_refused_in_a_calibration_too():
+    results = [TrainResult({"weight": np.array([value])}, 1000) for value in (1.0, 1e308, 2.0)]
+
+    with pytest.raises(UnencodableUpdateError, match=r"'weight'.*no step can encode it"):
+        Aggregation({"weight": np.zeros(1)}, results).calibrate()
 
 
 def test_subtracting_upload_restores_partial_sum():

@@ -31,7 +31,7 @@ from secagg.protocol.sharing.keys import (
 from secagg.protocol.sharing.shares import ShareKind, create_bundle, get_self_mask_binding
 from secagg.protocol.signatures import sign_payload
 from secagg.protocol.vector.encoding import Encoding, UploadFormat
-from secagg.protocol.vector.masking import MaskedUpload
+from secagg.protocol.vector.masking import create_masked_uploads
 from secagg.protocol.wire import encode, pack_indexes
 from secagg.site.training import TrainedUpdate, TrainResult
 from tests.protocol.aggregation import read_upload
@@ -88,7 +88,7 @@ def compute_production_values():
             trailer = trailer_format.encode_update(update, checksum)
             return trailer_format.mask_trailer(trailer, seeds) + bundle
 
-        upload = MaskedUpload(
+        [upload] = create_masked_uploads(
             upload_format,
             POSITION,
             model,

@@ -43,7 +43,7 @@ from secagg.protocol.sharing.shares import (
 )
 from secagg.protocol.signatures import sign_payload, verify_signature
 from secagg.protocol.vector.encoding import UploadFormat
-from secagg.protocol.vector.masking import MaskedUpload
+from secagg.protocol.vector.masking import MaskedUpload, create_masked_uploads
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.update import Update
 from secagg.protocol.wire import compute_digest
@@ -166,7 +166,7 @@ class Participant:
                 trailer = trailer_format.encode_update(update, vector_checksum)
             return trailer_format.mask_trailer(trailer, seeds) + bundle
 
-        upload = MaskedUpload(
+        return create_masked_uploads(
             upload_format,
             self.position,
             base_model,
@@ -175,7 +175,6 @@ class Participant:
             create_ending=create_ending,
             private_seed=os.urandom(SECRET_BYTES),
         )
-        return [upload]
 
     def accept_member_keys(self, message: MemberKeys) -> None:
         """Senders' keys need no signature here: a wrong key only makes decryption fail."""

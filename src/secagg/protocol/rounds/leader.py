@@ -26,7 +26,7 @@ from secagg.protocol.rounds.state import Phase
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import RunView, StateView
 from secagg.protocol.vector.encoding import Encoding
-from secagg.protocol.vector.precision import get_max_dropped_bits, plan_steps
+from secagg.protocol.vector.planning import plan_encoding
 from secagg.protocol.wire import Flags, encode, list_positions, pack_indexes, pack_positions
 
 _SETUP_PHASE_FRACTION = 0.2
@@ -167,22 +167,14 @@ class Leader:
         narrow_positions = self.view.pacing.select_narrow_positions(
             {item: self.presence.get_report(context.sample[item]) for item in collection.answers}
         )
-        bits = get_max_dropped_bits(
-            settings.modulus_bits, context.size, len(collection.answers), len(narrow_positions)
-        )
-        dropped_bits = bytes(bits * (item in narrow_positions) for item in range(context.size))
-        steps = plan_steps(
+        return plan_encoding(
             view.base_model,
             scales,
-            modulus_bits=settings.modulus_bits,
+            settings,
             sample_size=context.size,
-            dropped_bits=[dropped_bits[position] for position in collection.answers],
-        )
-        return Encoding(
-            modulus_bits=settings.modulus_bits,
-            steps=steps,
-            dropped_bits=dropped_bits,
-            metric_names=settings.metrics,
+            participant_count=len(collection.answers),
+            narrow_positions=narrow_positions,
+            can_split=False,
         )
 
     def _plan_upload(self, collection: PhaseCollection, now: float) -> Proposal | None:

@@ -1,7 +1,7 @@
 """From the unmasked sum to the next version, or to the reason why there is none."""
 
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
@@ -10,24 +10,29 @@ from numpy.typing import NDArray
 from secagg.protocol.kernel import CHECKSUM_PRIME, add_masks, compute_checksum
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.sharing.keys import derive_key
+from secagg.protocol.vector.amplitudes import MIN_PREDICTED_VALUES, measure_change, update_history
 from secagg.protocol.vector.delta import encode_block, encode_delta_header
 from secagg.protocol.vector.encoding import UploadFormat
 from secagg.protocol.vector.error_bounds import ErrorBounds
 from secagg.protocol.vector.grid import Grid
-from secagg.protocol.vector.model import BLOCK_VALUES, Model, split_range
+from secagg.protocol.vector.model import BLOCK_VALUES, Model, Segment, split_range
 from secagg.protocol.vector.precision import (
     Rounding,
     Scales,
     derive_calibrated_scales,
     derive_scales,
+    get_dither_width,
     get_narrowing_bias,
     get_worst_noise,
     plan_rounding,
 )
+from secagg.protocol.vector.rotation import undo_rotation
 from secagg.protocol.vector.trailer import Totals
 
 _MAX_SUMMED_STEPS = 2.0**40
 """Beyond this, float64 no longer resolves single steps of the values that cancel in the sum."""
+_ROTATED_PEAK = 8.0
+"""In magnitudes: a rotated value is Gaussian, with a deviation of at most one magnitude."""
 _METRIC_DIGITS = 7
 """A mean at full precision would give its denominator, the total sample count."""
 
@@ -44,6 +49,8 @@ class DecodedBlock:
     checksum: int
     model_bytes: memoryview
     delta_bytes: bytes
+    changes: list[tuple[float, float]]
+    """`measure_change` of each segment that has a history."""
 
 
 @dataclass(frozen=True)
@@ -52,12 +59,21 @@ class DecodingFailure:
     message: str
     scales: Scales | None = None
     """Set if the trailer was intact, so that the retry gets suitable steps."""
+    needs_extensions: bool = False
+    """The sum may still decode once it holds the extension of every survivor."""
 
 
 _CHECKSUM_FAILURE = DecodingFailure(
     AbortReason.CHECKSUM_MISMATCH,
     "the unmasked sum failed its checksum, so a site or a node corrupted it; the round is retried. "
     "If this repeats, compare the samples of the failed attempts to find the site",
+)
+
+_EXTENSION_FAILURE = DecodingFailure(
+    AbortReason.UPDATE_SCALE_CHANGED,
+    "the sum exceeded its base bits, and the extension of a slow survivor is missing; "
+    "no action is needed, the retry has no extensions",
+    needs_extensions=True,
 )
 
 
@@ -76,6 +92,7 @@ def plan_decoding(
     previous_scales: Scales,
     survivor_positions: Sequence[int],
     has_slow_downloads: bool,
+    has_all_extensions: bool = True,
 ) -> "VersionDecoder | DecodingFailure":
     """This needs only the unmasked trailer, so decoding can overlap the vector's unmasking."""
     totals = upload_format.trailer.decode_totals(upload_format.trailer.to_bytes(trailer))
@@ -85,7 +102,7 @@ def plan_decoding(
         return _create_scale_failure("large", names, totals, len(survivor_positions))
     rounding = plan_rounding(
         base,
-        upload_format.encoding,
+        upload_format,
         totals,
         previous_scales,
         survivor_positions=survivor_positions,
@@ -95,7 +112,15 @@ def plan_decoding(
         return _create_scale_failure(
             "small", rounding.coarse_tensor_names, totals, len(survivor_positions)
         )
-    return VersionDecoder(upload_format, base, totals, rounding, survivor_positions)
+    return VersionDecoder(
+        upload_format,
+        base,
+        totals,
+        rounding,
+        previous_scales,
+        survivor_positions=survivor_positions,
+        has_all_extensions=has_all_extensions,
+    )
 
 
 class VersionDecoder:
@@ -111,13 +136,19 @@ class VersionDecoder:
         base: Model,
         totals: Totals,
         rounding: Rounding,
+        previous_scales: Scales,
+        *,
         survivor_positions: Sequence[int],
+        has_all_extensions: bool,
     ) -> None:
         self._format, self._base = upload_format, base
         self._totals, self._rounding = totals, rounding
         dropped_bits = upload_format.encoding.dropped_bits
         self._dropped_bits = [dropped_bits[position] for position in survivor_positions]
         self._bias = get_narrowing_bias(self._dropped_bits)
+        self._dither_width = get_dither_width(self._dropped_bits)
+        self._previous_amplitudes = previous_scales.amplitudes
+        self._has_all_extensions = has_all_extensions
         # No site knows the summed checksum, and every leader derives the same seed from it.
         secret = totals.vector_checksum.to_bytes(32, "little")
         self._dither_seed = derive_key(secret, upload_format.run, "dither")
@@ -131,54 +162,83 @@ class VersionDecoder:
         self.delta_header = encode_delta_header(self._grids, len(self.block_ranges))
 
     def decode_block(self, words: NDArray[np.uint32], block_index: int) -> DecodedBlock:
-        """`words` is the whole vector. Only the range of this block must be unmasked."""
-        base, encoding, delta_steps = self._base, self._format.encoding, self._rounding.delta_steps
-        sample_count = float(self._totals.sample_count)
-        start, stop = self.block_ranges[block_index]
-        integers = _extend_sign(words[start:stop], encoding.modulus_bits)
-        checksum = compute_checksum(integers, start, self._format.checksum_seed)
+        """`words` is the whole vector, and is not modified. Only this block must be unmasked."""
+        base, (start, stop) = self._base, self.block_ranges[block_index]
+        checksum, changes = 0, []
         for segment in base.iterate_segments(start, stop):
-            index, part = segment.tensor_index, integers[segment.get_slice(start)]
-            base_values, output = base.get_segment(segment), self._result.get_segment(segment)
-            if delta_steps[index] == 0:
-                output[:] = base_values
-            elif base.tensors[index].is_integer:
-                means = (part - self._bias) * encoding.steps[index] / sample_count
-                changes = _round_integer_means(means, base_values)
-                np.copyto(output, base_values.astype(np.int64) + changes, casting="unsafe")
-            else:
-                means = _add_dither(part, segment.vector_offset, self._dither_seed)
-                means -= self._bias
-                means *= encoding.steps[index] / sample_count
-                grid = Grid(base.tensors[index], delta_steps[index])
-                output[:] = grid.add_changes(base_values, means)
+            bits = self._format.encoding.modulus_bits
+            bits = bits if self._has_all_extensions else self._format.base_bits[segment]
+            integers = _extend_sign(words[segment.get_slice(0)], bits)
+            checksum += compute_checksum(
+                integers, segment.vector_offset, self._format.checksum_seed
+            )
+            self._result.get_segment(segment)[:] = self._decode_segment(segment, integers)
+            if segment.size >= MIN_PREDICTED_VALUES:
+                changes.append(self._measure_change(segment))
         delta_bytes = encode_block(base, self._result, self._grids, start, stop)
-        return DecodedBlock(checksum, self._result.get_bytes(start, stop), delta_bytes)
+        return DecodedBlock(checksum, self._result.get_bytes(start, stop), delta_bytes, changes)
 
-    def verify_blocks(self, blocks: Iterable[DecodedBlock]) -> DecodedVersion | DecodingFailure:
-        totals, survivor_count = self._totals, len(self._dropped_bits)
+    def _decode_segment(self, segment: Segment, integers: NDArray[np.int64]) -> NDArray[Any]:
+        index, base_values = segment.tensor_index, self._base.get_segment(segment)
+        tensor, delta_step = self._base.tensors[index], self._rounding.delta_steps[index]
+        step, sample_count = self._format.encoding.steps[index], float(self._totals.sample_count)
+        if delta_step == 0:
+            return base_values
+        if tensor.is_integer:
+            means = (integers - self._bias) * step / sample_count
+            changes = _round_integer_means(means, base_values)
+            return (base_values.astype(np.int64) + changes).astype(tensor.dtype)
+        means = _add_dither(integers, segment.vector_offset, self._dither_seed, self._dither_width)
+        means -= self._bias
+        if segment in self._format.rotated_segments:
+            undo_rotation(means, segment.vector_offset, self._format.rotation_seed)
+        means *= step / sample_count
+        return Grid(tensor, delta_step).add_changes(base_values, means)
+
+    def _measure_change(self, segment: Segment) -> tuple[float, float]:
+        index = segment.tensor_index
+        if not self._grids[index]:
+            return 0.0, 0.0
+        base_values, values = self._base.get_segment(segment), self._result.get_segment(segment)
+        return measure_change(base_values, values, self._rounding.rounding_errors[index])
+
+    def verify_blocks(self, blocks: Sequence[DecodedBlock]) -> DecodedVersion | DecodingFailure:
+        """`blocks` are in ascending order."""
+        totals = self._totals
         if sum(block.checksum for block in blocks) % CHECKSUM_PRIME != totals.vector_checksum:
-            modulus_bits = self._format.encoding.modulus_bits
-            limit = 2.0 ** (modulus_bits - 1) - get_worst_noise(self._dropped_bits)
-            if names := _list_tensors_above(self._base, self._format, totals, limit):
-                return _create_scale_failure("large", names, totals, survivor_count)
-            return _CHECKSUM_FAILURE
+            return self._explain_mismatch()
+        changes = [change for block in blocks for change in block.changes]
+        amplitudes = update_history(self._previous_amplitudes, changes, totals.sample_count)
         return DecodedVersion(
             error_bounds=self._rounding.error_bounds,
             metrics={name: _round_metric(mean) for name, mean in totals.metrics.items()},
-            scales=derive_scales(totals, survivor_count, is_published=True),
+            scales=derive_scales(totals, len(self._dropped_bits), amplitudes),
         )
+
+    def _explain_mismatch(self) -> DecodingFailure:
+        totals, survivor_count = self._totals, len(self._dropped_bits)
+        if not self._has_all_extensions:
+            scales = derive_scales(totals, survivor_count)
+            return replace(_EXTENSION_FAILURE, scales=scales)
+        limit = 2.0 ** (self._format.encoding.modulus_bits - 1) - get_worst_noise(
+            self._dropped_bits
+        )
+        if names := _list_tensors_above(self._base, self._format, totals, limit, _ROTATED_PEAK):
+            return _create_scale_failure("large", names, totals, survivor_count)
+        return _CHECKSUM_FAILURE
 
 
 def _list_tensors_above(
-    base: Model, upload_format: UploadFormat, totals: Totals, limit: float
+    base: Model, upload_format: UploadFormat, totals: Totals, limit: float, rotated_peak: float = 1
 ) -> list[str]:
     """Return the names of the tensors whose sum may reach `limit` steps."""
-    tensors = zip(base.tensors, totals.magnitudes, upload_format.encoding.steps, strict=True)
+    rotated_indexes = {segment.tensor_index for segment in upload_format.rotated_segments}
+    sizes = zip(totals.magnitudes, upload_format.encoding.steps, strict=True)
     return [
-        tensor.name
-        for tensor, magnitude, step in tensors
-        if magnitude / step * float(totals.sample_count) >= limit
+        base.tensors[index].name
+        for index, (magnitude, step) in enumerate(sizes)
+        if magnitude / step * float(totals.sample_count)
+        >= limit / (rotated_peak if index in rotated_indexes else 1)
     ]
 
 
@@ -189,7 +249,7 @@ def _create_scale_failure(
         AbortReason.UPDATE_SCALE_CHANGED,
         f"updates of tensors {list(names[:5])} are too {direction} for the steps of this "
         "attempt; no action is needed, the retry uses the measured size",
-        derive_scales(totals, survivor_count, is_published=False),
+        derive_scales(totals, survivor_count),
     )
 
 
@@ -199,8 +259,10 @@ def _extend_sign(words: NDArray[np.uint32], modulus_bits: int) -> NDArray[np.int
     return (signed << unused_bits >> unused_bits if unused_bits else signed).astype(np.int64)
 
 
-def _add_dither(integers: NDArray[np.int64], offset: int, seed: bytes) -> NDArray[np.float64]:
-    """Add uniform noise in [-0.5, 0.5) to each nonzero value.
+def _add_dither(
+    integers: NDArray[np.int64], offset: int, seed: bytes, width: int
+) -> NDArray[np.float64]:
+    """Add uniform noise in [-width / 2, width / 2) to each nonzero value.
 
     Without it, the means are multiples of `step / total sample count`, and the period of the
     delta's histogram gives that total exactly.
@@ -209,7 +271,7 @@ def _add_dither(integers: NDArray[np.int64], offset: int, seed: bytes) -> NDArra
     add_masks(words, offset, seed, b"")
     words *= integers != 0
     values = words.view(np.int32).astype(np.float64)
-    values *= 2.0**-32
+    values *= width * 2.0**-32
     values += integers
     return values
 

@@ -11,7 +11,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from secagg.protocol.vector.encoding import MAX_STEP, MIN_STEP, MIN_WIDTH_BITS, Encoding
+from secagg.protocol.vector.amplitudes import AmplitudeHistory
+from secagg.protocol.vector.encoding import MAX_STEP, MIN_STEP, MIN_WIDTH_BITS, UploadFormat
 from secagg.protocol.vector.error_bounds import ErrorBounds, create_error_bounds
 from secagg.protocol.vector.grid import fit_grid_step, round_mantissa
 from secagg.protocol.vector.model import Model, Tensor
@@ -21,13 +22,15 @@ from secagg.protocol.wire import Document
 FULL_TOLERANCE = 1e-5
 NARROW_TOLERANCE = 1e-4
 _NARROW_NOISE_BUDGET = 0.65 * NARROW_TOLERANCE
+NARROW_ERROR_BUDGET = 0.97 * NARROW_TOLERANCE
+"""For the noise and the rounding to the delta's grid together."""
+_SPLIT_NOISE_BUDGET = 0.47 * NARROW_TOLERANCE
 _COUNT_VARIATION = 10.0
 _HEADROOM = 104.0
 _REFERENCE_SAMPLE_SIZE = 600
 _MAX_STEP_ROUNDING = 1.125
 _NOISE_DEVIATIONS = 6.0
-_DITHER_NOISE, _WORST_DITHER_NOISE = _NOISE_DEVIATIONS / math.sqrt(12), 0.5
-"""In steps. The decoder adds the dither to the sums of floating-point tensors."""
+_ROTATED_BOUND_DEVIATIONS = 12.0
 _MIN_NOISE_MARGIN = 3.4
 _INTEGER_NOISE = 2.0**-12
 _RELATIVE_NOISE_BY_ITEMSIZE = {2: 2.0**-20, 4: 2.0**-27, 8: 2.0**-56}
@@ -41,14 +44,20 @@ class Scales(Document, frozen=True, kw_only=True):
     magnitudes: tuple[float, ...]
     is_published: bool
     """False if the totals come from a calibration or an aborted attempt."""
+    amplitudes: AmplitudeHistory | None = None
+    """Only of consecutive published versions."""
 
 
-def derive_scales(totals: Totals, site_count: int, *, is_published: bool) -> Scales:
+def derive_scales(
+    totals: Totals, site_count: int, amplitudes: AmplitudeHistory | None = None
+) -> Scales:
+    """Only a published version has `amplitudes`."""
     return Scales(
         site_count=site_count,
         sample_count=float(totals.sample_count),
         magnitudes=totals.magnitudes,
-        is_published=is_published,
+        is_published=amplitudes is not None,
+        amplitudes=amplitudes,
     )
 
 
@@ -60,6 +69,10 @@ def derive_calibrated_scales(totals: Totals, site_count: int) -> Scales:
         magnitudes=totals.magnitudes,
         is_published=False,
     )
+
+
+def predict_sample_count(scales: Scales, participant_count: int) -> float:
+    return scales.sample_count * max(1.0, participant_count / scales.site_count)
 
 
 def get_headroom(modulus_bits: int, sample_size: int) -> float:
@@ -78,14 +91,51 @@ def get_narrowing_bias(dropped_bits: Sequence[int]) -> float:
     return sum(bits > 0 for bits in dropped_bits) / 2
 
 
+def get_dither_width(dropped_bits: Sequence[int]) -> int:
+    """Return the period, in steps, of the sum's possible values, which the dither must span."""
+    return 1 << min(dropped_bits)
+
+
+def _get_noise_variance(dropped_bits: Sequence[int]) -> float:
+    return (2 * len(dropped_bits) + sum(4.0**bits for bits in dropped_bits if bits)) / 12
+
+
 def get_expected_noise(dropped_bits: Sequence[int]) -> float:
     """Return the error, in steps, that about one value in 500 million exceeds."""
-    variance = (2 * len(dropped_bits) + sum(4.0**bits for bits in dropped_bits if bits)) / 12
-    return min(get_worst_noise(dropped_bits), _NOISE_DEVIATIONS * math.sqrt(variance))
+    deviation = math.sqrt(_get_noise_variance(dropped_bits))
+    return min(get_worst_noise(dropped_bits), _NOISE_DEVIATIONS * deviation)
+
+
+def get_decoded_noise(dropped_bits: Sequence[int], *, is_rotated: bool) -> float:
+    """The same with the dither. A rotation makes the noise Gaussian, however few the sites."""
+    dither_width = get_dither_width(dropped_bits)
+    noise = _NOISE_DEVIATIONS * math.sqrt(_get_noise_variance(dropped_bits) + dither_width**2 / 12)
+    return noise if is_rotated else min(noise, get_worst_noise(dropped_bits) + dither_width / 2)
+
+
+def _get_noise_bound(dropped_bits: Sequence[int], *, is_rotated: bool) -> float:
+    """A rotated value exceeds its bound with a probability below 2^-100."""
+    dither_width = get_dither_width(dropped_bits)
+    if not is_rotated:
+        return get_worst_noise(dropped_bits) + dither_width / 2
+    # Every term is sub-Gaussian: a site's rounding with the variance 3/12 of a tie.
+    variance = _get_noise_variance(dropped_bits) + (len(dropped_bits) + dither_width**2) / 12
+    return _ROTATED_BOUND_DEVIATIONS * math.sqrt(variance)
 
 
 def _get_relative_step(modulus_bits: int, sample_size: int) -> float:
     return get_headroom(modulus_bits, sample_size) / 2.0 ** (modulus_bits - 1)
+
+
+def _get_narrow_noise_budget(sample_size: int) -> float:
+    # The total count of a small sample varies more, and the error grows as that total falls.
+    count_fall = 1 + _COUNT_VARIATION / math.sqrt(sample_size)
+    return min(_NARROW_NOISE_BUDGET, NARROW_TOLERANCE / count_fall)
+
+
+def get_split_noise_budget(sample_size: int) -> float:
+    """Up to this noise, half a delta step exceeds it, so untouched values keep their bytes."""
+    return min(_SPLIT_NOISE_BUDGET, _get_narrow_noise_budget(sample_size))
 
 
 def get_max_dropped_bits(
@@ -93,9 +143,7 @@ def get_max_dropped_bits(
 ) -> int:
     """Return how many bits each of `narrow_count` sites can drop within the noise budget."""
     relative_step = _get_relative_step(modulus_bits, sample_size) * _MAX_STEP_ROUNDING
-    # The total count of a small sample varies more, and the error grows as that total falls.
-    count_fall = 1 + _COUNT_VARIATION / math.sqrt(sample_size)
-    budget = min(_NARROW_NOISE_BUDGET, NARROW_TOLERANCE / count_fall)
+    budget = _get_narrow_noise_budget(sample_size)
     for bits in range(modulus_bits - MIN_WIDTH_BITS, 0, -1):
         noise = get_expected_noise([bits] * narrow_count + [0] * (participant_count - narrow_count))
         if noise * relative_step <= budget:
@@ -116,7 +164,7 @@ def plan_steps(
     dropped_bits: Sequence[int],
 ) -> tuple[float, ...]:
     """Return one step for each tensor. `dropped_bits` has one entry for each participant."""
-    sample_count = scales.sample_count * max(1.0, len(dropped_bits) / scales.site_count)
+    sample_count = predict_sample_count(scales, len(dropped_bits))
     step_per_magnitude = sample_count * _get_relative_step(modulus_bits, sample_size)
     step_per_error = scales.sample_count / get_expected_noise(dropped_bits)
     changed_magnitudes = [
@@ -152,6 +200,8 @@ class Rounding:
 
     delta_steps: tuple[float, ...]
     """0 for a tensor that no survivor changed."""
+    rounding_errors: tuple[float, ...]
+    """For each tensor, the most of a mean that the grid and the dtype can hide."""
     error_bounds: ErrorBounds
     coarse_tensor_names: tuple[str, ...]
     """Tensors whose step misses the accuracy floor. The version must not be published."""
@@ -159,16 +209,22 @@ class Rounding:
 
 def plan_rounding(
     base: Model,
-    encoding: Encoding,
+    upload_format: UploadFormat,
     totals: Totals,
     previous: Scales,
     *,
     survivor_positions: Sequence[int],
     has_slow_downloads: bool,
 ) -> Rounding:
+    encoding = upload_format.encoding
     dropped_bits = [encoding.dropped_bits[position] for position in survivor_positions]
+    rotated_indexes = {segment.tensor_index for segment in upload_format.rotated_segments}
+    noises = [get_decoded_noise(dropped_bits, is_rotated=item) for item in (False, True)]
+    noise_bounds = [_get_noise_bound(dropped_bits, is_rotated=item) for item in (False, True)]
     expected_noise, worst_noise = get_expected_noise(dropped_bits), get_worst_noise(dropped_bits)
-    is_narrow = has_slow_downloads or any(dropped_bits)
+    has_coarse_delta = has_slow_downloads or (bool(encoding.base_bits) and any(dropped_bits))
+    # The steps of a split encoding may be coarser, even if none of its narrow sites survives.
+    is_narrow = has_slow_downloads or any(dropped_bits) or bool(encoding.base_bits)
     # A narrow modulus or a sample far above the reference size cannot reach the fixed floor.
     relative_step = _get_relative_step(encoding.modulus_bits, len(encoding.dropped_bits))
     # In a small sample one large site can hold most of the count. Its absence is no reason to
@@ -194,10 +250,12 @@ def plan_rounding(
             bounds.append(0.0 if is_exact else worst_noise * unit)
             storage_errors.append(0.0)
         else:
-            noise = math.hypot(expected_noise, _DITHER_NOISE) * unit
+            noise = noises[index in rotated_indexes] * unit
             delta_step = _round_step(noise / 2, 1, upward=False)
-            if has_slow_downloads:
-                allowance = 2 * (0.97 * NARROW_TOLERANCE * magnitude - noise)
+            if has_coarse_delta:
+                # The previous magnitude serves only to keep untouched values within half a step.
+                budget = np.clip(2 * noise / NARROW_ERROR_BUDGET, magnitude, reference)
+                allowance = 2 * (NARROW_ERROR_BUDGET * float(budget) - noise)
                 delta_step = max(delta_step, _round_step(allowance, 4, upward=False))
             smallest, largest = base.magnitude_ranges[index]
             excess_noise = noise - _get_ulp(tensor, max(0.0, smallest - magnitude)) * 0.49
@@ -205,7 +263,7 @@ def plan_rounding(
                 # Four more bits a value in this delta cost less than an abort.
                 delta_step = _round_step(noise / 32, 1, upward=False)
             excess_error = excess_noise + delta_step / 2
-            bounds.append((worst_noise + _WORST_DITHER_NOISE) * unit + delta_step / 2)
+            bounds.append(noise_bounds[index in rotated_indexes] * unit + delta_step / 2)
             storage_errors.append(_get_ulp(tensor, largest + magnitude + bounds[-1]) * 0.51)
             delta_step = fit_grid_step(tensor, delta_step)
         delta_steps.append(delta_step)
@@ -213,7 +271,13 @@ def plan_rounding(
         if excess_error > tolerance * reference and encoding.steps[index] > MIN_STEP:
             coarse_names.append(tensor.name)
     error_bounds = create_error_bounds(bounds, storage_errors)
-    return Rounding(tuple(delta_steps), error_bounds, tuple(coarse_names))
+    rounding_errors = tuple(
+        min(delta_step / 2 + storage_error, _round_step(magnitude, 1, upward=True))
+        for delta_step, storage_error, magnitude in zip(
+            delta_steps, storage_errors, totals.magnitudes, strict=True
+        )
+    )
+    return Rounding(tuple(delta_steps), rounding_errors, error_bounds, tuple(coarse_names))
 
 
 def _get_ulp(tensor: Tensor, value: float) -> float:

@@ -7,12 +7,10 @@ import numpy as np
 
 from secagg.protocol.kernel import add_packed
 from secagg.protocol.vector.encoding import UploadFormat
-from secagg.protocol.vector.model import split_range
+from secagg.protocol.vector.model import BLOCK_VALUES, split_range
 
 BlockMapper = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
 """`map`, or `Executor.map`: blocks are independent, and the kernel releases the GIL."""
-
-BLOCK_WORDS = 2**18
 
 
 class PartialSum:
@@ -29,12 +27,14 @@ class PartialSum:
     def trailer(self) -> int:
         return int.from_bytes(self.data[self._vector_size :], "little")
 
-    def add_upload(self, position: int, upload: memoryview, *, subtract: bool = False) -> None:
+    def add_upload(self, slot: int, upload: memoryview, *, subtract: bool = False) -> None:
         """One thread adds faster than any link delivers, in a third of a thread pool's CPU time."""
-        vector, trailer, _ = self._format.split_upload(position, upload)
-        width = self._format.get_width(position)
-        shift = self._format.encoding.dropped_bits[position]
-        add_packed(self.words, vector, width, shift, subtract=subtract)
+        vector, trailer, _ = self._format.split_upload(slot, upload)
+        for item in self._format.list_ranges(slot):
+            if item.width:
+                words = self.words[item.start : item.stop]
+                packed = vector[item.byte_offset : item.end_offset]
+                add_packed(words, packed, item.width, item.shift, subtract=subtract)
         self._add_trailer(trailer, -1 if subtract else 1)
 
     def add_partial_sums(
@@ -47,7 +47,7 @@ class PartialSum:
             for data in parts:
                 add_packed(self.words[start:stop], data[4 * start : 4 * stop], 32, 0)
 
-        list(map_blocks(add_block, split_range(len(self.words), BLOCK_WORDS)))
+        list(map_blocks(add_block, split_range(len(self.words), BLOCK_VALUES)))
         for data in parts:
             self._add_trailer(data[self._vector_size :], 1)
 
