@@ -231,7 +231,7 @@ class RunHandler:
         if isinstance(result := await asyncio.shield(run.training), WithdrawalReason):
             return result
         try:
-            [upload] = run.participant.create_uploads(*result)
+            uploads = run.participant.create_uploads(*result)
             await self._audit_log.record_event(
                 "upload",
                 run.participant.context,
@@ -239,7 +239,7 @@ class RunHandler:
                 encoding_digest=compute_digest(request.encoding).hex(),
             )
             run.transfer = UploadTransfer(
-                self._connection, self._observer, self._link.upload, run.digest, upload
+                self._connection, self._observer, self._link.upload, run.digest, uploads
             )
         except (SecaggError, OSError) as error:
             logger.error("site %s refuses the upload: %s", self._config.name, error)
