@@ -53,7 +53,8 @@ def list_field(report, name):
 
 
 def test_unshaped_alliance(tmp_path):
-    report = simulate(tmp_path, (SCENARIO_DIRECTORY / "alliance-unshaped-small.toml").read_text())
+    text = (SCENARIO_DIRECTORY / "alliance-unshaped-small.toml").read_text()
+    report = simulate(tmp_path, text, "--idle-seconds", "5")
 
     assert list_field(report, "version") == [1, 2, 3]
     assert list_field(report, "vanished_count") == [4, 6, 6]
@@ -62,6 +63,15 @@ def test_unshaped_alliance(tmp_path):
     assert max(list_field(report, "max_relative_error")) <= 1e-5
     assert report["attempts"][0]["download_bytes_per_site"] > 4 * 500_000
     assert min(list_field(report, "upload_bytes_per_site")) > 4 * 500_000
+    assert report["idle_cores"] > 0
+    assert min(list_field(report, "stored_bytes")) > 500_000
+    from_sites, to_sites, into_replicas, out_of_replicas = (
+        sum(list_field(report, f"bytes_{name}"))
+        for name in ("from_sites", "to_sites", "into_replicas", "out_of_replicas")
+    )
+    assert 100 < from_sites / (4 * 500_000) < 160  # 112 uploads, and their repetition after a kill.
+    assert to_sites > 40 * 4 * 500_000
+    assert into_replicas - from_sites == out_of_replicas - to_sites > 3 * 4 * 500_000
 
 
 def test_shaped_alliance(tmp_path):

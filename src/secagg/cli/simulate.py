@@ -29,6 +29,10 @@ def simulate_scenario(
     shared_cache: Annotated[
         bool, typer.Option(help="Let the sites of one process share their signature checks.")
     ] = True,
+    idle_seconds: Annotated[
+        float,
+        typer.Option(min=0, help="Keep running after the last version, and report the idle CPU."),
+    ] = 0.0,
 ) -> None:
     """Run a scenario on a real local cluster, inject its faults and check every promise."""
     # Imported here, so that other commands do not load the simulator.
@@ -45,6 +49,7 @@ def simulate_scenario(
         run_simulation(
             scenario,
             shares_signatures=shared_cache,
+            idle_seconds=idle_seconds,
             log_directory=log_directory,
             observe_event=_print_event,
         )
@@ -54,6 +59,8 @@ def simulate_scenario(
     for attempt in report["attempts"]:
         if attempt["max_relative_error"] is not None:
             typer.echo(_format_version(attempt))
+    if report["idle_cores"] is not None:
+        typer.echo(f"idle coordinator: {report['idle_cores']:.2f} cores")
     violations = report["violations"]
     summary = (
         f"published {report['version_count']} of {scenario.versions} versions "

@@ -24,7 +24,6 @@ from secagg.simulation.fault_gates import PendingFaults, SiteGate
 from secagg.simulation.fault_injector import FaultInjector
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.simulation.nodes.process_groups import ProcessGroups
-from secagg.simulation.nodes.resource_usage import measure_groups
 from secagg.simulation.records import history as events
 from secagg.simulation.records.channel import (
     Channel,
@@ -36,6 +35,7 @@ from secagg.simulation.records.channel import (
 )
 from secagg.simulation.records.history import History
 from secagg.simulation.site_fleet import SiteFleet
+from secagg.simulation.usage_monitor import UsageMonitor
 from secagg.simulation.workload.population import Population
 from secagg.simulation.workload.scenario import FaultPhase, Scenario
 
@@ -75,6 +75,7 @@ class Director:
         self._tasks = asyncio.TaskGroup()
         self._client = ClusterClient(federation.path, timeout_seconds=2.0)
         self._fleet = SiteFleet(groups, cluster, self._handle_message)
+        self._usage_monitor = UsageMonitor(cluster, self._fleet)
         self._injector = FaultInjector(
             scenario, cluster, self._tasks, self._record_event, self._find_leader
         )
@@ -87,7 +88,12 @@ class Director:
         self._last_change_time = time.time()
 
     async def run_scenario(
-        self, gate_path: Path, *, shares_signatures: bool, script: Script | None = None
+        self,
+        gate_path: Path,
+        *,
+        shares_signatures: bool,
+        idle_seconds: float,
+        script: Script | None = None,
     ) -> None:
         """Every expected failure is recorded in the history instead of being raised."""
         manifest = self._genesis.manifest
@@ -104,7 +110,7 @@ class Director:
                 control_task = self._tasks.create_task(control)
                 await self._follow_attempts()
                 await asyncio.wait([control_task])
-                await self._finish_run()
+                await self._finish_run(idle_seconds)
                 raise _FinishedError
         except* _FinishedError:
             pass
@@ -137,6 +143,7 @@ class Director:
             raise SecaggError(
                 f"the replicas and sites did not all connect within {timeout_seconds:.0f} s"
             ) from None
+        self._record_event(events.SitesReady())
         self._last_change_time = time.time()
 
     async def _resume_training(self) -> None:
@@ -193,7 +200,7 @@ class Director:
                 self._end_attempt(record)
         return status.waiting_reason or repr(status.attempt)
 
-    async def _finish_run(self) -> None:
+    async def _finish_run(self, idle_seconds: float) -> None:
         """Wait until a site has read the head, stop the sites and list the version chain."""
         deadline = time.monotonic() + _RECOVERY_TIMEOUT_SECONDS
         while max([0, *self._history.get_manifests()]) < self._head_version:
@@ -201,6 +208,11 @@ class Director:
                 self._record_event(events.RunFailed(f"no site read version {self._head_version}"))
                 break
             await asyncio.sleep(_POLL_SECONDS)
+        if idle_seconds:
+            await asyncio.sleep(idle_seconds / 2)  # Dropped sites reconnect, and nodes prune.
+            start_time = time.time()
+            await asyncio.sleep(idle_seconds / 2)
+            self._record_event(events.IdlePeriodEnded(start_time))
         await self._record_usage()
         await self._fleet.stop_sites()
         if not self._injector.has_majority:
@@ -235,14 +247,7 @@ class Director:
             await asyncio.sleep(_POLL_SECONDS)
 
     async def _record_usage(self) -> None:
-        usage = await asyncio.to_thread(self._cluster.measure_usage)
-        hosts = await asyncio.to_thread(measure_groups, set(self._fleet.host_process_ids))
-        site_cpu_seconds = sum(host.cpu_seconds for host in hosts.values())
-        self._record_event(
-            events.UsageSampled(
-                usage.cpu_seconds, usage.rss_bytes, site_cpu_seconds, usage.anonymous_bytes
-            )
-        )
+        self._record_event(await self._usage_monitor.take_sample())
 
     def _record_event(self, event: events.Event) -> None:
         self._history.append_event(event)

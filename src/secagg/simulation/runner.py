@@ -15,7 +15,7 @@ from secagg.simulation.director import Director, Script
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.simulation.nodes.process_groups import ProcessGroups
 from secagg.simulation.records.checker import Limits, check_history
-from secagg.simulation.records.history import Event, History
+from secagg.simulation.records.history import Event, History, StorageMeasured
 from secagg.simulation.records.report import build_report
 from secagg.simulation.workload.population import Population, format_site_id
 from secagg.simulation.workload.scenario import Scenario
@@ -28,6 +28,7 @@ async def run_simulation(
     scenario: Scenario,
     *,
     shares_signatures: bool = True,
+    idle_seconds: float = 0.0,
     log_directory: Path | None = None,
     observe_event: Callable[[Event], None] = lambda event: None,
     script: Script | None = None,
@@ -51,8 +52,12 @@ async def run_simulation(
         ) as cluster:
             director = Director(scenario, federation, cluster, groups, history, observe_event)
             await director.run_scenario(
-                gate_path, shares_signatures=shares_signatures, script=script
+                gate_path,
+                shares_signatures=shares_signatures,
+                idle_seconds=idle_seconds,
+                script=script,
             )
+        history.append_event(StorageMeasured(cluster.measure_stored_bytes()))
         await audit_versions(history, scenario, federation.node_directories, groups)
         settings = federation.settings
         limits = Limits(

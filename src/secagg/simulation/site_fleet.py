@@ -17,6 +17,7 @@ from secagg.simulation.records.channel import (
     StartProxies,
     StartSites,
     StopSites,
+    TrafficCounted,
     start_worker,
 )
 from secagg.simulation.workload.scenario import Scenario
@@ -47,6 +48,8 @@ class SiteFleet:
         self._connected_hosts = asyncio.Semaphore(0)
         self._is_stopping = False
         self.host_process_ids: list[int] = []
+        self.proxy_process_ids: list[int] = []
+        self.traffic: dict[Channel, TrafficCounted] = {}
 
     async def start_sites(
         self,
@@ -104,7 +107,8 @@ class SiteFleet:
         }
         log_path = self._groups.temporary_directory / "proxies.log"
         for _ in range(math.ceil(host_count / _HOSTS_PER_PROXY)):
-            channel, _ = await start_worker(self._groups, log_path)
+            channel, process_id = await start_worker(self._groups, log_path)
+            self.proxy_process_ids.append(process_id)
             channel.send_message(
                 StartProxies(scenario, node_names, str(self._cluster.throttles.path))
             )
@@ -121,6 +125,8 @@ class SiteFleet:
         async for message in channel.iterate_messages():
             if isinstance(message, SitesConnected):
                 self._connected_hosts.release()
+            elif isinstance(message, TrafficCounted):
+                self.traffic[channel] = message
             else:
                 self._handle(channel, message)
         if not self._is_stopping:

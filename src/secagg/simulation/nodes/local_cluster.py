@@ -242,6 +242,15 @@ class LocalCluster:
                     digests.add(bytes.fromhex(file_name))
         return frozenset(digests)
 
+    def measure_stored_bytes(self) -> dict[int, int]:
+        """Return the most that a node stores of each attempt. No node may be running."""
+        sizes: dict[int, int] = {}
+        for node in self.nodes.values():
+            for directory in node.blob_directory.glob("[0-9]*/"):
+                size = sum(path.stat().st_size for path in directory.iterdir())
+                sizes[int(directory.name)] = max(size, sizes.get(int(directory.name), 0))
+        return sizes
+
     def get_log_path(self, name: str) -> Path:
         return self.federation_directory / f"{name}.log"
 

@@ -45,6 +45,13 @@ class SitesConnected(_Message, frozen=True):
     pass
 
 
+class TrafficCounted(_Message, frozen=True):
+    """The payload of all sites of a process since its start."""
+
+    downloaded_bytes: int
+    uploaded_bytes: int
+
+
 class Progress(_Message, frozen=True):
     """A site's work in a phase that has a pending fault, in answers or in bytes."""
 

@@ -163,10 +163,32 @@ class AccuracyMeasured(Event, frozen=True):
 
 
 class UsageSampled(Event, frozen=True):
+    """CPU times and transferred bytes are totals since the start."""
+
     coordinator_cpu_seconds: float
     coordinator_rss_bytes: int
-    site_cpu_seconds: float
     coordinator_anonymous_bytes: int
+    site_cpu_seconds: float
+    simulator_cpu_seconds: float
+    peer_bytes: int
+    bytes_from_sites: int
+    bytes_to_sites: int
+
+
+class SitesReady(Event, frozen=True):
+    """Every site has connected, and training may start."""
+
+
+class IdlePeriodEnded(Event, frozen=True):
+    """Since `start_time`, every site was connected and no attempt was open."""
+
+    start_time: float
+
+
+class StorageMeasured(Event, frozen=True):
+    """The most that a replica stores of each attempt at the end of the run."""
+
+    sizes_by_attempt: dict[int, int]
 
 
 EventT = TypeVar("EventT", bound=Event)

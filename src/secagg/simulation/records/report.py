@@ -11,6 +11,7 @@ from secagg.protocol.operations import AttemptRecord
 from secagg.protocol.wire import unpack_indexes
 from secagg.simulation.records import history as events
 from secagg.simulation.records.history import History
+from secagg.simulation.records.usage_report import UsageReporter
 from secagg.simulation.workload.population import Population
 from secagg.simulation.workload.scenario import FAULT_PHASES, Scenario
 
@@ -35,6 +36,7 @@ def build_report(
         "version_count": version_count,
         "violations": violations,
         "attempts": [reporter.describe_attempt(record) for record in records],
+        "idle_cores": reporter.usage.measure_idle_cores(),
         "unfinished_attempt": unfinished_attempt if is_unfinished else None,
         "faults": [
             {
@@ -75,22 +77,19 @@ class _AttemptReporter:
             if record.version:
                 self._read_times.setdefault(record.version, record.ended_at)
         self._read_times.pop(0, None)
-        self._usage = np.array(
-            sorted(
-                (
-                    item.time,
-                    item.coordinator_cpu_seconds,
-                    item.site_cpu_seconds,
-                    item.coordinator_rss_bytes,
-                    item.coordinator_anonymous_bytes,
-                )
-                for item in list_events(events.UsageSampled)
-            )
-        )
+        self.usage = UsageReporter(history)
+        self._end_times = {
+            record.attempt: self._read_times.get(record.version or 0, record.ended_at)
+            for record in history.list_records()
+        }
+        for item in list_events(events.SitesReady):
+            self._end_times[0] = item.time
+        self._stored_sizes = list_events(events.StorageMeasured)[0].sizes_by_attempt
 
     def describe_attempt(self, record: AttemptRecord) -> dict[str, Any]:
         version, sample = record.version or 0, self._samples.get(record.attempt, ())
-        end_time = self._read_times.get(version, record.ended_at)
+        start_time = self._end_times.get(record.attempt - 1, record.opened_at)
+        end_time = self._end_times[record.attempt]
         previous_time = self._read_times.get(version - 1)
         vanished = {event.site for event in self._vanished_events[record.attempt]}
         audit, accuracy = self._audits.get(record.attempt), self._accuracies.get(version)
@@ -120,7 +119,8 @@ class _AttemptReporter:
             "max_relative_error": accuracy.max_relative_error if accuracy else None,
             "error_bound": self._manifests[version].error_bound if audit else None,
             "delta_bits_per_parameter": 8 * delta.size / self._parameter_count if delta else None,
-            **self._describe_usage(record, end_time),
+            "stored_bytes": self._stored_sizes.get(record.attempt, 0),
+            **self.usage.describe_attempt(record, start_time, end_time),
             **self._describe_transfers(record.attempt, audit.survivors if audit else sample),
         }
 
@@ -159,22 +159,6 @@ class _AttemptReporter:
                 start_time = min(end_time, *starts)
                 seconds[phase], end_time = end_time - start_time, start_time
         return {"opening": end_time - record.opened_at, **dict(reversed(seconds.items()))}
-
-    def _describe_usage(self, record: AttemptRecord, end_time: float) -> dict[str, Any]:
-        times, coordinator_cpu, site_cpu, rss, anonymous = self._usage.T
-        interval = (record.opened_at, end_time)
-        start, stop = np.searchsorted(times, interval)
-        samples = slice(max(start - 1, 0), stop + 1)
-        coordinator_seconds, site_seconds = (
-            float(np.ptp(np.interp(interval, times, column)))
-            for column in (coordinator_cpu, site_cpu)
-        )
-        return {
-            "coordinator_cpu_seconds": coordinator_seconds,
-            "coordinator_peak_rss_bytes": int(rss[samples].max()),
-            "coordinator_peak_anonymous_bytes": int(anonymous[samples].max()),
-            "site_cpu_seconds": site_seconds / max(record.sampled_count, 1),
-        }
 
     def _describe_transfers(self, attempt: int, sites: Sequence[int]) -> dict[str, Any]:
         fields: dict[str, Any] = {}

@@ -26,6 +26,7 @@ from secagg.simulation.records.channel import (
     Progress,
     SitesConnected,
     StartSites,
+    TrafficCounted,
 )
 from secagg.simulation.sites.loop_executor import LoopExecutor
 from secagg.simulation.sites.shaping_proxy import format_proxy_url
@@ -41,6 +42,7 @@ logger = logging.getLogger(__name__)
 
 RESTART_SECONDS = 2.0
 _FINAL_READER_COUNT = 4
+_TRAFFIC_REPORT_SECONDS = 0.1
 _START_INTERVAL_SECONDS = 0.005
 """Spaces the first TLS handshakes of a process's sites."""
 
@@ -62,6 +64,7 @@ class SiteHost:
         self._request_ids = itertools.count(1)
         self._attempt_end = asyncio.Event()
         self.ended_attempt = 0
+        self._downloaded_bytes = self._uploaded_bytes = 0
         # A real site's protocol steps never wait for another site's training.
         self._training_pool = ThreadPoolExecutor(2)
         self._protocol_executor = LoopExecutor()
@@ -72,6 +75,7 @@ class SiteHost:
             asyncio.create_task(self._run_site(site, index * _START_INTERVAL_SECONDS))
             for index, site in enumerate(self._task.site_indexes)
         ]
+        self._traffic_task = asyncio.create_task(self._report_traffic())
         async for message in self._channel.iterate_messages():
             if isinstance(message, Permit):
                 self._permits.pop(message.request_id).set()
@@ -97,6 +101,10 @@ class SiteHost:
     def record_event(self, event: events.Event | Progress) -> None:
         self._channel.send_message(event)
 
+    def count_traffic(self, downloaded_bytes: int, uploaded_bytes: int) -> None:
+        self._downloaded_bytes += downloaded_bytes
+        self._uploaded_bytes += uploaded_bytes
+
     def record_connection(self, site: int) -> None:
         if site in self._unconnected_sites:
             self._unconnected_sites.remove(site)
@@ -113,6 +121,11 @@ class SiteHost:
         self._permits[request_id] = permit = asyncio.Event()
         self._channel.send_message(msgspec.structs.replace(progress, request_id=request_id))
         await permit.wait()
+
+    async def _report_traffic(self) -> None:
+        while True:
+            await asyncio.sleep(_TRAFFIC_REPORT_SECONDS)
+            self._channel.send_message(TrafficCounted(self._downloaded_bytes, self._uploaded_bytes))
 
     def _create_plan(self, run: bytes, descriptor: Descriptor) -> RunPlan:
         attempt = descriptor.attempt

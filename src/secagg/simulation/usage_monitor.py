@@ -1,0 +1,40 @@
+"""Periodic samples of the CPU time, memory and peer traffic of a simulation's processes."""
+
+import asyncio
+import time
+
+from secagg.simulation.nodes.local_cluster import LocalCluster
+from secagg.simulation.nodes.peer_traffic import PeerTraffic
+from secagg.simulation.nodes.resource_usage import measure_groups
+from secagg.simulation.records.history import UsageSampled
+from secagg.simulation.site_fleet import SiteFleet
+
+
+class UsageMonitor:
+    def __init__(self, cluster: LocalCluster, fleet: SiteFleet) -> None:
+        self._cluster, self._fleet = cluster, fleet
+        self._lock = asyncio.Lock()
+        listen_ports = [node.config.listen_ports for node in cluster.nodes.values()]
+        self._peer_traffic = PeerTraffic(
+            [port for ports in listen_ports for port in (ports.peer, ports.core, ports.etcd_peer)]
+        )
+
+    async def take_sample(self) -> UsageSampled:
+        async with self._lock:
+            return await asyncio.to_thread(self._measure_usage)
+
+    def _measure_usage(self) -> UsageSampled:
+        fleet, usage = self._fleet, self._cluster.measure_usage()
+        host_ids, proxy_ids = list(fleet.host_process_ids), list(fleet.proxy_process_ids)
+        workers = measure_groups({*host_ids, *proxy_ids})
+        return UsageSampled(
+            coordinator_cpu_seconds=usage.cpu_seconds,
+            coordinator_rss_bytes=usage.rss_bytes,
+            coordinator_anonymous_bytes=usage.anonymous_bytes,
+            site_cpu_seconds=sum(workers[item].cpu_seconds for item in host_ids),
+            simulator_cpu_seconds=time.process_time()
+            + sum(workers[item].cpu_seconds for item in proxy_ids),
+            peer_bytes=self._peer_traffic.measure_bytes(),
+            bytes_from_sites=sum(item.uploaded_bytes for item in list(fleet.traffic.values())),
+            bytes_to_sites=sum(item.downloaded_bytes for item in list(fleet.traffic.values())),
+        )
