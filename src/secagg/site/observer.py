@@ -23,6 +23,9 @@ class SiteObserver:
     async def before_upload_chunk(self, run: bytes, offset: int, size: int) -> None:
         """Called before the chunk at `offset` of an upload's base part of `size` bytes."""
 
+    def on_base_part_received(self, run: bytes, upload_digest: bytes) -> None:
+        """A node acknowledged the part that makes the site a survivor once it is committed."""
+
     def on_upload_received(self, run: bytes, upload_digest: bytes, node_name: str) -> None:
         """A node acknowledged the upload's last part. `upload_digest` is the base part's."""
 

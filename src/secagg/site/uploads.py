@@ -113,6 +113,8 @@ class UploadTransfer:
             )
         if part.bytes_left:
             part.bytes_left = 0
+            if part is self._base:
+                self._observer.on_base_part_received(self._run, part.upload.digest)
             if part is self._parts[-1]:
                 self._observer.on_upload_received(
                     self._run, self._base.upload.digest, endpoint.name

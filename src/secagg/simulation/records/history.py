@@ -49,6 +49,8 @@ class UploadEnding(Event, frozen=True):
 
 
 class UploadReceived(Event, frozen=True):
+    """A node holds the base part. Upload events and fault progress ignore an extension."""
+
     run: bytes
     site: int
     upload_digest: bytes
