@@ -1,0 +1,205 @@
+"""The promises, checked from the store's transactions, the disks and the sites' messages.
+
+The checker decodes bitmaps, digests and models itself, and computes each mean from the sites' data.
+"""
+
+import msgspec
+import numpy as np
+import safetensors.numpy
+from blake3 import blake3
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+
+from secagg.protocol.descriptor import Descriptor
+from secagg.protocol.manifest import Evidence, Manifest
+from secagg.protocol.messages import KeysAnswer
+from secagg.protocol.operations import AbortReason
+from secagg.protocol.rounds.state import STATE_KEY, ClusterState, get_attempt_key, get_version_key
+from secagg.protocol.sharing.shamir import SHARE_BYTES
+from secagg.protocol.wire import decode
+
+
+class ViolationError(AssertionError):
+    pass
+
+
+def require(condition, message):
+    if not condition:
+        raise ViolationError(message)
+
+
+def parse_bitmap(bitmap):
+    number = int.from_bytes(bitmap, "little")
+    return {position for position in range(number.bit_length()) if number >> position & 1}
+
+
+def parse_indexes(data):
+    return np.frombuffer(data, "<u4").tolist()
+
+
+class ShareChecker:
+    """P3. A share is recognized by its value, in any message that a site sends."""
+
+    def __init__(self):
+        self.revealed_count = 0
+        self._keys_by_site, self._origins_by_share, self._revealed_kinds = {}, {}, {}
+
+    def record_shares(self, site, secret, shares):
+        keys = self._keys_by_site[site]
+        public_key = X25519PrivateKey.from_private_bytes(secret.ljust(32)[:32]).public_key()
+        is_mask_key = public_key.public_bytes_raw() == keys.mask_key
+        self._origins_by_share.update(dict.fromkeys(shares, ((site, keys.run), is_mask_key)))
+
+    def check_message(self, site, message):
+        if isinstance(message, KeysAnswer):
+            self._keys_by_site[site] = message
+        for data in msgspec.structs.astuple(message):
+            if isinstance(data, bytes) and len(data) % SHARE_BYTES == 0:
+                for start in range(0, len(data), SHARE_BYTES):
+                    self._check_share(data[start : start + SHARE_BYTES])
+
+    def _check_share(self, share):
+        if (origin := self._origins_by_share.get(share)) is not None:
+            owner, is_mask_key = origin
+            self.revealed_count += 1
+            require(
+                self._revealed_kinds.setdefault(owner, is_mask_key) == is_mask_key,
+                f"P3: both kinds of share of {owner[0]} were revealed in one run",
+            )
+
+
+class Checker:
+    def __init__(self, replicas, workload, min_survivors):
+        self.state, self.manifests, self.attempts, self.survivor_sets = None, [], [], []
+        self.shares = ShareChecker()
+        self.is_abort_allowed, self.is_exclusion_allowed = False, False
+        self.faulty_sites = set()
+        """Roster indexes of the sites that may be left out even so."""
+        self.max_error = 3e-5
+        self._replicas, self._workload, self._min_survivors = replicas, workload, min_survivors
+        self._started_at_by_run, self._committed_by_run, self._survivors_by_run = {}, {}, {}
+        self._versions_by_reader, self._versions_by_digest = {}, {}
+        self._stored_blobs, self._values = set(), None
+
+    @property
+    def head_version(self):
+        return len(self.manifests) - 1
+
+    def check_read(self, reader, manifest_digest):
+        version = self._versions_by_digest.get(manifest_digest)
+        require(version is not None, f"P1: {reader} read an uncommitted version")
+        require(version >= self._versions_by_reader.get(reader, 0), f"P5: {reader} went backward")
+        self._versions_by_reader[reader] = version
+
+    def check_commit(self, puts):
+        if STATE_KEY not in puts:
+            return
+        previous, state = self.state, decode(puts[STATE_KEY], ClusterState)
+        self.state = state
+        if previous is None:
+            return self._append_version(state.head)
+        if state.head != previous.head:
+            self._check_version(previous, state, puts)
+        if previous.attempt and not state.attempt:
+            is_recorded = get_attempt_key(previous.attempt.number) in puts
+            require(is_recorded, "P4: an attempt ended without a record")
+            self._check_outcome(state.last_attempt)
+        if state.attempt:
+            self._started_at_by_run.setdefault(state.attempt.run.descriptor, state.updated_at)
+            self._check_run(state.attempt.run)
+
+    def _check_outcome(self, record):
+        self.attempts.append(record)
+        reason = record.abort_reason
+        require(reason is not AbortReason.CHECKSUM_MISMATCH, "P2: the unmasked sum is wrong")
+        require(
+            reason is None or self.is_abort_allowed,
+            f"P6: a minority fault aborted attempt {record.attempt}: {record.abort_message}",
+        )
+        for exclusion, indexes in record.exclusions.items():
+            healthy_indexes = set(parse_indexes(indexes)) - self.faulty_sites
+            require(
+                not healthy_indexes or self.is_exclusion_allowed,
+                f"P6: attempt {record.attempt} left out the healthy sites {healthy_indexes} "
+                f"as {exclusion}",
+            )
+
+    def _check_run(self, run):
+        blobs = [run.key_table, run.mask_key_shares and run.mask_key_shares.blob]
+        for item in run.checkpoints:
+            blobs += [item.partial_sum, *(table.blob for table in item.self_mask_shares)]
+        for blob in filter(None, blobs):
+            is_stored = blob in self._stored_blobs or self.is_on_majority(blob)
+            require(is_stored, "P6: the state names a blob that no majority has stored")
+            self._stored_blobs.add(blob)
+        members = [slot for item in run.checkpoints for slot in parse_bitmap(item.members)]
+        require(len(members) == len(set(members)), "P2: an upload is counted twice")
+        committed = self._committed_by_run.get(run.descriptor, set())
+        require(committed <= set(members), "P6: a committed upload was lost")
+        self._committed_by_run[run.descriptor] = set(members)
+        if run.statement:
+            sample_size = len(parse_indexes(decode(run.descriptor, Descriptor).sample))
+            survivors = parse_bitmap(run.statement.survivors)
+            senders = {slot for slot in members if slot < sample_size}
+            require(survivors == senders, "P2: survivors differ from the committed uploads")
+            frozen = self._survivors_by_run.setdefault(run.descriptor, survivors)
+            require(frozen == survivors, "P2: a frozen survivor set changed")
+
+    def _check_version(self, previous, state, puts):
+        manifest = decode(state.head, Manifest)
+        require(manifest.version == len(self.manifests), "P1: a version is skipped or replaced")
+        is_linked = manifest.previous_digest == blake3(self.manifests[-1]).digest()
+        require(is_linked, "P1: the version chain is forked")
+        is_recorded = puts.get(get_version_key(manifest.version)) == state.head
+        for blob in (manifest.model, manifest.delta, manifest.evidence):
+            require(self.is_on_majority(blob), "P1: a version was published before it was stored")
+        require(is_recorded, "P1: a version was published without its record")
+        require(previous.attempt, "P4: a version was published after its attempt ended")
+        started_at = self._started_at_by_run[previous.attempt.run.descriptor]
+        deadline = started_at + previous.attempt.settings.round_seconds
+        require(manifest.published_at < deadline, "P4: a version was published after its deadline")
+
+        evidence = decode(self._read_blob(manifest.evidence), Evidence)
+        sample = parse_indexes(decode(evidence.descriptor, Descriptor).sample)
+        survivors = [sample[position] for position in parse_bitmap(evidence.statement.survivors)]
+        require(len(survivors) >= self._min_survivors, "P4: too few survivors")
+        require(self.shares.revealed_count, "P3: no revealed share was recognized")
+        expected = self._workload.compute_mean(survivors, manifest.version - 1, self._values)
+        self._append_version(state.head)
+        error = np.abs(self._values - expected).max()
+        scale = max(map(self._workload.get_scale, range(manifest.version)))
+        max_error = min(manifest.error_bound, self.max_error * scale)
+        require(error <= max_error, f"P2: the mean is wrong by {error}, more than {max_error}")
+        self.survivor_sets.append(set(survivors))
+
+    def _append_version(self, head):
+        self._versions_by_digest[blake3(head).digest()] = len(self.manifests)
+        self.manifests.append(head)
+        model = self._read_blob(decode(head, Manifest).model)
+        self._values = safetensors.numpy.load(model)["weight"]
+
+    def _get_path(self, replica, blob):
+        return replica.directory.blob_directory / str(blob.attempt) / blob.digest.hex()
+
+    def is_on_majority(self, blob):
+        """A copy also counts if an injected fault destroyed it afterward."""
+        copy_count = sum(
+            replica.disk.is_durable(self._get_path(replica, blob))
+            or blob.digest.hex() in replica.disk.destroyed_names
+            for replica in self._replicas
+        )
+        return 2 * copy_count > len(self._replicas)
+
+    def _read_blob(self, blob):
+        for replica in self._replicas:
+            path = self._get_path(replica, blob)
+            if path.exists() and blake3(data := path.read_bytes()).digest() == blob.digest:
+                return data
+        raise ViolationError("P1: no replica holds an intact copy of a published blob")
+
+    def check_retention(self):
+        for head in self.manifests[1:]:
+            manifest = decode(head, Manifest)
+            is_head = head == self.manifests[-1]
+            for blob in (manifest.delta, manifest.evidence, *[manifest.model] * is_head):
+                require(self.is_on_majority(blob), f"P1: version {manifest.version} disappeared")
+                self._read_blob(blob)

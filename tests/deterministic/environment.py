@@ -1,0 +1,160 @@
+"""Replaces what the production code gets from the operating system, during one simulation.
+
+Everything above these calls runs unchanged. Outside a simulated process, the clocks and the file
+functions behave as usual.
+"""
+
+import asyncio
+import concurrent.futures
+import contextlib
+import fcntl
+import functools
+import gc
+import os
+import random
+import shutil
+import ssl
+import sys
+import tempfile
+import time
+import types
+import urllib.request
+
+import aiohttp.connector
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from secagg.coordinator import http
+from secagg.identity.server_tls import ServerCredentials
+from tests.deterministic.machine import UNIX_TIME_AT_START
+from tests.deterministic.scheduler import ProcessLoop
+
+_DISK_BYTES = 10**12
+
+
+def get_process_loop():
+    loop = asyncio._get_running_loop()
+    return loop if isinstance(loop, ProcessLoop) else None
+
+
+def _intercept(patch, owner, name, replacement):
+    """In a simulated process, call `replacement(loop, original, ...)` instead."""
+    original = getattr(owner, name)
+
+    @functools.wraps(original)
+    def dispatch(*arguments, **options):
+        if (loop := get_process_loop()) is None:
+            return original(*arguments, **options)
+        return replacement(loop, original, *arguments, **options)
+
+    patch.setattr(owner, name, dispatch)
+
+
+def _replace_randomness(patch, seed):
+    draw_bytes, seed_generator = random.Random(f"urandom {seed}").randbytes, random.Random.seed
+
+    def seed_from_urandom(generator, value=None, version=2):
+        seed_generator(generator, draw_bytes(16) if value is None else value, version)
+
+    tempfile.TemporaryDirectory().cleanup()  # Its generator of names is seeded on first use.
+    patch.setattr(os, "urandom", draw_bytes)
+    patch.setattr(random, "_urandom", draw_bytes)
+    patch.setattr(random.Random, "seed", seed_from_urandom)
+    patch.setattr(
+        Ed25519PrivateKey, "generate", lambda: Ed25519PrivateKey.from_private_bytes(draw_bytes(32))
+    )
+    random.seed(seed)
+
+
+@contextlib.contextmanager
+def provision_deterministically(seed):
+    with pytest.MonkeyPatch.context() as patch:
+        _replace_randomness(patch, seed)
+        patch.setattr(time, "time", lambda: UNIX_TIME_AT_START)
+        yield
+
+
+def _replace_clocks(patch):
+    _intercept(patch, time, "time", lambda loop, _: loop.machine.get_unix_time())
+    _intercept(patch, time, "monotonic", lambda loop, _: loop.time())
+    patch.setattr(aiohttp.connector, "monotonic", time.monotonic)
+
+
+def _replace_threads(patch):
+    def submit_inline(loop, _, executor, function, *arguments, **options):
+        future = concurrent.futures.Future()
+        try:
+            future.set_result(function(*arguments, **options))
+        except Exception as error:
+            future.set_exception(error)
+        return future
+
+    _intercept(patch, concurrent.futures.ThreadPoolExecutor, "submit", submit_inline)
+    _intercept(patch, os, "sched_getaffinity", lambda *_: {0, 1})
+
+
+def _replace_disk(patch):
+    def sync_file(loop, _, descriptor):
+        loop.machine.disk.sync_descriptor(loop, descriptor)
+
+    def write_file(loop, original, *arguments):
+        loop.machine.disk.charge_write(loop)
+        return original(*arguments)
+
+    def lock_file(loop, original, file, operation):
+        original(file, operation | fcntl.LOCK_NB)  # Waiting would stop every process.
+        descriptor = file if isinstance(file, int) else file.fileno()
+        loop.machine.disk.loops_by_locked_descriptor[descriptor] = loop
+
+    def get_status(loop, original, *arguments, **options):
+        """Real timestamps would differ between runs."""
+        now = loop.machine.get_unix_time()
+        times = {"st_mtime": now, "st_mtime_ns": 0, "st_ctime_ns": 0}
+        return os.stat_result(original(*arguments, **options)[:10], times)
+
+    def get_usage(loop, _, path):
+        free_size = 0 if loop.machine.disk.full_until > loop.scheduler.now else _DISK_BYTES
+        return types.SimpleNamespace(
+            total=_DISK_BYTES, used=_DISK_BYTES - free_size, free=free_size
+        )
+
+    for name in ("fsync", "fdatasync"):
+        _intercept(patch, os, name, sync_file)
+    for name in ("pwrite", "pwritev"):
+        _intercept(patch, os, name, write_file)
+    for name in ("stat", "fstat"):
+        _intercept(patch, os, name, get_status)
+    _intercept(patch, fcntl, "flock", lock_file)
+    _intercept(patch, shutil, "disk_usage", get_usage)
+
+
+def _replace_tls(patch, network):
+    """The network carries plain text, and presents the certificate of the peer's machine."""
+    patch.setattr(http, "create_listener", lambda host, port: port)
+    patch.setattr(
+        http, "accept_forever", lambda port, _, factory: network.accept_forever(port, factory)
+    )
+    patch.setattr(urllib.request, "proxy_bypass", lambda host: True)
+    # Loading certificates would take a fifth of a short simulation.
+    patch.setattr(ServerCredentials, "_create_context", lambda credentials: None)
+    for name in ("load_cert_chain", "load_verify_locations"):
+        patch.setattr(ssl.SSLContext, name, lambda *arguments, **options: None)
+
+
+@contextlib.contextmanager
+def replace_operating_system(network, seed):
+    """The cycle collector is off, because a finalizer can release a connection or a lock."""
+    generator_hooks, random_state = sys.get_asyncgen_hooks(), random.getstate()
+    gc.disable()
+    try:
+        with pytest.MonkeyPatch.context() as patch:
+            _replace_randomness(patch, seed)
+            _replace_clocks(patch)
+            _replace_threads(patch)
+            _replace_disk(patch)
+            _replace_tls(patch, network)
+            yield patch
+    finally:
+        sys.set_asyncgen_hooks(*generator_hooks)
+        random.setstate(random_state)
+        gc.enable()

@@ -1,0 +1,134 @@
+"""Bugs in the production code. Each function applies one with pytest's `monkeypatch`."""
+
+import dataclasses
+
+from msgspec.structs import replace
+
+from secagg.concurrency import wait_until_cancelled
+from secagg.coordinator.follower import Follower
+from secagg.coordinator.leader import leadership
+from secagg.protocol.descriptor import RunContext
+from secagg.protocol.participant import Participant
+from secagg.protocol.rounds import transitions
+from secagg.protocol.sharing import shares
+from secagg.protocol.wire import encode
+from tests.deterministic.store import StoreCluster
+
+
+def _change_proposed_state(monkeypatch, module, transition_name, change_state):
+    transition = getattr(module, transition_name)
+
+    def propose_changed_state(*arguments, **options):
+        proposal = transition(*arguments, **options)
+        return dataclasses.replace(proposal, state=change_state(proposal.state))
+
+    monkeypatch.setattr(module, transition_name, propose_changed_state)
+
+
+def _change_published_manifest(monkeypatch, change_manifest):
+    def change_head(state):
+        return replace(state, head=encode(change_manifest(state.head_manifest)))
+
+    _change_proposed_state(monkeypatch, transitions, "publish_version", change_head)
+
+
+def _change_inherited_attempt(monkeypatch, change_attempt):
+    def change_state(state):
+        return replace(state, attempt=state.attempt and change_attempt(state.attempt))
+
+    _change_proposed_state(monkeypatch, leadership, "claim_leadership", change_state)
+
+
+def skip_version(monkeypatch):
+    _change_published_manifest(monkeypatch, lambda item: replace(item, version=item.version + 1))
+
+
+def publish_unstored_model(monkeypatch):
+    _change_published_manifest(
+        monkeypatch, lambda item: replace(item, model=replace(item.model, digest=bytes(32)))
+    )
+
+
+def omit_directory_fsync(monkeypatch):
+    monkeypatch.setattr("secagg.storage.blobs.sync_directory", lambda path: None)
+
+
+def ignore_store_revision(monkeypatch):
+    is_current = StoreCluster.is_current
+    monkeypatch.setattr(
+        StoreCluster,
+        "is_current",
+        lambda store, revisions: any(revisions.values()) or is_current(store, revisions),
+    )
+
+
+def accept_duplicate_upload(monkeypatch):
+    monkeypatch.setattr(transitions, "list_positions", lambda flags: [])
+
+
+def ignore_sample_counts(monkeypatch):
+    monkeypatch.setattr("secagg.site.training._validate_sample_count", lambda _: 100)
+
+
+def reveal_mask_key_of_survivor(monkeypatch):
+    """The first member opens its own mask key share, while the others open its self mask."""
+    answer_reveal = Participant.answer_reveal
+
+    def reveal_wrong_kind(participant, request):
+        answer, context = answer_reveal(participant, request), participant.context
+        if (position := participant.position) != context.committee[0]:
+            return answer
+        ciphertext = participant._shares[1].bundle[shares.COMMITMENT_BYTES :]
+        share = shares.decrypt_share(
+            ciphertext[: shares.CIPHERTEXT_BYTES],
+            participant._sender_secrets[position],
+            context.digest,
+            shares.ShareKind.MASK_KEY,
+            position,
+            position,
+            b"",
+        )
+        return replace(answer, shares=share + answer.shares[len(share) :])
+
+    monkeypatch.setattr(Participant, "answer_reveal", reveal_wrong_kind)
+
+
+def ignore_min_survivors(monkeypatch):
+    monkeypatch.setattr(RunContext, "find_survivor_defect", lambda *_: None)
+
+
+def adopt_older_state(monkeypatch):
+    adopt_state = Follower._adopt_state
+
+    def adopt_any_state(follower, encoded_state):
+        follower.state = None
+        adopt_state(follower, encoded_state)
+
+    monkeypatch.setattr(Follower, "_adopt_state", adopt_any_state)
+
+
+def drop_checkpoints_on_failover(monkeypatch):
+    _change_inherited_attempt(
+        monkeypatch, lambda attempt: replace(attempt, run=replace(attempt.run, checkpoints=()))
+    )
+
+
+def abort_on_failover(monkeypatch):
+    _change_inherited_attempt(monkeypatch, lambda attempt: replace(attempt, opened_at=0.0))
+
+
+def disable_failover(monkeypatch):
+    lead = leadership.Leadership._lead
+
+    async def lead_first_epoch(replica, record):
+        await (wait_until_cancelled() if record.state.epoch else lead(replica, record))
+
+    monkeypatch.setattr(leadership.Leadership, "_lead", lead_first_epoch)
+
+
+def ignore_slow_replicas(monkeypatch):
+    monkeypatch.setattr("secagg.protocol.health.find_slow_nodes", lambda *_: {})
+
+
+def keep_clock_offsets_forever(monkeypatch):
+    monkeypatch.setattr("secagg.coordinator.clock._WINDOW_UPDATE_COUNT", None)

@@ -1,0 +1,270 @@
+"""Random fault schedules. A kind and a seed determine the federation, the faults and the checks."""
+
+import random
+
+from secagg.errors import SecaggError
+from tests.deterministic import faults
+from tests.deterministic.checker import parse_indexes, require
+from tests.deterministic.federation import Layout
+from tests.deterministic.world import open_world
+
+NODE_FAULTS = (
+    faults.crash,
+    faults.lose_power,
+    faults.replace_disk,
+    faults.kill_process,
+    faults.pause,
+    faults.pause_process,
+    faults.isolate,
+    faults.cut_one_path,
+    faults.cut_off_peers,
+    faults.cut_off_sites,
+    faults.reset_connections,
+    faults.stall_disk,
+    faults.fill_disk,
+    faults.slow_down_cpu,
+    faults.flip_bits,
+    faults.step_clock,
+)
+SITE_FAULTS = (
+    faults.crash,
+    faults.lose_power,
+    faults.pause,
+    faults.isolate,
+    faults.reset_connections,
+    faults.flip_bits,
+)
+DEGRADATIONS = (
+    faults.slow_down_link,
+    faults.slow_down_disk,
+    faults.stall_disk,
+    faults.fill_disk,
+    faults.slow_down_cpu,
+    faults.pause_process,
+    faults.cut_one_path,
+    faults.cut_off_peers,
+    faults.cut_off_sites,
+)
+_DESTRUCTIVE_FAULTS = (faults.replace_disk, faults.flip_bits)
+_FAULT_SECONDS = 12.0
+_RESTART_SECONDS = 1.0
+_FOREVER_SECONDS = 1e6
+_LARGE_PARAMETER_COUNT = 2**18
+"""Large enough to be paced, and to exceed a socket's buffer."""
+
+
+def inject_fault(world, fault, machine, seconds):
+    world.log(f"FAULT {fault.__name__} machine={machine} seconds={seconds} phase={world.phase}")
+    world.event_counts[fault.__name__, world.phase] += 1
+    if fault is faults.fill_disk:
+        world.tolerated_errors += (OSError,)
+    if fault is faults.flip_bits:
+        world.tolerated_errors += (SecaggError,)
+    fault(world, machine, seconds)
+
+
+class _FaultInjector:
+    """Injects faults just after commits and uploads, so that even a short phase gets them."""
+
+    def __init__(self, world, node_faults, *, is_minority_only):
+        self._world, self._generator = world, world.generator
+        self._node_faults, self._is_minority_only = node_faults, is_minority_only
+        self._fault_rate = self._generator.choice([0.1, 0.2, 0.5])
+        # P1 assumes that a majority of disks is intact.
+        self._fragile_nodes = self._generator.sample(world.nodes, len(world.nodes) // 2)
+        self._recovered_at, self._is_active = {}, True
+        world.on_progress = self._schedule_fault
+
+    def stop(self):
+        """Return the seconds until the last fault has ended."""
+        self._is_active = False
+        return max([self._world.now, *self._recovered_at.values()]) - self._world.now
+
+    def _schedule_fault(self, active_node):
+        if self._generator.random() < self._fault_rate:
+            delay_seconds = self._generator.choice([0.02, 0.15]) * self._generator.random()
+            self._world.scheduler.call_later(delay_seconds, self._inject_random_fault, active_node)
+
+    def _list_healthy(self, machines):
+        return [item for item in machines if self._recovered_at.get(item, 0.0) <= self._world.now]
+
+    def _inject(self, fault, machines, seconds):
+        for machine in self._list_healthy(machines):
+            self._recovered_at[machine] = self._world.now + seconds + _RESTART_SECONDS
+            inject_fault(self._world, fault, machine, seconds)
+
+    def _inject_random_fault(self, active_node):
+        world, generator = self._world, self._generator
+        if not self._is_active:
+            return
+        seconds, draw = generator.choice([0.05, 0.5, 2.0, 4.0]), generator.random()
+        if self._is_minority_only or draw < 0.55:
+            self._inject_node_fault(active_node, seconds)
+        elif draw < 0.8:
+            self._inject(generator.choice(SITE_FAULTS), [generator.choice(world.sites)], seconds)
+        elif draw < 0.9:
+            self._inject(faults.isolate, generator.sample(world.sites, 2), 2 * seconds)
+        else:
+            count = generator.randint(len(world.nodes) // 2 + 1, len(world.nodes))
+            seconds = world.layout.round_seconds if generator.random() < 0.1 else seconds
+            fault = generator.choice([faults.crash, faults.lose_power])
+            self._inject(fault, generator.sample(world.nodes, count), seconds)
+
+    def _inject_node_fault(self, active_node, seconds):
+        world, generator = self._world, self._generator
+        fault, candidates = generator.choice(self._node_faults), self._list_healthy(world.nodes)
+        if self._is_minority_only and 2 * (len(candidates) - 1) <= len(world.nodes):
+            return
+        if fault in _DESTRUCTIVE_FAULTS:
+            candidates = [node for node in candidates if node in self._fragile_nodes]
+        if active_node in candidates and generator.random() < 0.6:
+            candidates = [active_node]
+        if candidates:
+            self._inject(fault, [generator.choice(candidates)], seconds)
+
+
+def _draw_layout(generator, **changes):
+    sample_size = generator.choice([4, 4, 5])
+    values = {
+        "replica_count": generator.choice([3, 3, 3, 5]),
+        "worker_count": generator.choice([1, 1, 1, 2]),
+        "site_count": sample_size + generator.choice([0, 0, 1]),
+        "sample_size": sample_size,
+    }
+    return Layout(**(values | changes))
+
+
+def _run_transient_faults(world, node_faults, *, is_minority_only):
+    """Inject faults until a version is published or time is up; then require one more."""
+    injector = _FaultInjector(world, node_faults, is_minority_only=is_minority_only)
+    world.workload.max_training_seconds = world.generator.choice([0.05, 0.05, 0.5, 4.0])
+    last_version = world.generator.choice([1, 1, 2])
+    world.run_for(_FAULT_SECONDS, lambda: world.checker.head_version >= last_version)
+    recovery_seconds = injector.stop()
+    world.network.loss_rate = world.store.lost_reply_rate = 0.0
+    version = max(world.checker.head_version, 0) + 1
+    world.wait_for_version(version, recovery_seconds + world.layout.round_seconds)
+
+
+def run_minority_faults(world, node_faults=NODE_FAULTS):
+    """P6: no attempt aborts, and no site is left out."""
+    _run_transient_faults(world, node_faults, is_minority_only=True)
+
+
+def run_mixed_faults(world):
+    """Also lost majorities, site faults and lossy links. Attempts may abort."""
+    world.checker.is_abort_allowed = world.checker.is_exclusion_allowed = True
+    world.network.loss_rate = world.generator.choice([0, 0, 0.01, 0.1])
+    world.store.lost_reply_rate = world.generator.choice([0, 0, 0.1])
+    _run_transient_faults(world, NODE_FAULTS, is_minority_only=False)
+
+
+def run_degraded_replica(world, fault=None, is_leader=None):
+    """P6: one replica degrades for good, which costs no attempt and no site."""
+    generator = world.generator
+    world.checker.max_error = 2e-4  # The floor of 1e-4 of the largest change, for slow links.
+    world.wait_for_version(1, world.layout.round_seconds)
+    world.run_for(generator.random())
+    is_leader = generator.random() < 0.5 if is_leader is None else is_leader
+    followers = [item for item in world.nodes_by_site.values() if item is not world.leader]
+    node = world.leader if is_leader or not followers else generator.choice(followers)
+    inject_fault(world, fault or generator.choice(DEGRADATIONS), node, _FOREVER_SECONDS)
+    for _ in range(2):
+        world.wait_for_version(world.checker.head_version + 1, world.layout.round_seconds)
+
+
+def run_varying_links(world):
+    """Sites' links change their rate, but each always carries both transfers in half a round."""
+    generator, layout = world.generator, world.layout
+    world.checker.max_error = 2e-4
+    min_rate = 2 * 4 * layout.parameter_count / (layout.round_seconds / 2)
+
+    def change_rate(site):
+        site.set_link_rate(min_rate * generator.choice([1, 1.5, 4, 100]))
+        world.scheduler.call_later(generator.uniform(1, 10), change_rate, site)
+
+    for site in generator.sample(world.sites, 2):
+        change_rate(site)
+    for version in (1, 2):
+        world.wait_for_version(version, 2 * layout.round_seconds)
+
+
+def run_faulty_site(world):
+    """P7: one site's trainer is broken for good. Training goes on, and the records name it."""
+    generator, checker = world.generator, world.checker
+    checker.is_abort_allowed = True
+    if generator.random() < 0.7:
+        world.wait_for_version(1, world.layout.round_seconds)
+    index, bug = generator.randrange(len(world.sites)), generator.choice(faults.TRAINER_BUGS)
+    world.log(f"FAULT {bug.__name__} machine={world.sites[index]}")
+    world.workload.bugs_by_site[index] = bug
+    checker.faulty_sites.add(index)
+    world.wait_for_version(max(checker.head_version, 0) + 2, 4 * world.layout.round_seconds)
+    exclusions = [item for record in checker.attempts for item in record.exclusions.values()]
+    require(index in parse_indexes(b"".join(exclusions)), "P7: no record names the faulty site")
+
+
+def run_too_few_trainers(world):
+    """P4: nothing is published while fewer than `min_survivors` sites can train."""
+    world.checker.is_abort_allowed = world.checker.is_exclusion_allowed = True
+    indexes = world.generator.sample(range(len(world.sites)), len(world.sites))
+    failed_indexes = indexes[world.layout.min_survivors - 1 :]
+    world.workload.bugs_by_site = dict.fromkeys(failed_indexes, faults.raise_error)
+    has_aborted = world.run_for(3 * world.layout.round_seconds, lambda: world.checker.attempts)
+    require(has_aborted, "P4: the attempt did not end")
+    world.workload.bugs_by_site.clear()
+    world.wait_for_version(1, 2 * world.layout.round_seconds)
+
+
+def run_changed_scale(world):
+    """An attempt aborts after its reveal while a site is away. The retry rule must not block."""
+    generator, checker = world.generator, world.checker
+    checker.is_abort_allowed = checker.is_exclusion_allowed = True
+    world.workload.scales_by_version[1] = generator.choice([1e-4, 1e4])
+    world.wait_for_version(1, world.layout.round_seconds)
+    world.run_for(0.3 * generator.random())
+    site = generator.choice(world.sites)
+    site.crash()
+    world.run_for(world.layout.round_seconds, lambda: len(checker.attempts) >= 2)
+    site.boot()
+    world.wait_for_version(2, 2 * world.layout.round_seconds)
+
+
+def run_drifting_clocks(world):
+    """P6: a follower's clock gains more than a round. Then the leader fails during an attempt."""
+    world.wait_for_version(1, world.layout.round_seconds)
+    for node in world.nodes:
+        if node is not world.leader:
+            node.set_clock_rate(1.25)
+    world.wait_for_version(6, 6 * world.layout.round_seconds)
+    world.run_for(world.layout.round_seconds, lambda: world.phase == "upload")
+    inject_fault(world, faults.crash, world.leader, _FOREVER_SECONDS)
+    world.wait_for_version(7, world.layout.round_seconds)
+
+
+_LARGE_MODEL = {"parameter_count": _LARGE_PARAMETER_COUNT}
+_EVERY_SITE_SAMPLED = {"site_count": 8, "sample_size": 8, "min_survivors": 5}
+KINDS = {
+    "minority": (run_minority_faults, {}),
+    "mixed": (run_mixed_faults, {}),
+    "degraded": (run_degraded_replica, {**_LARGE_MODEL, "round_seconds": 20.0}),
+    "varying_links": (run_varying_links, _LARGE_MODEL),
+    "faulty_site": (run_faulty_site, {**_EVERY_SITE_SAMPLED, "round_seconds": 16.0}),
+    "too_few_trainers": (run_too_few_trainers, {}),
+    "changed_scale": (run_changed_scale, _EVERY_SITE_SAMPLED),
+    "drift": (run_drifting_clocks, {"round_seconds": 16.0, "back_to_back": False}),
+}
+
+
+def run_schedule(kind, seed, *, log_level=None, **options):
+    """Return the finished world, or raise the first violation."""
+    run_faults, layout_changes = KINDS[kind]
+    layout = _draw_layout(random.Random(f"layout {seed}"), **layout_changes)
+    try:
+        with open_world(f"{kind} {seed}", layout, log_level=log_level) as world:
+            world.log(str(layout))
+            run_faults(world, **options)
+    except Exception as error:
+        error.add_note(f"replay with: python -m tests.deterministic {kind} {seed}")
+        raise
+    return world

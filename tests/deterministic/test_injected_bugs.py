@@ -1,0 +1,52 @@
+"""Each check fails when the production code has the bug that it guards against."""
+
+import re
+
+import pytest
+
+from tests.deterministic import faults
+from tests.deterministic import injected_bugs as bugs
+from tests.deterministic.checker import ViolationError
+from tests.deterministic.schedules import run_schedule
+
+MAX_SEED_COUNT = 200
+CRASHES = {"node_faults": [faults.crash]}
+PAUSES = {"node_faults": [faults.pause]}
+SLOW_LEADER = {"fault": faults.slow_down_link, "is_leader": True}
+SLOW_FOLLOWER = {"fault": faults.slow_down_link, "is_leader": False}
+
+
+@pytest.mark.parametrize(
+    ("inject_bug", "kind", "options", "expected_pattern"),
+    [
+        (bugs.skip_version, "minority", {}, "P1: a version is skipped"),
+        (bugs.publish_unstored_model, "minority", {}, "P1: a version was published before"),
+        (bugs.ignore_store_revision, "minority", PAUSES, "P1|P6: a committed upload was lost"),
+        (bugs.ignore_sample_counts, "minority", {}, "P2: the mean is wrong"),
+        (bugs.reveal_mask_key_of_survivor, "minority", {}, "P3: both kinds"),
+        (bugs.ignore_min_survivors, "too_few_trainers", {}, "P4: too few survivors"),
+        (bugs.adopt_older_state, "minority", PAUSES, "P5"),
+        (bugs.omit_directory_fsync, "minority", {}, "P6: the state names a blob"),
+        (bugs.drop_checkpoints_on_failover, "minority", CRASHES, "P6: a committed upload was lost"),
+        (bugs.abort_on_failover, "minority", CRASHES, "P6: a minority fault aborted"),
+        (bugs.ignore_slow_replicas, "degraded", SLOW_LEADER, "P6: a minority fault aborted"),
+        (bugs.ignore_slow_replicas, "degraded", SLOW_FOLLOWER, "P6: .* left out the healthy"),
+        (bugs.keep_clock_offsets_forever, "drift", {}, "P6: a minority fault aborted"),
+        (bugs.disable_failover, "minority", CRASHES, "liveness"),
+    ],
+    ids=lambda value: getattr(value, "__name__", value if isinstance(value, str) else ""),
+)
+def test_schedules_find_injected_bug(inject_bug, kind, options, expected_pattern):
+    def is_found(seed):
+        with pytest.MonkeyPatch.context() as monkeypatch:
+            inject_bug(monkeypatch)
+            try:
+                run_schedule(kind, seed, **options)
+            except ViolationError as error:
+                return re.match(expected_pattern, str(error))
+        return False
+
+    seed = next(filter(is_found, range(MAX_SEED_COUNT)), None)
+
+    assert seed is not None, f"no schedule reported {expected_pattern!r}"
+    run_schedule(kind, seed, **options)  # The same schedule passes without the bug.

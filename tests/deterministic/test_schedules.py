@@ -1,0 +1,59 @@
+"""Seeded fault schedules of the production processes."""
+
+import os
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from secagg.concurrency import get_core_count
+from secagg.protocol.rounds.state import Phase
+from tests.deterministic import faults
+from tests.deterministic.schedules import run_schedule
+
+FULL_CORE_COUNT = 32
+SHARD_SIZE = 10
+SHARD_COUNTS = {"minority": 10, "varying_links": 2, "too_few_trainers": 1}
+"""On `FULL_CORE_COUNT` cores. Fewer cores run a proportional number of the first shards."""
+
+
+def list_shards():
+    fraction = min(1.0, get_core_count() / FULL_CORE_COUNT)
+    return [
+        (kind, shard)
+        for kind, count in SHARD_COUNTS.items()
+        for shard in range(max(1, round(count * fraction)))
+    ]
+
+
+@pytest.mark.parametrize(("kind", "shard"), list_shards())
+def test_schedules_keep_every_promise(kind, shard):
+    for seed in range(shard * SHARD_SIZE, (shard + 1) * SHARD_SIZE):
+        assert run_schedule(kind, seed).checker.head_version >= 1
+
+
+@pytest.mark.parametrize("kind", ["minority", "varying_links"])
+def test_schedule_replays_exactly_in_another_process(kind):
+    fingerprints = [run_schedule(kind, seed).get_fingerprint() for seed in range(2)]
+
+    for seed, fingerprint in enumerate(fingerprints):
+        output = subprocess.check_output(
+            [sys.executable, "-m", "tests.deterministic", kind, str(seed)],
+            cwd=Path(__file__).parents[2],
+            env=os.environ | {"PYTHONHASHSEED": str(seed)},
+            text=True,
+        )
+        assert output.splitlines()[-1] == f"passed; fingerprint: {fingerprint}"
+    assert fingerprints[0] != fingerprints[1]
+
+
+def test_faults_reach_every_phase():
+    counts = Counter()
+
+    for seed in range(200):
+        counts += run_schedule("minority", seed, node_faults=[faults.crash]).event_counts
+        if all(counts["crash", phase.value] for phase in Phase):
+            return
+    pytest.fail(f"some phase had no fault: {counts}")

@@ -1,0 +1,248 @@
+"""A federation of production cores, workers and sites on simulated machines."""
+
+import asyncio
+import contextlib
+import functools
+import gc
+import logging
+import random
+from collections import Counter
+from pathlib import Path
+
+from blake3 import blake3
+
+from secagg.administration.client import ClusterClient
+from secagg.concurrency import run_until_first_returns, wait_until_cancelled
+from secagg.coordinator.core.main import run_core
+from secagg.coordinator.services import NodeServices
+from secagg.coordinator.worker.main import run_worker
+from secagg.errors import UnavailableError
+from secagg.protocol.messages import Report, Status
+from secagg.protocol.sharing import shares
+from secagg.site.agent import SiteAgent
+from secagg.site.observer import SiteObserver
+from secagg.site.verification import VerificationCache
+from tests.deterministic.checker import Checker, ViolationError, require
+from tests.deterministic.environment import get_process_loop, replace_operating_system
+from tests.deterministic.federation import create_memory_directory, write_federation
+from tests.deterministic.machine import Machine
+from tests.deterministic.network import Network
+from tests.deterministic.scheduler import Scheduler
+from tests.deterministic.store import MemberStore, StoreCluster
+from tests.deterministic.workload import Workload
+
+NODE_BYTES_PER_SECOND = 125e6
+SITE_BYTES_PER_SECOND = 12.5e6
+_READ_INTERVAL_SECONDS = 2.0
+
+
+class _SiteMonitor(SiteObserver):
+    def __init__(self, world, machine):
+        self._world, self._checker, self._machine = world, world.checker, machine
+        self._connection = None
+
+    def on_connected(self, node_name):
+        self._connection = f"connection {next(self._world.scheduler.serial_numbers)}"
+        self._world.nodes_by_site[self._machine] = self._world.get_node(node_name)
+
+    def on_received(self, message):
+        if isinstance(message, Status):
+            self._world.run_check(self._checker.check_read, self._connection, message.head_digest)
+
+    async def before_send(self, message):
+        if not isinstance(message, Report):
+            self._world.run_check(self._checker.shares.check_message, self._machine, message)
+
+    def on_upload_received(self, run, upload_digest, node_name):
+        self._world.on_progress(self._world.get_node(node_name))
+
+    def on_version_verified(self, manifest, manifest_digest):
+        self._world.run_check(self._checker.check_read, self._machine, manifest_digest)
+
+
+class _LogMonitor(logging.Handler):
+    def __init__(self, world):
+        super().__init__()
+        self._world = world
+
+    def emit(self, record):
+        if (loop := get_process_loop()) is not None and loop.is_alive:
+            self._world.log(f"{loop.name}: {record.getMessage()}")
+            if record.name.startswith("aiohttp") and record.exc_info:
+                self._world.handle_error(loop, record.exc_info[1])
+
+
+class World:
+    """Use `open_world`. The machines start when time first advances."""
+
+    def __init__(self, seed, layout, directory, log_level):
+        self.layout, self._is_verbose = layout, log_level is not None
+        self.generator = generator = random.Random(seed)
+        self.scheduler = Scheduler(generator)
+        self.network = Network(self.scheduler)
+        self.workload, self.event_counts, self.nodes_by_site = Workload(generator), Counter(), {}
+        self.on_progress = lambda node: None
+        """Called with the node that has just committed a state or received an upload."""
+        self.tolerated_errors = ()
+        """Types of exception with which a process may exit."""
+        self._verification_cache = VerificationCache()
+
+        federation, site_ids = write_federation(layout, directory)
+        self.nodes = [self._add_node(item) for item in federation.node_directories]
+        self.store = StoreCluster(self.network, self.nodes, self._handle_commit)
+        self.checker = Checker(self.nodes, self.workload, layout.min_survivors)
+        self.sites = [
+            self._add_client(federation.get_site_directory(site_id), self._run_site, index)
+            for index, site_id in enumerate(site_ids)
+        ]
+        self.reader = self._add_client(federation.operator_directory, self._read_heads)
+
+    @property
+    def now(self):
+        return self.scheduler.now
+
+    @property
+    def leader(self):
+        return self.checker.state and self.get_node(self.checker.state.leader)
+
+    @property
+    def phase(self):
+        state = self.checker.state
+        return state.attempt.run.phase.value if state and state.attempt else "idle"
+
+    def get_node(self, name):
+        return next((node for node in self.nodes if node.name == name), None)
+
+    def log(self, message):
+        if self._is_verbose:
+            print(f"{self.now:9.4f} {message}")
+
+    def _add_machine(self, directory, host, bytes_per_second, latency):
+        name = directory.config.name
+        machine = Machine(self.network, name, host, directory, bytes_per_second, latency)
+        machine.on_error = self.handle_error
+        self.scheduler.call_later(0.0, machine.boot)
+        return machine
+
+    def _add_node(self, directory):
+        host = directory.config.address.host
+        node = self._add_machine(directory, host, NODE_BYTES_PER_SECOND, 0.0005)
+        # The supervisor starts the processes once the store's member has caught up.
+        node.can_start_programs = lambda: self.store.has_quorum(node)
+        for name in ("core", *(f"worker-{index}" for index in range(self.layout.worker_count))):
+            node.programs[name] = functools.partial(self._run_node_process, node, name != "core")
+        return node
+
+    def _add_client(self, directory, run_program, *arguments):
+        number = len(self.network.machines_by_host)
+        host, latency = f"10.1.{number // 256}.{number % 256}", self.generator.uniform(0.001, 0.02)
+        machine = self._add_machine(directory, host, SITE_BYTES_PER_SECOND, latency)
+        machine.programs["main"] = functools.partial(run_program, machine, *arguments)
+        return machine
+
+    async def _run_node_process(self, node, is_worker):
+        services = NodeServices(node.directory, is_worker=is_worker)
+        await run_until_first_returns(
+            (run_worker if is_worker else run_core)(services), self._watch_state(services.follower)
+        )
+
+    async def _watch_state(self, follower):
+        reader = f"{get_process_loop().name} {next(self.scheduler.serial_numbers)}"
+        while True:
+            await follower.changed.wait()
+            if follower.state is not None:
+                self.run_check(self.checker.check_read, reader, follower.state.head_digest)
+
+    async def _run_site(self, machine, index):
+        await SiteAgent(
+            machine.directory,
+            functools.partial(self.workload.produce_update, index),
+            observer=_SiteMonitor(self, machine),
+            verification_cache=self._verification_cache,
+        ).run()
+
+    async def _read_heads(self, machine):
+        async with ClusterClient(machine.directory.path) as client:
+            while True:
+                await asyncio.sleep(_READ_INTERVAL_SECONDS)
+                with contextlib.suppress(UnavailableError):
+                    self.run_check(
+                        self.checker.check_read, machine, (await client.get_head()).digest
+                    )
+
+    def run_check(self, check, *arguments):
+        """The process that is observed must not be able to catch a violation."""
+        try:
+            check(*arguments)
+        except Exception as error:
+            self.scheduler.report_failure(error)
+
+    def handle_error(self, loop, error):
+        self.log(f"{loop.name} raised {error!r}")
+        if not isinstance(error, self.tolerated_errors):
+            violation = ViolationError(f"unhandled error in {loop.name}: {error!r}")
+            violation.__cause__ = error
+            self.scheduler.report_failure(violation)
+
+    def _handle_commit(self, node, puts):
+        self.run_check(self.checker.check_commit, puts)
+        self.log(f"{node} commits; phase={self.phase} version={self.checker.head_version}")
+        self.on_progress(node)
+
+    def run_for(self, seconds, condition=lambda: False):
+        """Return whether `condition` became true within `seconds`."""
+        return self.scheduler.run_until(self.now + seconds, condition)
+
+    def wait_for_version(self, version, timeout_seconds):
+        is_published = self.run_for(timeout_seconds, lambda: self.checker.head_version >= version)
+        require(is_published, f"liveness: no version {version} within {timeout_seconds:.0f} s")
+
+    def get_fingerprint(self):
+        """Two simulations with equal fingerprints ran the same events."""
+        head_digest = blake3(self.checker.manifests[-1]).hexdigest()
+        return (
+            f"{self.now!r} {self.scheduler.event_count} {self.network.trace_checksum} {head_digest}"
+        )
+
+
+@contextlib.contextmanager
+def _capture_logs(world, log_level):
+    root = logging.getLogger()
+    handlers, level = root.handlers, root.level
+    root.handlers = [_LogMonitor(world)]
+    root.setLevel(log_level or logging.ERROR)
+    try:
+        yield
+    finally:
+        root.handlers = handlers
+        root.setLevel(level)
+
+
+@contextlib.contextmanager
+def open_world(seed, layout, *, log_level=None):
+    """With `log_level`, print the faults, the commits and the processes' logs."""
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(create_memory_directory()))
+        world = World(seed, layout, directory, log_level)
+        patch = stack.enter_context(replace_operating_system(world.network, seed))
+        stack.enter_context(_capture_logs(world, log_level))
+
+        def record_shares(secret, *arguments):
+            values = split_secret(secret, *arguments)
+            world.checker.shares.record_shares(get_process_loop().machine, secret, values)
+            return values
+
+        split_secret = shares.split_secret
+        patch.setattr(shares, "split_secret", record_shares)
+        patch.setattr(
+            "secagg.coordinator.core.main.open_local_store",
+            lambda directory: MemberStore(world.store, get_process_loop().machine),
+        )
+        patch.setattr("secagg.coordinator.services.collect_garbage_forever", wait_until_cancelled)
+        try:
+            yield world
+            world.checker.check_retention()
+        finally:
+            for machine in world.network.machines_by_host.values():
+                machine.close_loops()
+            gc.collect(0)
