@@ -202,7 +202,7 @@ class BodyRecorder:
         self.received.clear()
         offset = int(request.query.get("offset", 0))
         try:
-            async with contextlib.aclosing(iterate_body(request, offset)) as chunks:
+            async with contextlib.aclosing(iterate_body(request, offset, 0.25)) as chunks:
                 async for chunk in chunks:
                     self.received += chunk
         finally:
@@ -272,7 +272,7 @@ def test_bytes_before_a_broken_connection_are_yielded(run_scenario, close_socket
 def test_refusal_in_the_middle_of_an_iterated_body_reaches_the_client(run_scenario):
     async def refuse_midway(request):
         size = 0
-        async with contextlib.aclosing(iterate_body(request)) as chunks:
+        async with contextlib.aclosing(iterate_body(request, 0, 0.25)) as chunks:
             async for chunk in chunks:
                 if (size := size + len(chunk)) > 2**22:
                     raise RequestError(ErrorCode.UPLOAD_CLOSED, "the upload phase has closed")

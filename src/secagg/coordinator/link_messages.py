@@ -30,6 +30,7 @@ class Hints(Document, frozen=True, kw_only=True):
 
     run: bytes = b""
     should_flush: bool = False
+    expected_upload_end: float = 0.0
     cut_off: frozenset[int] = frozenset()
     nodes: tuple[NodeAddress, ...] = ()
 

@@ -21,7 +21,7 @@ from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.view import StateView, list_required_blobs
 from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, decode, encode
 from secagg.storage.blobs import BlobReader, BlobStore
-from secagg.transport.client import Body
+from secagg.transport.client import Body, iterate_batches
 
 logger = logging.getLogger(__name__)
 
@@ -309,12 +309,7 @@ class BlobReplicator:
 
 
 async def _iterate_batches(stream: aiohttp.StreamReader) -> AsyncIterator[list[BytesLike]]:
-    """Join the chunks, because the writing thread waits for the GIL twice for each."""
-    while not stream.at_eof():
-        batch = bytearray()
-        while len(batch) < _WRITE_BATCH_BYTES and not stream.at_eof():
-            async with asyncio.timeout(_STALL_SECONDS):
-                batch += await stream.readany()
+    async for batch in iterate_batches(stream, _WRITE_BATCH_BYTES, _STALL_SECONDS):
         yield [batch]
 
 

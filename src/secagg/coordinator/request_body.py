@@ -13,8 +13,7 @@ from secagg.transport.tls_server import TlsTransport
 
 _MIN_BYPASSED_BYTES = 2**20
 """A bypass costs the client a new connection, which a smaller body would not repay."""
-_BODY_CHUNK_BYTES = 2**19
-_BODY_CHUNK_SECONDS = 0.25
+_BODY_CHUNK_BYTES = 2**20
 _IS_PARSER_BYPASSED = web.RequestKey("is_parser_bypassed", bool)
 
 
@@ -25,11 +24,14 @@ async def close_after_bypass(request: web.Request, response: web.StreamResponse)
         response.headers["Connection"] = "close"
 
 
-async def iterate_body(request: web.Request, offset: int = 0) -> AsyncGenerator[BytesLike, None]:
+async def iterate_body(
+    request: web.Request, offset: int, max_delay_seconds: float
+) -> AsyncGenerator[BytesLike, None]:
     """Yield the body in chunks, each valid until the next. The caller must close the generator.
 
     A large body bypasses aiohttp's parser and its copies. Its chunks end at multiples of
     `_BODY_CHUNK_BYTES` in a file where it begins at `offset`, so the page cache uses large folios.
+    The bytes of an incomplete chunk wait in the socket for up to `max_delay_seconds`.
     """
     remaining_size, transport = request.content_length or 0, request.transport
     if remaining_size < _MIN_BYPASSED_BYTES or not isinstance(transport, TlsTransport):
@@ -47,6 +49,6 @@ async def iterate_body(request: web.Request, offset: int = 0) -> AsyncGenerator[
     with transport.bypass_protocol():
         while offset < stop:
             size = min(stop - offset, _BODY_CHUNK_BYTES - offset % _BODY_CHUNK_BYTES)
-            if size := await transport.receive_into(buffer[:size], _BODY_CHUNK_SECONDS):
+            if size := await transport.receive_into(buffer[:size], max_delay_seconds):
                 offset += size
                 yield buffer[:size]

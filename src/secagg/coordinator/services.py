@@ -9,9 +9,9 @@ from secagg.configuration import NodeDirectory
 from secagg.coordinator.catalog import Catalog
 from secagg.coordinator.follower import Follower
 from secagg.coordinator.garbage_collection import collect_garbage_forever
+from secagg.coordinator.ingest.staging import Staging
 from secagg.coordinator.peers import Peers
 from secagg.coordinator.replication import BlobReplicator
-from secagg.coordinator.staging import Staging
 from secagg.identity.server_tls import ServerCredentials
 from secagg.identity.tls import (
     create_peer_client_context,

@@ -85,6 +85,18 @@ async def read_limited(stream: aiohttp.StreamReader, max_bytes: int) -> bytes:
     return b"".join(chunks)
 
 
+async def iterate_batches(
+    stream: aiohttp.StreamReader, min_size: int, stall_seconds: float
+) -> AsyncIterator[bytearray]:
+    """Join the chunks, because a thread that writes them waits for the GIL twice for each."""
+    while not stream.at_eof():
+        batch = bytearray()
+        while len(batch) < min_size and not stream.at_eof():
+            async with asyncio.timeout(stall_seconds):
+                batch += await stream.readany()
+        yield batch
+
+
 async def iterate_chunks(data: BytesLike, size: int = CHUNK_BYTES) -> AsyncIterator[BytesLike]:
     """Let heartbeats run after each chunk, because a write to a fast peer never suspends."""
     view = memoryview(data)

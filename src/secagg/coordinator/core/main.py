@@ -1,22 +1,22 @@
-"""The core process: the running sum and pruning; on a replica also repair and the round driver."""
+"""The core process: ingest and pruning; on a replica also repair and the round driver."""
 
 from aiohttp import web
 
 from secagg.cluster.local_store import open_local_store
 from secagg.concurrency import run_until_first_returns
-from secagg.coordinator.core.accumulator import Accumulator
 from secagg.coordinator.core.metrics import CoreMetrics
 from secagg.coordinator.core.pruning import BlobPruner
 from secagg.coordinator.core.repair import BlobRepairer, prefetch_share_tables
 from secagg.coordinator.http import serve_forever
+from secagg.coordinator.ingest.owner import IngestOwner
 from secagg.coordinator.leader.leadership import Leadership
 from secagg.coordinator.probes import Probes
 from secagg.coordinator.services import NodeServices
 
 
 async def run_core(services: NodeServices) -> None:
-    config, accumulator = services.config, Accumulator(services)
-    routes = [web.post("/v1/staged", accumulator.handle_wake_up)]
+    config, ingest = services.config, IngestOwner(services)
+    routes = ingest.list_routes()
     metrics = CoreMetrics(services)
     routes.append(web.get("/v1/metrics", metrics.send_metrics))
     store = open_local_store(services.directory) if config.is_replica else None
@@ -30,7 +30,7 @@ async def run_core(services: NodeServices) -> None:
     await run_until_first_returns(
         server,
         *services.list_loops(),
-        accumulator.run(),
+        ingest.run(),
         metrics.run(),
         Probes(services, store).run(),
         BlobPruner(services).run(),

@@ -190,6 +190,7 @@ class Driver:
             Hints(
                 run=collection.view.run.digest if collection else b"",
                 should_flush=self.leader.should_flush,
+                expected_upload_end=collection.expected_upload_end if collection else 0.0,
                 cut_off=frozenset(collection.cut_off if collection else ()),
                 nodes=self._hub.list_nodes(),
             )

@@ -14,12 +14,13 @@ from secagg.coordinator.http import (
     send_file,
     serve_forever,
 )
+from secagg.coordinator.ingest.client import IngestClient
+from secagg.coordinator.ingest.mirror_recovery import MirrorRecovery
 from secagg.coordinator.probes import create_probe_route
 from secagg.coordinator.replication import BlobReplicator
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.unmasking import list_unmasking_routes
 from secagg.coordinator.worker.admission import Admission
-from secagg.coordinator.worker.mirroring import Mirroring
 from secagg.coordinator.worker.queries import QueryHandlers
 from secagg.coordinator.worker.sessions import SessionHub
 from secagg.coordinator.worker.uploads import UploadHandlers
@@ -63,14 +64,16 @@ def list_blob_routes(blobs: BlobReplicator) -> list[web.RouteDef]:
 
 async def run_worker(services: NodeServices) -> None:
     config = services.config
-    admission, mirroring = Admission(services.follower), Mirroring(services)
+    admission = Admission(services.follower)
+    ingest = IngestClient(services)
+    recovery = MirrorRecovery(services)
     hub = SessionHub(services.follower, admission)
     peer_server = serve_forever(
         [
             web.get("/v1/ready", hub.confirm_readiness),
             create_probe_route(services.health),
             *list_blob_routes(services.blobs),
-            *mirroring.list_routes(),
+            *recovery.list_routes(),
             *list_unmasking_routes(services),
         ],
         config.listen_host,
@@ -80,8 +83,8 @@ async def run_worker(services: NodeServices) -> None:
     site_server = serve_forever(
         [
             web.get("/v1/session", hub.handle_session),
-            *UploadHandlers(services, admission, mirroring).list_routes(),
-            *QueryHandlers(services).list_routes(),
+            *UploadHandlers(services, admission, ingest, recovery).list_routes(),
+            *QueryHandlers(services, ingest).list_routes(),
         ],
         config.listen_host,
         config.listen_ports.site,
@@ -93,6 +96,7 @@ async def run_worker(services: NodeServices) -> None:
         peer_server,
         site_server,
         *services.list_loops(),
+        ingest.run(),
         hub.push_changes_forever(),
         hub.expire_sessions_forever(),
     )

@@ -15,10 +15,10 @@ from secagg.coordinator.http import (
     send_bytes,
     send_file,
 )
+from secagg.coordinator.ingest.client import IngestClient
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.worker.admission import get_connection
 from secagg.coordinator.worker.catch_ups import CatchUpCache
-from secagg.coordinator.worker.transfer_queue import TransferQueue, is_slow_transfer
 from secagg.errors import UnavailableError
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.operations import AttemptRecord
@@ -49,9 +49,9 @@ def _pace_queries(handler: Handler) -> Handler:
 
 
 class QueryHandlers:
-    def __init__(self, services: NodeServices) -> None:
+    def __init__(self, services: NodeServices, ingest: IngestClient) -> None:
         self._services, self._catalog = services, services.catalog
-        self._download_queue = TransferQueue(window_fraction=0.4)
+        self._ingest = ingest
         self._catch_ups = CatchUpCache(
             services.blobs, self._catalog, services.follower, services.directory.catch_up_directory
         )
@@ -101,19 +101,11 @@ class QueryHandlers:
     async def _send_blob(
         self, request: web.Request, reader: BlobReader, manifest: Manifest
     ) -> web.StreamResponse:
-        await self._wait_for_turn(request, manifest)
-        with self._download_queue.track_transfer() as transfer:
+        if "rate" not in request.query:  # Only a client that states its rate is prepared to wait.
+            return await send_file(request, reader.size, reader.read_piece)
+        rate = parse_integer(request, "rate")
+        async with self._ingest.reserve_download(reader.size, rate) as transfer:
             return await send_file(request, reader.size, reader.read_piece, transfer.add_bytes)
-
-    async def _wait_for_turn(self, request: web.Request, manifest: Manifest) -> None:
-        """Only a client that states its `rate` is prepared to wait."""
-        follower = self._services.follower
-        if "rate" not in request.query or (state := follower.state) is None:
-            return
-        settings = state.current_settings
-        age_seconds = follower.clock.get_time() - state.attempt.opened_at if state.attempt else 0.0
-        if not is_slow_transfer(manifest.model.size, parse_integer(request, "rate"), settings):
-            await self._download_queue.wait_for_turn(settings, age_seconds)
 
     async def send_evidence_page(self, request: web.Request) -> web.Response:
         manifests = await self._list_manifests(request, MAX_EVIDENCE_PAGE_SIZE)

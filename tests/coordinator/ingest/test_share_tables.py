@@ -1,4 +1,4 @@
-from secagg.coordinator.core.accumulator import plan_share_table
+from secagg.coordinator.ingest.checkpoints import plan_share_table
 from secagg.protocol.rounds.state import ShareTableRef
 from secagg.protocol.wire import BlobRef, encode, list_positions, pack_positions, unpack_flags
 

@@ -1,0 +1,1 @@
+"""Uploads from admission to their checkpoint. The core owns them; workers only move the bytes."""

@@ -1,0 +1,154 @@
+"""Adds this node's complete uploads to its running sum, and starts checkpoints of it.
+
+An upload is read into private memory, verified and added from there, so the sum never depends on
+a file. Its file is kept until its slot closes, in case the sum has to be rebuilt.
+"""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+from collections.abc import Callable
+from typing import NoReturn
+
+import numpy as np
+
+from secagg.concurrency import Notifier, retry_until_available
+from secagg.coordinator.ingest.checkpoints import CheckpointDraft, commit_checkpoint
+from secagg.coordinator.ingest.state import IngestState, Upload
+from secagg.coordinator.services import NodeServices
+from secagg.protocol.rounds.state import Checkpoint
+from secagg.protocol.vector.summation import PartialSum
+
+logger = logging.getLogger(__name__)
+
+
+class Accumulator:
+    """One task adopts views and changes the sum, so no slot closes during its addition."""
+
+    def __init__(
+        self,
+        services: NodeServices,
+        state: IngestState,
+        changed: Notifier,
+        needs_disk: Callable[[], bool],
+    ) -> None:
+        self._services, self._state = services, state
+        self._changed, self._needs_disk = changed, needs_disk
+        self._get_time = services.follower.clock.get_time
+        self._format = state.run.upload_format
+        self._files = services.staging.get_run(state.run)
+        self._source = f"{services.config.name}/{secrets.token_hex(8)}"
+        self._sum = PartialSum(self._format)
+        self._buffer = memoryview(b"")
+        self._bundles: dict[int, bytes] = {}
+        self._committed: Checkpoint | None = None
+        self._committing: asyncio.Task[None] | None = None
+
+    async def run(self, on_closed: Callable[[list[int]], None]) -> NoReturn:
+        """`on_closed` receives the slots whose files are obsolete."""
+        try:
+            while True:
+                if closed_slots := self._adopt_view():
+                    on_closed(closed_slots)
+                else:
+                    await self._run_next_step()
+        finally:
+            if self._committing is not None:
+                self._committing.cancel()
+
+    def _adopt_view(self) -> list[int]:
+        state, view = self._state, self._services.follower.view
+        if view is None or view.run is None or view.run is state.run:
+            return []
+        if (run := view.run).run.digest != state.run.run.digest:
+            return []
+        checkpoints = (item for item in run.run.checkpoints if item.source == self._source)
+        self._committed = next(checkpoints, None)
+        sequence_number = self._committed.sequence_number if self._committed else 0
+        return state.adopt_view(run, sequence_number, self._get_time())
+
+    async def _run_next_step(self) -> None:
+        state, hints = self._state, self._services.follower.hints
+        if (task := self._committing) is not None:
+            if task.done():
+                self._committing = None
+                task.result()
+            elif not state.pending_slots:
+                self._committing = None
+                task.cancel()
+        delay_seconds = state.get_checkpoint_delay(
+            self._get_time(),
+            should_flush=hints.should_flush and hints.run == state.run.run.digest,
+            needs_disk=self._needs_disk(),
+        )
+        if not (state.is_sum_valid or state.pending_slots):
+            await self._reset_sum()
+        elif delay_seconds == 0:
+            await self._start_checkpoint()
+        elif (upload := state.select_complete_upload()) is not None:
+            await self._add_upload(upload)
+        else:
+            await self._changed.wait(min(delay_seconds, state.run.attempt.settings.round_seconds))
+
+    async def _add_upload(self, upload: Upload) -> None:
+        """An upload that is not addable is only verified, so that its site can repeat it early."""
+        can_add = self._state.can_add(upload)
+        remaining_size = await asyncio.to_thread(self._verify_and_add, upload, can_add)
+        if remaining_size is None:
+            self._state.record_verification(upload, self._get_time(), is_added=can_add)
+        else:
+            logger.warning(
+                "the staged upload of slot=%d is corrupt; its site repeats it", upload.slot
+            )
+            self._state.record_corruption(upload, remaining_size, self._get_time())
+        self._changed.notify()
+
+    def _verify_and_add(self, upload: Upload, can_add: bool) -> int | None:
+        """Return None if the upload is intact; otherwise, the size that remains of its file."""
+        slot = upload.slot
+        if len(self._buffer) < upload.size:
+            self._buffer = np.empty(upload.size, np.uint8).data
+        try:
+            data = self._files.read_into(slot, 0, self._buffer[: upload.size])
+        except OSError as error:
+            logger.error("cannot read the staged upload of slot=%d: %s", slot, error)
+        else:
+            if len(data) < upload.size:
+                return len(data)
+            if self._format.is_upload_intact(slot, data):
+                if can_add:
+                    self._sum.add_upload(slot, data)
+                    self._bundles[slot] = bytes(self._format.split_upload(slot, data)[2])
+                return None
+        with contextlib.suppress(OSError):
+            self._files.delete_file(slot)
+        return 0
+
+    async def _reset_sum(self) -> None:
+        """Subtracting an upload instead would depend on a file that may have changed since."""
+        logger.info("rebuilding the running sum without the uploads that the leader refuses")
+        self._sum = PartialSum(self._format)
+        if (checkpoint := self._committed) is not None:
+            data = await retry_until_available(
+                lambda: self._services.blobs.load_despite_disk_errors(checkpoint.partial_sum), 0.1
+            )
+            await asyncio.to_thread(self._sum.add_partial_sums, [data])
+        self._state.record_sum_reset(self._get_time())
+
+    async def _start_checkpoint(self) -> None:
+        """Additions continue while a copy of the sum is replicated."""
+        state = self._state
+        state.begin_checkpoint()
+        partial_sum = await asyncio.to_thread(np.frombuffer(self._sum.data, np.uint8).copy)
+        draft = CheckpointDraft(
+            run=state.run,
+            source=self._source,
+            sequence_number=state.sequence_number,
+            previous=self._committed,
+            new_slots=state.pending_slots,
+            partial_sum=partial_sum.data.toreadonly(),
+            bundles=self._bundles,
+        )
+        self._committing = asyncio.create_task(commit_checkpoint(self._services, draft))
+        self._committing.add_done_callback(lambda _: self._changed.notify())

@@ -1,0 +1,149 @@
+"""A worker's link to the core of its node, which decides when each large transfer may start."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+from collections.abc import AsyncIterator, Iterator
+from dataclasses import dataclass
+from typing import NoReturn
+
+import aiohttp
+
+from secagg.concurrency import Notifier, run_until_first_returns
+from secagg.coordinator.ingest import messages
+from secagg.coordinator.ingest.bandwidth import SAMPLE_SECONDS
+from secagg.coordinator.ingest.messages import Reply, Reservation, UploadId
+from secagg.coordinator.services import NodeServices
+from secagg.errors import ProtocolError, UnavailableError
+from secagg.protocol.wire import decode, encode
+from secagg.transport.client import MAX_RESPONSE_BYTES, translate_network_errors
+from secagg.transport.errors import ErrorCode, RequestError
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class Transfer:
+    key: UploadId | int
+    offset: int
+    reported_offset: int
+
+    def add_bytes(self, byte_count: int) -> None:
+        self.offset += byte_count
+
+    def create_report(self, *, has_ended: bool) -> messages.TransferProgress:
+        byte_count, self.reported_offset = self.offset - self.reported_offset, self.offset
+        return messages.TransferProgress(self.key, self.offset, byte_count, has_ended)
+
+
+class IngestClient:
+    def __init__(self, services: NodeServices) -> None:
+        self._peers, self._follower = services.peers, services.follower
+        self._numbers = itertools.count()
+        self._calls: dict[int, tuple[messages.Call, asyncio.Future[Reply]]] = {}
+        self._transfers: dict[Transfer, None] = {}
+        self._outbox: asyncio.Queue[messages.WorkerMessage] | None = None
+        """None without a link."""
+        self._transfer_started = Notifier()
+
+    async def reserve_upload(self, upload: UploadId, rate: int, *, is_resumed: bool) -> Reservation:
+        call = messages.ReserveUpload(next(self._numbers), upload, rate, is_resumed)
+        if (reservation := (await self._call_core(call)).reservation) is None:
+            raise ProtocolError(f"the core's reply for slot={upload.slot} has no reservation")
+        return reservation
+
+    async def complete_upload(self, upload: UploadId) -> None:
+        """A core that misses this finds the file when it starts, or when the site polls."""
+        with contextlib.suppress(UnavailableError):
+            await self._call_core(messages.CompleteUpload(next(self._numbers), upload))
+
+    @contextlib.asynccontextmanager
+    async def reserve_download(self, size: int, rate: int) -> AsyncIterator[Transfer]:
+        """Versions are served without a core too."""
+        number = next(self._numbers)
+        if self._outbox is not None:
+            with contextlib.suppress(UnavailableError):
+                await self._call_core(messages.ReserveDownload(number, size, rate))
+        with self.track_transfer(number, 0) as transfer:
+            yield transfer
+
+    @contextlib.contextmanager
+    def track_transfer(self, key: UploadId | int, offset: int) -> Iterator[Transfer]:
+        self._transfers[transfer := Transfer(key, offset, offset)] = None
+        self._transfer_started.notify()
+        try:
+            yield transfer
+        finally:
+            del self._transfers[transfer]
+            self._send_message(messages.ProgressReport([transfer.create_report(has_ended=True)]))
+
+    def _send_message(self, message: messages.WorkerMessage) -> None:
+        if self._outbox is not None:
+            self._outbox.put_nowait(message)
+
+    async def _call_core(self, call: messages.Call) -> Reply:
+        """The core answers within `silence_seconds`. A restarted one receives the call again."""
+        settings = self._follower.get_loaded_state().current_settings
+        future: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
+        self._calls[call.number] = (call, future)
+        self._send_message(call)
+        try:
+            async with asyncio.timeout(2 * settings.silence_seconds):
+                reply = await future
+        except TimeoutError:
+            raise UnavailableError("the core of this node does not answer") from None
+        finally:
+            del self._calls[call.number]
+        if reply.error is None:
+            return reply
+        code, message = reply.error
+        raise (
+            UnavailableError(message)
+            if code is ErrorCode.UNAVAILABLE
+            else RequestError(code, message)
+        )
+
+    async def run(self) -> NoReturn:
+        endpoint = self._peers.get_core_endpoint(self._peers.config.address)
+        while True:
+            try:
+                websocket = await self._peers.client.connect_websocket(
+                    endpoint,
+                    messages.INGEST_PATH,
+                    timeout_seconds=None,
+                    max_message_bytes=MAX_RESPONSE_BYTES,
+                )
+                with translate_network_errors(endpoint):
+                    await self._use_link(websocket)
+            except UnavailableError as error:
+                logger.debug("the link to the core failed: %s", error)
+            await asyncio.sleep(SAMPLE_SECONDS / 2)
+
+    async def _use_link(self, websocket: aiohttp.ClientWebSocketResponse) -> None:
+        outbox = self._outbox = asyncio.Queue()
+        for call, _ in self._calls.values():
+            outbox.put_nowait(call)
+
+        async def send_messages() -> None:
+            while True:
+                await websocket.send_bytes(encode(await outbox.get()))
+
+        async def receive_replies() -> None:
+            while (frame := await websocket.receive()).type is aiohttp.WSMsgType.BINARY:
+                reply = decode(frame.data, Reply)
+                if (entry := self._calls.get(reply.number)) is not None and not entry[1].done():
+                    entry[1].set_result(reply)
+
+        async def report_progress() -> None:
+            while True:
+                await self._transfer_started.wait_until(lambda: self._transfers)
+                await asyncio.sleep(SAMPLE_SECONDS)
+                if reports := [item.create_report(has_ended=False) for item in self._transfers]:
+                    outbox.put_nowait(messages.ProgressReport(reports))
+
+        try:
+            await run_until_first_returns(send_messages(), receive_replies(), report_progress())
+        finally:
+            self._outbox = None
+            await websocket.close()

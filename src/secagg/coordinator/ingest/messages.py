@@ -1,0 +1,75 @@
+"""Messages between a worker and the core of its node, and between the cores of two nodes."""
+
+from secagg.protocol.wire import Count, Digest, Document
+from secagg.transport.errors import ErrorCode
+
+INGEST_PATH = "/v1/ingest"
+MIRRORS_PATH = "/v1/mirrors"
+
+
+class UploadId(Document, frozen=True, array_like=True):
+    run: Digest
+    slot: Count
+
+
+class _Call(Document, frozen=True, tag=True):
+    """The core sends one `Reply` with the same `number`."""
+
+    number: int
+
+
+class ReserveUpload(_Call, frozen=True):
+    upload: UploadId
+    rate: int
+    is_resumed: bool
+
+
+class CompleteUpload(_Call, frozen=True):
+    upload: UploadId
+
+
+class ReserveDownload(_Call, frozen=True):
+    size: int
+    rate: int
+
+
+class TransferProgress(Document, frozen=True, array_like=True):
+    transfer: UploadId | int
+    """A download is identified by the `number` of its reservation."""
+    offset: int
+    byte_count: int
+    """Since the previous report."""
+    has_ended: bool
+
+
+class ProgressReport(Document, frozen=True, tag=True):
+    transfers: list[TransferProgress]
+
+
+Call = ReserveUpload | CompleteUpload | ReserveDownload
+WorkerMessage = Call | ProgressReport
+
+
+class Reservation(Document, frozen=True):
+    offset: int
+    is_complete: bool
+    may_use_mirror: bool
+
+
+class Reply(Document, frozen=True):
+    number: int
+    reservation: Reservation | None = None
+    error: tuple[ErrorCode, str] | None = None
+
+
+class MirrorPiece(Document, frozen=True, array_like=True):
+    slot: Count
+    offset: Count
+    data: memoryview
+
+
+class MirrorBatch(Document, frozen=True):
+    """The answer lists the size of the receiver's copy for each piece."""
+
+    run: Digest
+    pieces: list[MirrorPiece]

@@ -1,0 +1,101 @@
+"""Workers copy the longest prefix of an upload from another node, when its site has moved."""
+
+import asyncio
+import contextlib
+
+import numpy as np
+from aiohttp import web
+
+from secagg.concurrency import get_monotonic_time, run_until_first_returns
+from secagg.configuration import NodeAddress
+from secagg.coordinator.http import create_response, parse_digest, parse_integer, send_file
+from secagg.coordinator.ingest.messages import MIRRORS_PATH
+from secagg.coordinator.ingest.open_run import wait_for_open_run
+from secagg.coordinator.ingest.staging import StagedRun
+from secagg.coordinator.ingest.state import get_stall_seconds
+from secagg.coordinator.services import NodeServices
+from secagg.errors import SecaggError, UnavailableError
+from secagg.protocol.rounds.view import RunView
+from secagg.protocol.wire import decode
+from secagg.storage.blobs import PIECE_BYTES
+from secagg.transport.client import iterate_batches
+
+_RECOVERY_WAIT_FRACTION = 0.2
+"""Of the time since the phase began."""
+
+
+class MirrorRecovery:
+    def __init__(self, services: NodeServices) -> None:
+        self._staging, self._peers = services.staging, services.peers
+        self._follower = services.follower
+
+    def list_routes(self) -> list[web.RouteDef]:
+        path = MIRRORS_PATH + "/{run}/{slot}"
+        return [web.get(path, self.send_prefix), web.get(f"{path}/size", self.send_size)]
+
+    async def _find_file(self, request: web.Request) -> tuple[StagedRun, int, int]:
+        run = await wait_for_open_run(self._follower, parse_digest(request, "run"))
+        files, slot = self._staging.get_run(run), parse_integer(request, "slot")
+        return files, slot, await asyncio.to_thread(files.get_size, slot)
+
+    async def send_size(self, request: web.Request) -> web.Response:
+        _, _, size = await self._find_file(request)
+        return create_response(size)
+
+    async def send_prefix(self, request: web.Request) -> web.StreamResponse:
+        files, slot, size = await self._find_file(request)
+
+        def read_piece(offset: int) -> memoryview:
+            if not (piece := files.read_into(slot, offset, np.empty(PIECE_BYTES, np.uint8).data)):
+                raise UnavailableError(f"the staged upload of slot={slot} was deleted")
+            return piece
+
+        return await send_file(request, size, read_piece)
+
+    async def recover_upload(self, run: RunView, slot: int, offset: int) -> None:
+        """Extend the local file of `offset` bytes, so that the site need not repeat its prefix."""
+        files, path = self._staging.get_run(run), f"{MIRRORS_PATH}/{run.run.digest.hex()}/{slot}"
+        sizes = await self._collect_sizes(run, path, has_prefix=offset > 0)
+        stall_seconds = get_stall_seconds(run)
+        for node, size in sorted(sizes.items(), key=lambda item: -item[1]):
+            if size <= offset:
+                return
+            with contextlib.suppress(SecaggError):
+                async with self._peers.client.open_response(
+                    self._peers.get_worker_endpoint(node),
+                    "GET",
+                    path,
+                    headers={"Range": f"bytes={offset}-"},
+                    timeout_seconds=stall_seconds,
+                ) as response:
+                    async for batch in iterate_batches(
+                        response.content, PIECE_BYTES, stall_seconds
+                    ):
+                        await asyncio.to_thread(files.append_bytes, slot, offset, batch)
+                        offset += len(batch)
+
+    async def _collect_sizes(
+        self, run: RunView, path: str, *, has_prefix: bool
+    ) -> dict[NodeAddress, int]:
+        """While no copy is known, a slow node is awaited in proportion to what it may save."""
+        sizes: dict[NodeAddress, int] = {}
+
+        async def get_size(node: NodeAddress) -> None:
+            with contextlib.suppress(SecaggError):
+                endpoint = self._peers.get_worker_endpoint(node)
+                answer = await self._peers.client.request(endpoint, "GET", f"{path}/size")
+                sizes[node] = decode(answer, int)
+
+        async def wait_for_size_or_timeout() -> None:
+            upload_seconds = self._follower.clock.get_time() - run.run.phase_started_at
+            stop_at = get_monotonic_time() + _RECOVERY_WAIT_FRACTION * upload_seconds
+            while True:
+                await asyncio.sleep(run.attempt.settings.heartbeat_seconds)
+                if has_prefix or any(sizes.values()) or get_monotonic_time() > stop_at:
+                    return
+
+        async def query_all_nodes() -> None:
+            await asyncio.gather(*map(get_size, self._peers.list_other_nodes()))
+
+        await run_until_first_returns(query_all_nodes(), wait_for_size_or_timeout())
+        return sizes

@@ -1,0 +1,184 @@
+"""The core's side of ingest: it admits the node's transfers, and owns its staged uploads."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+from collections.abc import Hashable
+from typing import NoReturn
+
+from aiohttp import WSMsgType, web
+
+from secagg.concurrency import (
+    Notifier,
+    get_monotonic_time,
+    run_until_first_raises,
+    run_until_first_returns,
+)
+from secagg.coordinator.http import create_response, read_body
+from secagg.coordinator.ingest import messages
+from secagg.coordinator.ingest.bandwidth import SAMPLE_SECONDS, BandwidthBudget
+from secagg.coordinator.ingest.messages import Reply, UploadId
+from secagg.coordinator.ingest.mirroring import MAX_BATCH_BYTES
+from secagg.coordinator.ingest.run_ingest import RunIngest
+from secagg.coordinator.ingest.transfer_queue import TransferQueue, TransferRequest
+from secagg.coordinator.services import NodeServices
+from secagg.errors import UnavailableError
+from secagg.protocol.rounds.view import RunView
+from secagg.protocol.wire import decode, encode
+from secagg.transport.errors import ErrorCode, RequestError
+
+logger = logging.getLogger(__name__)
+
+
+class IngestOwner:
+    def __init__(self, services: NodeServices) -> None:
+        self._services, self._follower = services, services.follower
+        self._upload_budget = BandwidthBudget()
+        self._download_budget = BandwidthBudget()
+        self._download_queue = TransferQueue(self._download_budget)
+        self._link_numbers = itertools.count()
+        self._ingest: RunIngest | None = None
+        self._ingest_changed = Notifier()
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get(messages.INGEST_PATH, self.handle_worker),
+            web.post(messages.MIRRORS_PATH, self.receive_mirrors),
+        ]
+
+    async def run(self) -> NoReturn:
+        await run_until_first_raises(self._follow_runs(), self._advance_budgets())
+
+    def _get_upload_run(self) -> RunView | None:
+        run = view.run if (view := self._follower.view) else None
+        return run if run and run.open_slots.any() else None
+
+    async def _follow_runs(self) -> NoReturn:
+        while True:
+            await self._follower.changed.wait_until(self._get_upload_run)
+            if (run := self._get_upload_run()) is not None:
+                await self._ingest_run(run)
+
+    async def _ingest_run(self, run: RunView) -> None:
+        ingest = RunIngest(self._services, run, self._upload_budget)
+
+        async def wait_until_closed() -> None:
+            while (current := self._get_upload_run()) and current.run.digest == run.run.digest:
+                ingest.changed.notify()
+                await self._follower.changed.wait()
+
+        async def serve_uploads() -> None:
+            await ingest.load_files()
+            self._ingest = ingest
+            self._ingest_changed.notify()
+            await ingest.run()
+
+        try:
+            await run_until_first_returns(wait_until_closed(), serve_uploads())
+        finally:
+            self._ingest = None
+            ingest.close()
+        await ingest.delete_files()
+
+    async def _advance_budgets(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(SAMPLE_SECONDS)
+            self._upload_budget.advance_time(get_monotonic_time())
+            self._download_budget.advance_time(get_monotonic_time())
+            self._download_queue.start_transfers()
+
+    def _find_ingest(self, run: bytes) -> RunIngest | None:
+        return self._ingest if self._ingest and self._ingest.digest == run else None
+
+    async def _wait_for_ingest(self, run: bytes) -> RunIngest:
+        """The sender's view may be ahead of this process's."""
+        state = self._follower.state
+        timeout_seconds = state.current_settings.silence_seconds if state else 0.0
+        await self._ingest_changed.wait_until(lambda: self._find_ingest(run), timeout_seconds)
+        if (ingest := self._find_ingest(run)) is None:
+            raise UnavailableError("the core of this node does not accept the run's uploads")
+        return ingest
+
+    async def receive_mirrors(self, request: web.Request) -> web.Response:
+        batch = decode(await read_body(request, 2 * MAX_BATCH_BYTES), messages.MirrorBatch)
+        ingest = await self._wait_for_ingest(batch.run)
+        return create_response(await ingest.mirroring.receive_batch(batch.pieces))
+
+    async def handle_worker(self, request: web.Request) -> web.StreamResponse:
+        websocket = web.WebSocketResponse(compress=False)
+        await websocket.prepare(request)
+        link_number = next(self._link_numbers)
+        tasks: dict[int, asyncio.Task[None]] = {}
+
+        async def send_reply(call: messages.Call) -> None:
+            try:
+                reply = await self._answer_call(link_number, call)
+                with contextlib.suppress(ConnectionError):
+                    await websocket.send_bytes(encode(reply))
+            finally:
+                del tasks[call.number]
+
+        self._count_workers(1)
+        try:
+            while (frame := await websocket.receive()).type is WSMsgType.BINARY:
+                message = decode(frame.data, messages.WorkerMessage)
+                if isinstance(message, messages.ProgressReport):
+                    self._record_progress(link_number, message.transfers)
+                else:
+                    tasks[message.number] = asyncio.create_task(send_reply(message))
+        finally:
+            self._count_workers(-1)
+            for task in tasks.values():
+                task.cancel()
+        return websocket
+
+    def _count_workers(self, change: int) -> None:
+        self._upload_budget.worker_count += change
+        self._download_budget.worker_count += change
+
+    async def _answer_call(self, link_number: int, call: messages.Call) -> Reply:
+        try:
+            if isinstance(call, messages.ReserveDownload):
+                await self._reserve_download((link_number, call.number), call.size, call.rate)
+                return Reply(call.number)
+            ingest = await self._wait_for_ingest(call.upload.run)
+            if isinstance(call, messages.CompleteUpload):
+                await ingest.complete_upload(call.upload.slot)
+                return Reply(call.number)
+            return Reply(call.number, await ingest.reserve_upload(call))
+        except RequestError as error:
+            return Reply(call.number, error=(error.code, error.message))
+        except (UnavailableError, OSError) as error:
+            logger.warning("cannot accept an upload: %s", error)
+            return Reply(call.number, error=(ErrorCode.UNAVAILABLE, str(error)))
+
+    async def _reserve_download(self, key: Hashable, size: int, rate: int) -> None:
+        state = self._follower.get_loaded_state()
+        settings = state.current_settings
+        age_seconds = (
+            self._follower.clock.get_time() - state.attempt.opened_at if state.attempt else 0
+        )
+        request = TransferRequest(
+            key=key, size=size, rate=rate, seconds_left=settings.upload_window_seconds - age_seconds
+        )
+        await self._download_queue.acquire_transfer_slot(request, settings.silence_seconds)
+
+    def _record_progress(
+        self, link_number: int, transfers: list[messages.TransferProgress]
+    ) -> None:
+        now, cluster_time = get_monotonic_time(), self._follower.clock.get_time()
+        for item in transfers:
+            key: Hashable = (link_number, item.transfer)
+            budget = self._download_budget
+            if isinstance(item.transfer, UploadId):
+                key, budget = item.transfer, self._upload_budget
+                if (ingest := self._find_ingest(item.transfer.run)) is not None:
+                    slot = item.transfer.slot
+                    ingest.state.record_progress(slot, item.offset, item.byte_count, cluster_time)
+            budget.record_progress(key, item.byte_count, now)
+            if item.has_ended:
+                budget.end_transfer(key)
+        self._download_queue.start_transfers()
+        if self._ingest is not None:
+            self._ingest.queue.start_transfers()

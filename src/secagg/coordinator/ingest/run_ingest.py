@@ -1,0 +1,144 @@
+"""Connects the state of one run's uploads to the node's files, queue, sum and mirrors."""
+
+import asyncio
+from typing import NoReturn
+
+from secagg.concurrency import (
+    Notifier,
+    repeat_forever,
+    retry_until_available,
+    run_until_first_raises,
+    wait_for_event,
+)
+from secagg.coordinator.ingest.accumulator import Accumulator
+from secagg.coordinator.ingest.bandwidth import SAMPLE_SECONDS, BandwidthBudget
+from secagg.coordinator.ingest.messages import Reservation, ReserveUpload
+from secagg.coordinator.ingest.mirroring import Mirroring
+from secagg.coordinator.ingest.state import IngestState, Stage
+from secagg.coordinator.ingest.transfer_queue import TransferQueue, TransferRequest
+from secagg.coordinator.services import NodeServices
+from secagg.errors import UnavailableError
+from secagg.protocol.rounds.view import RunView
+from secagg.transport.errors import ErrorCode, RequestError
+
+
+class RunIngest:
+    def __init__(self, services: NodeServices, run: RunView, budget: BandwidthBudget) -> None:
+        self._services, self._get_time = services, services.follower.clock.get_time
+        self._files, self._settings = services.staging.get_run(run), run.attempt.settings
+        self._sequence_number = run.context.descriptor.sequence_number
+        self.digest = run.run.digest
+        self.state = IngestState(run)
+        self.changed = Notifier()
+        self.queue = TransferQueue(budget, lambda: self.state.has_backlog(self._get_time()))
+        self.mirroring = Mirroring(
+            services, self.state, lambda: self.queue.is_waiting_for_bandwidth
+        )
+        self._closed_slots: list[int] = []
+        self._has_closed_slots = asyncio.Event()
+        self._is_closed = False
+
+    async def load_files(self) -> None:
+        """Adopt the uploads that a previous core process staged."""
+        await asyncio.to_thread(self._services.staging.delete_runs_before, self._sequence_number)
+        sizes = await retry_until_available(lambda: asyncio.to_thread(self._files.list_sizes), 0.0)
+        for slot, size in sizes.items():
+            self.state.record_file_size(slot, size, self._get_time())
+        self._closed_slots = [slot for slot in sizes if not self.state.is_open(slot)]
+        await retry_until_available(self._release_disk_space, 0.0)
+
+    async def run(self) -> NoReturn:
+        accumulator = Accumulator(
+            self._services, self.state, self.changed, lambda: self.queue.is_waiting_for_disk
+        )
+        await run_until_first_raises(
+            accumulator.run(self._schedule_deletion),
+            self.mirroring.run(),
+            repeat_forever(self._maintain_queue, 0.0),
+        )
+
+    def close(self) -> None:
+        self._is_closed = True
+        self.changed.notify()
+
+    async def delete_files(self) -> None:
+        staging = self._services.staging
+        await asyncio.to_thread(staging.delete_runs_before, self._sequence_number + 1)
+
+    def _schedule_deletion(self, slots: list[int]) -> None:
+        self._closed_slots += slots
+        self._has_closed_slots.set()
+        self.changed.notify()
+
+    async def _maintain_queue(self) -> None:
+        await wait_for_event(self._has_closed_slots, SAMPLE_SECONDS)
+        self._has_closed_slots.clear()
+        await self._release_disk_space()
+        self.state.expire_reservations(self._get_time())
+        self.queue.start_transfers()
+        if self.queue.is_waiting_for_disk:
+            self.changed.notify()
+
+    async def _release_disk_space(self) -> None:
+        slots, self._closed_slots = self._closed_slots, []
+
+        def delete_files() -> int:
+            for slot in slots:
+                self._files.delete_file(slot)
+            return self._services.staging.get_free_size()
+
+        self.state.set_free_size(await asyncio.to_thread(delete_files))
+
+    def _is_open(self, slot: int) -> bool:
+        return not self._is_closed and self.state.is_open(slot)
+
+    async def reserve_upload(self, call: ReserveUpload) -> Reservation:
+        state, slot = self.state, call.upload.slot
+        upload = state.get_upload(slot)
+        if upload.stage is Stage.IDLE and self._is_open(slot):
+            if state.exceeds_disk_budget(slot):
+                self._services.health.report_failure("staging: the disk is full")
+                raise UnavailableError(
+                    f"the disk has no space for an upload of {upload.size} bytes"
+                )
+            request = TransferRequest(
+                key=call.upload,
+                size=upload.size,
+                rate=call.rate,
+                seconds_left=state.run.attempt.upload_deadline - self._get_time(),
+                is_resumed=call.is_resumed,
+                reserve_disk=lambda: state.reserve_upload(slot, call.rate, self._get_time()),
+            )
+            await self.queue.acquire_transfer_slot(request, self._settings.silence_seconds)
+        if not self._is_open(slot):
+            raise RequestError(ErrorCode.UPLOAD_CLOSED, "the run no longer accepts this upload")
+        if upload.stage not in (Stage.COMPLETE, Stage.ADDED):
+            self._record_file_size(slot, await asyncio.to_thread(self._files.create_file, slot))
+        return Reservation(
+            offset=min(upload.staged_size, upload.size),
+            is_complete=upload.stage in (Stage.COMPLETE, Stage.ADDED),
+            may_use_mirror=upload.corruption_count <= 1,
+        )
+
+    async def complete_upload(self, slot: int) -> None:
+        """Raise RequestError if the file is corrupt. A slow check leaves that to the next poll."""
+        upload = self.state.get_upload(slot)
+        self._record_file_size(slot, upload.size)
+        await self.changed.wait_until(
+            lambda: (
+                upload.is_verified or upload.stage is not Stage.COMPLETE or not self._is_open(slot)
+            ),
+            self._settings.silence_seconds,
+        )
+        if upload.stage in (Stage.COMPLETE, Stage.ADDED) or not self._is_open(slot):
+            return
+        # After BAD_REQUEST a site starts at offset 0; after WRONG_OFFSET, at the longest copy.
+        has_prefix = upload.staged_size or upload.mirrored_size
+        is_resumable = has_prefix and upload.corruption_count <= 1
+        code = ErrorCode.WRONG_OFFSET if is_resumable else ErrorCode.BAD_REQUEST
+        raise RequestError(code, "the upload does not match its digest")
+
+    def _record_file_size(self, slot: int, size: int) -> None:
+        self.state.record_file_size(slot, size, self._get_time())
+        if self.state.get_upload(slot).stage is Stage.COMPLETE:
+            self.changed.notify()

@@ -1,0 +1,83 @@
+"""Uploads on disk until their checkpoint commits: `RUN_SEQUENCE_NUMBER/SLOT.part`.
+
+Invariant: a file is a prefix of its upload, so its size is the offset at which a site resumes.
+A site sends the same bytes at an offset every time, so a stale connection, a mirror and a resumed
+upload cannot conflict. Nothing is fsynced or trusted: the accumulator verifies the copy that it
+adds. Every method blocks. Only the core creates and deletes files.
+"""
+
+import contextlib
+import os
+import shutil
+from pathlib import Path
+
+from secagg.protocol.rounds.view import RunView
+from secagg.protocol.wire import BytesLike
+from secagg.transport.errors import ErrorCode, RequestError
+
+_SUFFIX = ".part"
+
+
+class StagedRun:
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+
+    def _get_path(self, slot: int) -> Path:
+        return self._directory / f"{slot}{_SUFFIX}"
+
+    def list_sizes(self) -> dict[int, int]:
+        paths = self._directory.glob(f"*{_SUFFIX}")
+        slots = sorted(int(path.stem) for path in paths if path.stem.isdecimal())
+        return {slot: self.get_size(slot) for slot in slots}
+
+    def get_size(self, slot: int) -> int:
+        try:
+            return self._get_path(slot).stat().st_size
+        except FileNotFoundError:
+            return 0
+
+    def create_file(self, slot: int) -> int:
+        """Return the size, which is not 0 if the file exists."""
+        self._directory.mkdir(parents=True, exist_ok=True)
+        self._get_path(slot).touch(0o600)
+        return self.get_size(slot)
+
+    def append_bytes(self, slot: int, offset: int, data: BytesLike) -> int:
+        """Write the part of `data` that lies beyond the end of the file. Return the new size."""
+        size = None
+        with contextlib.suppress(FileNotFoundError), self._get_path(slot).open("r+b", 0) as file:
+            if offset <= (size := os.fstat(file.fileno()).st_size):
+                while missing := memoryview(data)[size - offset :]:
+                    size += os.pwrite(file.fileno(), missing, size)
+                return size
+        raise RequestError(ErrorCode.WRONG_OFFSET, f"offset={offset}, staged={size}")
+
+    def read_into(self, slot: int, offset: int, buffer: memoryview) -> memoryview:
+        """Return the filled part of `buffer`, which is shorter if the file ends."""
+        with contextlib.suppress(FileNotFoundError), self._get_path(slot).open("rb") as file:
+            file.seek(offset)
+            return buffer[: file.readinto(buffer)]
+        return buffer[:0]
+
+    def delete_file(self, slot: int) -> None:
+        self._get_path(slot).unlink(missing_ok=True)
+
+
+class Staging:
+    def __init__(self, directory: Path) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        self._directory = directory
+
+    def get_run(self, run: RunView) -> StagedRun:
+        """Does not block."""
+        return StagedRun(self._directory / str(run.context.descriptor.sequence_number))
+
+    def get_free_size(self) -> int:
+        self._directory.mkdir(parents=True, exist_ok=True)
+        return shutil.disk_usage(self._directory).free
+
+    def delete_runs_before(self, sequence_number: int) -> None:
+        """Other entries stay, such as the `lost+found` of a dedicated file system."""
+        for path in self._directory.glob("*"):
+            if path.name.isdecimal() and int(path.name) < sequence_number:
+                shutil.rmtree(path, ignore_errors=True)

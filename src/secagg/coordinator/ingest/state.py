@@ -1,0 +1,293 @@
+"""One node's uploads in one run, and every decision about them. No I/O; the caller passes the time.
+
+    IDLE <-> RESERVED -> RECEIVING -> COMPLETE <-> ADDED -> committed, and forgotten
+
+An upload returns to IDLE when its site stops sending or its file proves corrupt, and to COMPLETE
+when the running sum is rebuilt. It is forgotten at any stage once its slot closes.
+
+Invariant: while `is_sum_valid`, the running sum holds exactly the members of this node's committed
+checkpoint and the ADDED uploads. Only the committed state ends a checkpoint, never a response.
+"""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from typing import NamedTuple
+
+from secagg.protocol.rounds.pacing import get_slack_seconds, get_transfer_seconds, is_slow
+from secagg.protocol.rounds.rates import RateEstimator
+from secagg.protocol.rounds.view import RunView
+
+_DISK_FRACTION = 0.7
+"""Of the space that is free or staged. The rest is for blobs and the store."""
+_MIN_UNCOMMITTED_COUNT = 32
+_MIN_UNCOMMITTED_BYTES = 2**30
+"""A checkpoint is due at the larger of these two limits, which bound the dirty page cache."""
+_CHECKPOINT_BYTES_PER_SECOND = 4e6
+_MIN_CHECKPOINT_SECONDS = 0.1
+
+
+class Stage(Enum):
+    IDLE = auto()
+    """A mirror, or a prefix whose site has left. It claims no more disk space than it has."""
+    RESERVED = auto()
+    RECEIVING = auto()
+    COMPLETE = auto()
+    ADDED = auto()
+
+
+_INCOMING_STAGES = (Stage.RESERVED, Stage.RECEIVING)
+_WHOLE_STAGES = (Stage.COMPLETE, Stage.ADDED)
+
+
+@dataclass(eq=False)
+class Upload:
+    slot: int
+    size: int
+    stage: Stage = Stage.IDLE
+    updated_at: float = 0.0
+    """The time of the last byte or change of stage."""
+    staged_size: int = 0
+    mirrored_size: int | None = None
+    """None until the mirror node has told it."""
+    is_verified: bool = False
+    corruption_count: int = 0
+    link: RateEstimator = field(default_factory=RateEstimator)
+
+    def predict_size(self, seconds: float) -> float:
+        if self.stage not in _INCOMING_STAGES:
+            return self.staged_size
+        return min(self.size, self.staged_size + seconds * (self.link.rate or math.inf))
+
+
+class MirrorRange(NamedTuple):
+    slot: int
+    start: int
+    stop: int
+
+
+class IngestState:
+    def __init__(self, run: RunView) -> None:
+        self.run, self._settings = run, run.attempt.settings
+        self.uploads: dict[int, Upload] = {}
+        self._uploads_by_stage: dict[Stage, dict[int, Upload]] = {stage: {} for stage in Stage}
+        self._disk_budget = 0.0
+        self.is_sum_valid = True
+        self.sequence_number = 0
+        self.pending_slots: frozenset[int] = frozenset()
+        """The new members of checkpoint `sequence_number`, while that may still commit."""
+        self._committed_at = -math.inf
+        sum_size = run.upload_format.sum_size
+        self._max_uncommitted_count = max(
+            _MIN_UNCOMMITTED_COUNT, _MIN_UNCOMMITTED_BYTES // sum_size
+        )
+        self._checkpoint_seconds = min(
+            max(sum_size / _CHECKPOINT_BYTES_PER_SECOND, _MIN_CHECKPOINT_SECONDS),
+            self._settings.silence_seconds,
+        )
+
+    def is_open(self, slot: int) -> bool:
+        return 0 <= slot < len(self.run.open_slots) and bool(self.run.open_slots[slot])
+
+    def get_upload(self, slot: int) -> Upload:
+        """The upload of a closed slot is not recorded, so that changes to it have no effect."""
+        if (upload := self.uploads.get(slot)) is None:
+            is_open = self.is_open(slot)
+            upload = Upload(slot, self.run.upload_format.get_upload_size(slot) if is_open else 0)
+            if is_open:
+                self.uploads[slot] = self._uploads_by_stage[Stage.IDLE][slot] = upload
+        return upload
+
+    def iterate_uploads(self, *stages: Stage) -> Iterator[Upload]:
+        """Within a stage, in the order in which they entered it."""
+        for stage in stages:
+            yield from self._uploads_by_stage[stage].values()
+
+    def _set_stage(self, upload: Upload, stage: Stage, now: float) -> None:
+        if self._uploads_by_stage[upload.stage].pop(upload.slot, None) is not None:
+            self._uploads_by_stage[stage][upload.slot] = upload
+            upload.stage, upload.updated_at = stage, now
+
+    def _is_base(self, upload: Upload) -> bool:
+        return upload.slot < self.run.context.size
+
+    # Admission
+
+    def set_free_size(self, free_size: int) -> None:
+        staged_size = sum(upload.staged_size for upload in self.uploads.values())
+        self._disk_budget = _DISK_FRACTION * (free_size + staged_size)
+
+    def exceeds_disk_budget(self, slot: int) -> bool:
+        """Whether the upload would not fit even if it were the only one."""
+        return self.get_upload(slot).size > self._disk_budget
+
+    def reserve_upload(self, slot: int, rate: int, now: float) -> bool:
+        """Admit the upload if all files fit until its checkpoint; otherwise return False.
+
+        A fast upload may thus use the space that slow ones have reserved but not yet filled.
+        """
+        upload = self.get_upload(slot)
+        upload.link.add_lower_bound(rate, now)
+        if upload.stage is Stage.IDLE:
+            missing_size = upload.size - upload.staged_size
+            seconds = get_transfer_seconds((missing_size, rate)) if rate else math.inf
+            if self._predict_disk_usage(seconds + self._checkpoint_seconds, missing_size) > 1:
+                return False
+            self._set_stage(upload, Stage.RESERVED, now)
+        return True
+
+    def has_mirror_space(self, byte_count: int) -> bool:
+        """Mirrors are optional, so they leave half of the budget to the sites that come later."""
+        return self._predict_disk_usage(math.inf, byte_count) <= 1 / 2
+
+    def _predict_disk_usage(self, seconds: float, extra_size: int) -> float:
+        """Return a fraction of the budget."""
+        size = extra_size + sum(upload.predict_size(seconds) for upload in self.uploads.values())
+        return size / max(self._disk_budget, 1)
+
+    def has_backlog(self, now: float) -> bool:
+        """Whether more uploads await a checkpoint than the next one needs.
+
+        False once commits are overdue: a site leaves such a node only after its upload.
+        """
+        times = sorted(
+            upload.updated_at
+            for upload in self.iterate_uploads(*_WHOLE_STAGES)
+            if self._is_base(upload) and self.run.addable_slots[upload.slot]
+        )
+        if len(times) <= self._max_uncommitted_count:
+            return False
+        started_at = max(times[self._max_uncommitted_count], self._committed_at)
+        return now < started_at + self._settings.silence_seconds
+
+    # Reception
+
+    def record_progress(self, slot: int, offset: int, byte_count: int, now: float) -> None:
+        upload = self.get_upload(slot)
+        if upload.stage in _WHOLE_STAGES:
+            return
+        if byte_count:
+            upload.staged_size, upload.updated_at = max(upload.staged_size, offset), now
+        if upload.stage is Stage.RECEIVING:
+            upload.link.add_bytes(byte_count, now)
+        elif byte_count:
+            upload.link.start_transfer(now)
+            self._set_stage(upload, Stage.RECEIVING, now)
+
+    def record_file_size(self, slot: int, size: int, now: float) -> None:
+        upload = self.get_upload(slot)
+        if upload.stage not in _WHOLE_STAGES:
+            upload.staged_size = size
+            if size >= upload.size:
+                self._set_stage(upload, Stage.COMPLETE, now)
+
+    def expire_reservations(self, now: float) -> None:
+        for upload in list(self.iterate_uploads(*_INCOMING_STAGES)):
+            if now - upload.updated_at > get_stall_seconds(self.run):
+                self._set_stage(upload, Stage.IDLE, now)
+
+    # Summation
+
+    def select_complete_upload(self) -> Upload | None:
+        """Return the oldest complete upload that needs to be verified or added."""
+        uploads = self.iterate_uploads(Stage.COMPLETE)
+        return next((item for item in uploads if not item.is_verified or self.can_add(item)), None)
+
+    def can_add(self, upload: Upload) -> bool:
+        return self.is_sum_valid and bool(self.run.addable_slots[upload.slot])
+
+    def record_verification(self, upload: Upload, now: float, *, is_added: bool) -> None:
+        upload.is_verified = True
+        if is_added:
+            self._set_stage(upload, Stage.ADDED, now)
+
+    def record_corruption(self, upload: Upload, remaining_size: int, now: float) -> None:
+        """`remaining_size` is that of a truncated file, whose prefix the site need not repeat."""
+        upload.staged_size, upload.is_verified = remaining_size, False
+        upload.corruption_count += 1
+        self._set_stage(upload, Stage.IDLE, now)
+
+    def get_checkpoint_delay(self, now: float, *, should_flush: bool, needs_disk: bool) -> float:
+        """Return the seconds until a checkpoint is due. Only a flush waits for extensions."""
+        added = list(self.iterate_uploads(Stage.ADDED))
+        if not added or self.pending_slots or not self.is_sum_valid:
+            return math.inf
+        bases = list(filter(self._is_base, added))
+        if len(bases) >= self._max_uncommitted_count:
+            return 0.0
+        if any(map(self.can_add, self.iterate_uploads(Stage.COMPLETE))):
+            return math.inf
+        if should_flush or (bases and needs_disk):
+            return 0.0
+        return max(0.0, bases[0].updated_at + self._checkpoint_seconds - now) if bases else math.inf
+
+    def begin_checkpoint(self) -> None:
+        self.sequence_number += 1
+        self.pending_slots = frozenset(self._uploads_by_stage[Stage.ADDED])
+
+    def adopt_view(self, run: RunView, committed_sequence_number: int, now: float) -> list[int]:
+        """Return the slots whose files are no longer needed.
+
+        `committed_sequence_number` is that of this node's checkpoint in `run`, or 0.
+        """
+        self.run, committed_slots = run, frozenset[int]()
+        if self.pending_slots and committed_sequence_number == self.sequence_number:
+            committed_slots, self.pending_slots = self.pending_slots, frozenset()
+            self._committed_at = now
+        for slot in self._uploads_by_stage[Stage.ADDED].keys() - committed_slots:
+            if not run.addable_slots[slot]:
+                self.is_sum_valid = False
+        # The leader refuses every checkpoint with a new member that is not addable.
+        if not all(run.addable_slots[slot] for slot in self.pending_slots):
+            self.pending_slots = frozenset()
+        closed_slots = [slot for slot in self.uploads if not run.open_slots[slot]]
+        for slot in closed_slots:
+            del self._uploads_by_stage[self.uploads.pop(slot).stage][slot]
+        return closed_slots
+
+    def record_sum_reset(self, now: float) -> None:
+        """The running sum equals the committed checkpoint again."""
+        for upload in list(self.iterate_uploads(Stage.ADDED)):
+            self._set_stage(upload, Stage.COMPLETE, now)
+        self.is_sum_valid = True
+
+    # Mirroring
+
+    def plan_mirrors(
+        self, now: float, expected_end: float, *, should_flush: bool, is_congested: bool
+    ) -> list[MirrorRange]:
+        """Return the bytes that sites could not send again by `expected_end`, least slack first.
+
+        An empty range asks the mirror node for the size of its copy. The last byte is never
+        mirrored, so that the copy is not added there too.
+        """
+        settings, deadline = self._settings, self.run.attempt.upload_deadline
+        # A loss is noticed up to `silence_seconds` late, and the next plan is a heartbeat away.
+        repeat_deadline = min(expected_end, deadline - settings.silence_seconds)
+        seconds_left = repeat_deadline - now - settings.heartbeat_seconds
+        ranges = []
+        for upload in self.iterate_uploads(Stage.RECEIVING, *_WHOLE_STAGES):
+            repeat = (upload.size, upload.link.rate)
+            if (
+                get_transfer_seconds(repeat) < settings.silence_seconds
+                or not (should_flush or self._is_base(upload))
+                or (is_congested and not is_slow(deadline - now, repeat))
+            ):
+                continue
+            start = upload.mirrored_size or 0
+            slack_seconds = get_slack_seconds(seconds_left, (upload.size - start, upload.link.rate))
+            stop = start + math.ceil(-slack_seconds * upload.link.rate)
+            if (stop := min(stop, upload.staged_size, upload.size - 1)) > start:
+                stop = start if upload.mirrored_size is None else stop
+                ranges.append((slack_seconds, MirrorRange(upload.slot, start, stop)))
+        return [item for _, item in sorted(ranges)]
+
+    def forget_mirrors(self) -> None:
+        for upload in self.uploads.values():
+            upload.mirrored_size = None
+
+
+def get_stall_seconds(run: RunView) -> float:
+    """Return how long a transfer may make no progress before it is abandoned."""
+    return 2 * run.attempt.settings.silence_seconds

@@ -1,0 +1,222 @@
+"""Real uploads, files and transitions; the leader and the replicas are function calls."""
+
+import asyncio
+import contextlib
+from types import SimpleNamespace
+
+import pytest
+
+from secagg.concurrency import Notifier
+from secagg.coordinator.ingest.bandwidth import BandwidthBudget
+from secagg.coordinator.ingest.messages import MirrorPiece, ReserveUpload, UploadId
+from secagg.coordinator.ingest.run_ingest import RunIngest
+from secagg.coordinator.ingest.staging import Staging
+from secagg.coordinator.ingest.state import Stage
+from secagg.coordinator.link_messages import Hints
+from secagg.errors import UnavailableError
+from secagg.protocol.rounds import transitions
+from secagg.protocol.rounds.state import Checkpoint
+from secagg.protocol.wire import decode, list_positions
+from secagg.transport.errors import ErrorCode, RequestError
+from tests.protocol.membership_fixtures import Membership
+from tests.protocol.memory_run import MemoryCoordinator, create_checkpoint
+from tests.support.corruption import CORRUPTIONS
+from tests.support.polling import wait_until
+
+
+class Node:
+    def __init__(self, path):
+        self.rounds = MemoryCoordinator(Membership(5, 3))
+        self.rounds.close_keys()
+        self.rounds.close_shares()
+        self.uploads, self.path = self.rounds.create_uploads(), path
+        self.events = []
+        self.failures = []
+        self.follower = SimpleNamespace(
+            view=self.rounds.view,
+            hints=Hints(),
+            clock=SimpleNamespace(get_time=lambda: 0.0),
+            changed=Notifier(),
+            has_leader=True,
+            epoch=1,
+            get_leader_endpoint=lambda: None,
+            send_event=self.events.append,
+        )
+        self.services = SimpleNamespace(
+            config=SimpleNamespace(name="replica-1"),
+            follower=self.follower,
+            staging=Staging(path),
+            blobs=self,
+            health=SimpleNamespace(report_failure=self.failures.append),
+            peers=SimpleNamespace(client=self, list_other_nodes=list),
+        )
+        self.files = self.services.staging.get_run(self.rounds.run)
+
+    async def store_on_majority(self, blob, data, *, copy_to_all):
+        self.rounds.blobs[blob.digest] = bytes(data)
+
+    async def load_despite_disk_errors(self, blob):
+        return memoryview(self.rounds.blobs[blob.digest])
+
+    async def request(self, endpoint, method, path, body):
+        with contextlib.suppress(transitions.CheckpointRejectedError):
+            self.commit_checkpoint(decode(body, Checkpoint))
+
+    def commit_checkpoint(self, checkpoint):
+        self.rounds.commit(transitions.commit_checkpoint(self.rounds.view, checkpoint))
+        self.follower.view = self.rounds.view
+        self.ingest.changed.notify()
+
+    @contextlib.asynccontextmanager
+    async def start_core(self):
+        self.ingest = RunIngest(self.services, self.rounds.run, BandwidthBudget())
+        await self.ingest.load_files()
+        async with asyncio.TaskGroup() as group:
+            task = group.create_task(self.ingest.run())
+            yield
+            task.cancel()
+
+    def get_file_path(self, slot):
+        return next(self.path.glob(f"*/{slot}.part"))
+
+    async def reserve_upload(self, slot):
+        upload = UploadId(self.rounds.run.run.digest, slot)
+        return await self.ingest.reserve_upload(ReserveUpload(0, upload, 0, False))
+
+    async def write_upload(self, slot):
+        offset = (await self.reserve_upload(slot)).offset
+        self.files.append_bytes(slot, offset, self.uploads[slot][offset:])
+
+    async def send_uploads(self, *slots):
+        for slot in slots:
+            await self.write_upload(slot)
+            await self.ingest.complete_upload(slot)
+
+    async def flush_until(self, condition):
+        self.follower.hints = Hints(run=self.rounds.run.run.digest, should_flush=True)
+        self.ingest.changed.notify()
+        await wait_until(condition)
+        self.follower.hints = Hints()
+
+    async def commit_slots(self, *slots):
+        await self.flush_until(lambda: self.rounds.run.committed[list(slots)].all())
+
+    def assert_exact_sum(self, slots):
+        run, blobs = self.rounds.run, self.rounds.blobs
+        [actual] = (item for item in run.run.checkpoints if item.source.startswith("replica-1"))
+        expected = create_checkpoint(run, blobs, {slot: self.uploads[slot] for slot in slots})
+        assert (actual.members, actual.partial_sum) == (expected.members, expected.partial_sum)
+        tables = actual.self_mask_shares
+        senders = [run.context.list_positions(table.senders) for table in tables]
+        assert sorted(position for group in senders for position in group) == sorted(slots)
+
+
+@pytest.mark.parametrize("corrupt_file", CORRUPTIONS)
+def test_file_that_is_corrupt_on_completion_is_sent_again(tmp_path, corrupt_file):
+    async def check():
+        async with (node := Node(tmp_path)).start_core():
+            await node.write_upload(0)
+            corrupt_file(node.get_file_path(0), 9)
+            with pytest.raises(RequestError, match="does not match its digest"):
+                await node.ingest.complete_upload(0)
+
+            await node.send_uploads(0, 1)
+            await node.commit_slots(0, 1)
+            node.assert_exact_sum([0, 1])
+            await wait_until(lambda: not node.files.list_sizes())
+
+    asyncio.run(check())
+
+
+def test_corrupt_file_is_recovered_from_its_mirror_only_once(tmp_path):
+    async def check():
+        async with (node := Node(tmp_path)).start_core():
+            outcomes = []
+            for _ in range(2):
+                await node.write_upload(0)
+                node.ingest.state.get_upload(0).mirrored_size = 10
+                CORRUPTIONS[0](node.get_file_path(0), 9)
+                with pytest.raises(RequestError) as refusal:
+                    await node.ingest.complete_upload(0)
+                outcomes.append((refusal.value.code, (await node.reserve_upload(0)).may_use_mirror))
+            return outcomes
+
+    assert asyncio.run(check()) == [(ErrorCode.WRONG_OFFSET, True), (ErrorCode.BAD_REQUEST, False)]
+
+
+@pytest.mark.parametrize("corrupt_file", CORRUPTIONS)
+@pytest.mark.parametrize("corrupt_slot", [1, 2], ids=["duplicate", "other"])
+def test_duplicate_is_removed_although_an_added_file_is_corrupt(
+    tmp_path, corrupt_file, corrupt_slot
+):
+    async def check():
+        async with (node := Node(tmp_path)).start_core():
+            await node.send_uploads(0)
+            await node.commit_slots(0)
+            await node.send_uploads(1, 2, 3)
+            corrupt_file(node.get_file_path(corrupt_slot), 9)
+
+            rounds = node.rounds
+            node.commit_checkpoint(
+                create_checkpoint(rounds.run, rounds.blobs, {1: node.uploads[1]})
+            )
+            await node.commit_slots(3)
+            if corrupt_slot == 2:
+                assert not (await node.reserve_upload(2)).is_complete
+                await node.send_uploads(2)
+            await node.commit_slots(2)
+
+            node.assert_exact_sum([0, 2, 3])
+
+    asyncio.run(check())
+
+
+def test_restarted_core_adds_only_the_intact_files(tmp_path):
+    async def check():
+        node = Node(tmp_path)
+        (tmp_path / "lost+found").mkdir()
+        for slot, data in {**node.uploads, 999: b"x"}.items():
+            node.files.create_file(slot)
+            node.files.append_bytes(slot, 0, data)
+        for slot, corrupt_file in enumerate(CORRUPTIONS):
+            corrupt_file(node.get_file_path(slot), 9)
+
+        async with node.start_core():
+            await node.commit_slots(2, 3, 4)
+
+            node.assert_exact_sum(list_positions(node.rounds.run.committed))
+            assert [(await node.reserve_upload(slot)).offset for slot in range(2)] == [0, 9]
+
+    asyncio.run(check())
+
+
+def test_mirror_is_never_added_and_lets_its_site_resume(tmp_path):
+    async def check():
+        async with (node := Node(tmp_path)).start_core():
+            data = memoryview(node.uploads[0])
+            pieces = [(0, 0, data[:-1]), (1, 5, data[5:9]), (2, 0, data), (999, 0, data[:9])]
+
+            sizes = await node.ingest.mirroring.receive_batch(
+                [MirrorPiece(*item) for item in pieces]
+            )
+
+            assert sizes == [len(data) - 1, 0, 0, 0]
+            assert {upload.stage for upload in node.ingest.state.uploads.values()} == {Stage.IDLE}
+            assert (await node.reserve_upload(0)).offset == len(data) - 1
+
+    asyncio.run(check())
+
+
+def test_full_disk_refuses_mirrors_and_uploads(tmp_path):
+    async def check():
+        node = Node(tmp_path)
+        node.services.staging.get_free_size = lambda: 10
+        async with node.start_core():
+            with pytest.raises(UnavailableError, match="no space for mirrors"):
+                await node.ingest.mirroring.receive_batch([MirrorPiece(0, 0, memoryview(bytes(9)))])
+            with pytest.raises(UnavailableError, match="no space for an upload"):
+                await node.reserve_upload(0)
+            assert node.files.list_sizes() == {}
+            assert node.failures == ["staging: the disk is full"]
+
+    asyncio.run(check())

@@ -1,0 +1,51 @@
+import pytest
+
+from secagg.coordinator.ingest.staging import StagedRun, Staging
+from secagg.transport.errors import ErrorCode, RequestError
+
+
+def read_file(files, slot):
+    return bytes(files.read_into(slot, 0, memoryview(bytearray(100))))
+
+
+@pytest.mark.parametrize(
+    ("offset", "data", "expected_content"),
+    [
+        pytest.param(3, b"def", b"abcdef", id="resumed"),
+        pytest.param(0, b"ab", b"abc", id="stale_connection"),
+        pytest.param(1, b"XXde", b"abcde", id="overlapping_mirror"),
+    ],
+)
+def test_write_only_extends_the_prefix(tmp_path, offset, data, expected_content):
+    files = StagedRun(tmp_path / "3")
+    assert files.create_file(7) == 0
+    files.append_bytes(7, 0, b"abc")
+
+    assert files.append_bytes(7, offset, data) == len(expected_content)
+    assert read_file(files, 7) == expected_content
+    assert files.create_file(7) == len(expected_content)
+
+
+@pytest.mark.parametrize(("slot", "offset"), [(7, 1), (8, 0)], ids=["gap", "no_file"])
+def test_write_that_continues_no_prefix_is_refused(tmp_path, slot, offset):
+    files = StagedRun(tmp_path / "3")
+    files.create_file(7)
+
+    with pytest.raises(RequestError) as refusal:
+        files.append_bytes(slot, offset, b"abc")
+
+    assert refusal.value.code is ErrorCode.WRONG_OFFSET
+    assert files.list_sizes() == {7: 0}
+
+
+def test_foreign_entries_are_ignored_and_kept(tmp_path):
+    names = ["lost+found", ".snapshot", "²", "4"]
+    for name in (*names, "3"):
+        StagedRun(tmp_path / name).create_file(1)
+    for name in (".nfs0001", "notes.part", "2.done"):
+        (tmp_path / "4" / name).touch()
+
+    Staging(tmp_path).delete_runs_before(4)
+
+    assert sorted(path.name for path in tmp_path.iterdir()) == sorted(names)
+    assert StagedRun(tmp_path / "4").list_sizes() == {1: 0}

@@ -1,0 +1,254 @@
+"""The alliance's sizes and rates, against a view that has only the fields that ingest reads."""
+
+import math
+import random
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from secagg.coordinator.ingest.state import IngestState, MirrorRange, Stage
+from secagg.protocol.settings import Settings
+
+SETTINGS = Settings()
+SAMPLE_SIZE = 200
+SIZE = 80_000_000
+SLOW_RATE, MEDIUM_RATE, FAST_RATE = 250_000, 625_000, 125_000_000
+EXTENSION = SAMPLE_SIZE
+
+
+def create_view(closed_slots=(), deferred_slots=()):
+    open_slots = np.ones(2 * SAMPLE_SIZE, np.bool_)
+    open_slots[list(closed_slots)] = False
+    addable_slots = open_slots.copy()
+    addable_slots[list(deferred_slots)] = False
+    return SimpleNamespace(
+        attempt=SimpleNamespace(settings=SETTINGS, upload_deadline=570.0),
+        context=SimpleNamespace(size=SAMPLE_SIZE),
+        upload_format=SimpleNamespace(sum_size=SIZE, get_upload_size=lambda slot: SIZE),
+        open_slots=open_slots,
+        addable_slots=addable_slots,
+    )
+
+
+def create_state(free_size=10**12, **options):
+    state = IngestState(create_view(**options))
+    state.set_free_size(free_size)
+    return state
+
+
+def receive_prefix(state, slot, rate, size, now=0.0):
+    assert state.reserve_upload(slot, rate, now)
+    state.record_progress(slot, size, size, now)
+    state.record_file_size(slot, size, now)
+
+
+def add_uploads(state, slots, now=0.0):
+    for slot in slots:
+        state.record_file_size(slot, SIZE, now)
+        state.record_verification(state.get_upload(slot), now, is_added=True)
+
+
+def get_delay(state, now=0.0, should_flush=False, needs_disk=False):
+    return state.get_checkpoint_delay(now, should_flush=should_flush, needs_disk=needs_disk)
+
+
+def plan_mirrors(state, now, expected_end, should_flush=False, is_congested=False):
+    for upload in state.uploads.values():
+        upload.mirrored_size = upload.mirrored_size or 0
+    return state.plan_mirrors(
+        now, expected_end, should_flush=should_flush, is_congested=is_congested
+    )
+
+
+def test_fast_uploads_use_the_space_that_slow_ones_have_not_filled_yet():
+    state = create_state(free_size=5 * 10**9)
+    slow_count = sum(state.reserve_upload(slot, SLOW_RATE, 0.0) for slot in range(100))
+    fast_count = sum(state.reserve_upload(slot, FAST_RATE, 0.0) for slot in range(100, 200))
+
+    assert slow_count == int(0.7 * 5 * 10**9 / SIZE)
+    assert 0.9 * slow_count <= fast_count <= slow_count
+
+
+def test_abandoned_uploads_release_their_reservations():
+    state = create_state(free_size=3 * SIZE)
+    for slot in range(2):
+        receive_prefix(state, slot, SLOW_RATE, 1000)
+    assert not state.reserve_upload(2, SLOW_RATE, 0.0)
+
+    state.record_progress(1, 2000, 1000, 20.0)
+    state.record_progress(0, 1000, 0, 20.0)
+    state.expire_reservations(40.0)
+
+    assert [state.uploads[slot].stage for slot in range(2)] == [Stage.IDLE, Stage.RECEIVING]
+    assert state.reserve_upload(2, SLOW_RATE, 40.0)
+
+
+def test_mirrors_leave_disk_space_for_uploads():
+    state = create_state(free_size=10 * SIZE)
+    assert state.has_mirror_space(SIZE)
+
+    for slot in range(3):
+        state.record_file_size(slot, SIZE - 1, 0.0)
+
+    assert not state.has_mirror_space(SIZE)
+    assert state.reserve_upload(9, SLOW_RATE, 0.0)
+    assert not create_state(free_size=0).has_mirror_space(10)
+
+
+def test_backlog_lasts_until_a_commit_or_until_commits_are_overdue():
+    state = create_state()
+    add_uploads(state, range(32))
+    assert not state.has_backlog(0.0)
+    state.begin_checkpoint()
+    state.record_file_size(32, SIZE, 1.0)
+
+    assert state.has_backlog(1.0)
+    assert not state.has_backlog(1.0 + SETTINGS.silence_seconds)
+    state.adopt_view(create_view(closed_slots=range(32)), 1, 2.0)
+    assert not state.has_backlog(2.0)
+
+
+def test_uploads_that_are_not_addable_are_verified_once_and_are_no_backlog():
+    state = create_state(deferred_slots=range(40))
+    for slot in range(40):
+        state.record_file_size(slot, SIZE, 0.0)
+        upload = state.select_complete_upload()
+        assert not state.can_add(upload)
+        state.record_verification(upload, 0.0, is_added=False)
+
+    assert state.select_complete_upload() is None
+    assert not state.has_backlog(0.0)
+    state.adopt_view(create_view(), 0, 0.0)
+    assert state.select_complete_upload().slot == 0
+
+
+@pytest.mark.parametrize(
+    ("slots", "options", "expected_delay"),
+    [
+        pytest.param([], {"should_flush": True}, math.inf, id="nothing_added"),
+        pytest.param([0], {"now": 5.0}, 10.0, id="interval"),
+        pytest.param([0], {"should_flush": True}, 0, id="flush"),
+        pytest.param([0], {"needs_disk": True}, 0, id="disk"),
+        pytest.param(range(32), {}, 0, id="limit"),
+        pytest.param(
+            range(EXTENSION, EXTENSION + 40), {"needs_disk": True}, math.inf, id="extensions"
+        ),
+        pytest.param([EXTENSION], {"should_flush": True}, 0, id="extension_under_flush"),
+    ],
+)
+def test_checkpoint_delay(slots, options, expected_delay):
+    state = create_state()
+    add_uploads(state, slots)
+
+    assert get_delay(state, **options) == expected_delay
+
+
+@pytest.mark.parametrize(("added_count", "expected_delay"), [(31, math.inf), (32, 0)])
+def test_complete_uploads_postpone_a_checkpoint_only_below_the_limit(added_count, expected_delay):
+    state = create_state()
+    add_uploads(state, range(added_count))
+    state.record_file_size(100, SIZE, 0.0)
+
+    assert get_delay(state, should_flush=True) == expected_delay
+
+
+@pytest.mark.parametrize(
+    ("slot", "rate", "staged_size", "now", "options", "expected_size"),
+    [
+        pytest.param(0, SLOW_RATE, SIZE // 2, 240, {}, SIZE // 2, id="slowest_link"),
+        pytest.param(0, SLOW_RATE, SIZE, 400, {}, SIZE - 1, id="never_the_last_byte"),
+        pytest.param(0, MEDIUM_RATE, SIZE, 200, {}, 0, id="repeat_ends_in_time"),
+        pytest.param(0, MEDIUM_RATE, SIZE, 297, {}, SIZE - 100 * MEDIUM_RATE, id="prefix_suffices"),
+        pytest.param(0, FAST_RATE, SIZE, 400, {}, 0, id="repeat_is_short"),
+        pytest.param(0, 2_500_000, SIZE, 390, {"is_congested": True}, 0, id="congested"),
+        pytest.param(0, SLOW_RATE, 1000, 240, {"is_congested": True}, 1000, id="congested_slow"),
+        pytest.param(EXTENSION, SLOW_RATE, 1000, 390, {}, 0, id="extension"),
+        pytest.param(EXTENSION, SLOW_RATE, 1000, 390, {"should_flush": True}, 1000, id="flush"),
+    ],
+)
+def test_mirrored_size(slot, rate, staged_size, now, options, expected_size):
+    state = create_state()
+    receive_prefix(state, slot, rate, staged_size)
+
+    ranges = plan_mirrors(state, now, 400.0, **options)
+
+    assert ranges == [MirrorRange(slot, 0, expected_size)] * (expected_size > 0)
+
+
+def test_mirrors_ask_a_new_target_first_and_send_least_slack_first():
+    state = create_state()
+    for slot, rate in enumerate((MEDIUM_RATE, SLOW_RATE)):
+        receive_prefix(state, slot, rate, 1000)
+    assert plan_mirrors(state, 390, 400) == [(1, 0, 1000), (0, 0, 1000)]
+
+    state.forget_mirrors()
+
+    assert state.plan_mirrors(390, 400, should_flush=False, is_congested=False) == [
+        (1, 0, 0),
+        (0, 0, 0),
+    ]
+
+
+def check_random_schedule(seed):
+    """The leader gets each checkpoint late, repeatedly or never, and views lag its state."""
+    generator, state, slots = random.Random(seed), create_state(), range(12)
+    running_sum, checkpoints = [], []
+    foreign_slots, committed, views = set(), (0, []), []
+    adopted_members = []
+
+    def publish_view():
+        views.append((create_view(foreign_slots | set(committed[1])), *committed))
+
+    def deliver_checkpoint(checkpoint):
+        nonlocal committed
+        if checkpoint[0] > committed[0] and foreign_slots.isdisjoint(checkpoint[1]):
+            assert set(committed[1]) <= set(checkpoint[1]), "a committed upload is omitted"
+            assert len(set(checkpoint[1])) == len(checkpoint[1]), "an upload is added twice"
+            committed = checkpoint
+            publish_view()
+
+    for step in range(600):
+        has_faults, slot, choice = step < 150, generator.choice(slots), generator.randrange(6)
+        if choice == 0:
+            for item in [slot] if has_faults else slots:
+                state.record_file_size(item, SIZE, 0.0)
+        elif choice == 1 and has_faults and slot not in committed[1] and step % 3 == 0:
+            foreign_slots.add(slot)
+            publish_view()
+        elif choice == 2 and checkpoints:
+            deliver_checkpoint(generator.choice(checkpoints) if has_faults else checkpoints[-1])
+        elif choice == 3 and views:
+            del views[: generator.randrange(len(views))]
+            view, sequence_number, adopted_members = views.pop(0)
+            state.adopt_view(view, sequence_number, 0.0)
+        elif not (state.is_sum_valid or state.pending_slots):
+            running_sum = list(adopted_members)
+            state.record_sum_reset(0.0)
+        elif get_delay(state, should_flush=True) == 0:
+            state.begin_checkpoint()
+            checkpoints.append((state.sequence_number, list(running_sum)))
+        elif (upload := state.select_complete_upload()) is not None:
+            if has_faults and generator.random() < 0.2:
+                state.record_corruption(upload, 0, 0.0)
+                continue
+            if can_add := state.can_add(upload):
+                running_sum.append(upload.slot)
+            state.record_verification(upload, 0.0, is_added=can_add)
+    assert sorted([*committed[1], *foreign_slots]) == list(slots), "an upload is lost"
+
+
+def test_every_upload_is_committed_once_in_random_schedules():
+    for seed in range(200):
+        try:
+            check_random_schedule(seed)
+        except AssertionError as error:
+            raise AssertionError(f"seed={seed}: {error}") from error
+
+
+def test_random_schedules_detect_a_sum_that_is_not_rebuilt(monkeypatch):
+    always_valid = property(lambda state: True, lambda state, value: None)
+    monkeypatch.setattr(IngestState, "is_sum_valid", always_valid, raising=False)
+
+    with pytest.raises(AssertionError, match="an upload is lost"):
+        test_every_upload_is_committed_once_in_random_schedules()
