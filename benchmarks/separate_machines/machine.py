@@ -73,6 +73,8 @@ class Machine:
             usage, times = await asyncio.to_thread(measure_usage), psutil.cpu_times()
             busy_seconds = times.user + times.system + times.irq + times.softirq
             used_bytes = shutil.disk_usage(self.directory).used
+            interfaces = psutil.net_io_counters(pernic=True)
+            del interfaces["lo"]
             self.samples.append(
                 (
                     time.time(),
@@ -81,6 +83,8 @@ class Machine:
                     busy_seconds,
                     used_bytes,
                     usage.anonymous_bytes,
+                    sum(item.bytes_recv for item in interfaces.values()),
+                    sum(item.bytes_sent for item in interfaces.values()),
                 )
             )
             await asyncio.sleep(SAMPLE_SECONDS)
@@ -103,6 +107,7 @@ class Machine:
             await asyncio.sleep(NODE_EXIT_DELAY_SECONDS)
             for task in tasks:
                 task.cancel()
+        self.history.append_event(events.StorageMeasured(cluster.measure_stored_bytes()))
 
     async def kill_during_upload(self, cluster):
         """Kill the node once uploads of half its expected share of the sample have begun."""

@@ -1,6 +1,7 @@
 """Merges the outputs of machine.py into the simulator's report, with figures for each machine.
 
 The simulator's checks apply, except the one of a blob's copies at the instant of publication.
+Traffic comes from the counters of the network interfaces, so it includes packet headers.
 """
 
 import argparse
@@ -20,6 +21,7 @@ from secagg.simulation.records.report import build_report
 from secagg.simulation.workload.scenario import read_scenario
 
 TIME, CPU_SECONDS, RSS_BYTES, BUSY_SECONDS, DISK_BYTES, ANONYMOUS_BYTES = range(6)
+RECEIVED_BYTES, SENT_BYTES = 6, 7
 
 
 def interpolate_column(machine, column, times):
@@ -41,17 +43,23 @@ def merge_histories(directories, machines):
     times = np.arange(min(bounds), max(bounds), 0.1)
     nodes = [machine for machine in machines if machine["nodes"]]
     sites = [machine for machine in machines if not machine["nodes"]]
-    columns = [
-        sum(interpolate_column(machine, column, times) for machine in group)
-        for group, column in (
-            (nodes, CPU_SECONDS),
-            (nodes, RSS_BYTES),
-            (sites, CPU_SECONDS),
-            (nodes, ANONYMOUS_BYTES),
-        )
-    ]
-    for moment, *values in zip(times, *columns, strict=True):
-        history.append_event(events.UsageSampled(*values, time=moment))
+
+    def sum_column(group, column):
+        return sum(interpolate_column(machine, column, times) for machine in group)
+
+    columns = {
+        "time": times,
+        "coordinator_cpu_seconds": sum_column(nodes, CPU_SECONDS),
+        "coordinator_rss_bytes": sum_column(nodes, RSS_BYTES),
+        "coordinator_anonymous_bytes": sum_column(nodes, ANONYMOUS_BYTES),
+        "site_cpu_seconds": sum_column(sites, CPU_SECONDS),
+        "simulator_cpu_seconds": np.zeros_like(times),
+        "peer_bytes": sum_column(nodes, RECEIVED_BYTES) - sum_column(sites, SENT_BYTES),
+        "bytes_from_sites": sum_column(sites, SENT_BYTES),
+        "bytes_to_sites": sum_column(sites, RECEIVED_BYTES),
+    }
+    for values in zip(*columns.values(), strict=True):
+        history.append_event(events.UsageSampled(**dict(zip(columns, values, strict=True))))
     return history
 
 

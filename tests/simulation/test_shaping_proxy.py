@@ -13,7 +13,9 @@ import pytest
 import uvloop
 
 from secagg.simulation.nodes.throttles import Throttles
-from secagg.simulation.sites.shaping_proxy import Pacer, RateProcess, ShapingProxy
+from secagg.simulation.sites.link_model import Pacer, RateProcess
+from secagg.simulation.sites.relay import Relay
+from secagg.simulation.sites.shaping_proxy import ShapingProxy
 from secagg.simulation.workload.scenario import Link
 
 
@@ -43,10 +45,11 @@ async def start_proxy(link, node_mbps=None):
         contextlib.closing(Throttles(Path(directory, "throttles"), ["node"])) as throttles,
     ):
         throttles.set_rate("node", node_mbps)
-        proxy = ShapingProxy(link, 1, {port: "node"}, throttles)
-        task = asyncio.create_task(proxy.serve_forever())
+        relay = Relay(throttles)
+        proxy = ShapingProxy(link, 1, {port: "node"}, relay)
+        tasks = asyncio.gather(relay.run_forever(), proxy.serve_forever())
         yield connect
-        task.cancel()
+        tasks.cancel()
     server.close()
 
 
@@ -131,3 +134,17 @@ def test_rate_factor_without_rate_seconds_is_constant_for_each_site():
     first, second = (RateProcess(link, 1, site, 0.0) for site in range(2))
 
     assert first.get_factor(0.0) == first.get_factor(1e9) != second.get_factor(0.0)
+
+
+def test_transfer_resumes_after_the_receiver_stalls():
+    async def echo_with_stall():
+        async with start_proxy(Link(1, 1e12, 1e12)) as connect:
+            data = random.Random(1).randbytes(60_000_000)
+            _, reader, writer = await connect(1)
+            writer.write(data)
+            writer.write_eof()
+            await asyncio.sleep(0.5)
+            with contextlib.closing(writer):
+                return await reader.read() == data
+
+    assert uvloop.run(echo_with_stall())

@@ -12,6 +12,7 @@ import msgspec
 from secagg.administration.provisioning import Federation, RosterRow, create_federation
 from secagg.simulation.audit import audit_versions
 from secagg.simulation.director import Director, Script
+from secagg.simulation.machine_limits import MachineLimits, plan_fleet
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.simulation.nodes.process_groups import ProcessGroups
 from secagg.simulation.records.checker import Limits, check_history
@@ -34,8 +35,9 @@ async def run_simulation(
     script: Script | None = None,
 ) -> dict[str, Any]:
     """Return the report. `log_directory` receives the logs of all processes and the history."""
-    _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
+    machine = MachineLimits.measure_machine()
+    plan_fleet(scenario, machine)  # Refuses before the sites are provisioned.
+    resource.setrlimit(resource.RLIMIT_NOFILE, (machine.descriptor_count, machine.descriptor_count))
     history = History()
     with ProcessGroups() as groups, contextlib.ExitStack() as cleanup:
         directory = groups.temporary_directory

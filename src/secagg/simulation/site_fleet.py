@@ -1,12 +1,11 @@
 """The worker processes that run a scenario's sites and shape their links."""
 
 import asyncio
-import math
 from collections.abc import Callable
 
 from secagg.administration.provisioning import Federation
-from secagg.concurrency import get_core_count
 from secagg.errors import SecaggError
+from secagg.simulation.machine_limits import MachineLimits, plan_fleet
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.simulation.nodes.process_groups import ProcessGroups
 from secagg.simulation.records.channel import (
@@ -21,17 +20,6 @@ from secagg.simulation.records.channel import (
     start_worker,
 )
 from secagg.simulation.workload.scenario import Scenario
-
-_MAX_SITES_PER_PROCESS = 3000
-_HOSTS_PER_PROXY = 3
-
-
-def count_site_hosts(scenario: Scenario, sample_size: int) -> int:
-    """A process can use about one core; small scenarios need few processes."""
-    site_count = scenario.federation.sites
-    demand = max(site_count / 100, sample_size / 16, sample_size * scenario.model.parameters / 4e7)
-    host_count = min(math.ceil(demand), get_core_count(), site_count)
-    return max(host_count, math.ceil(site_count / _MAX_SITES_PER_PROCESS))
 
 
 class SiteFleet:
@@ -60,8 +48,9 @@ class SiteFleet:
         shares_signatures: bool,
     ) -> None:
         """Return once every site has connected."""
-        host_count = count_site_hosts(scenario, federation.policy.sample_size)
-        proxy_ports = await self._start_proxies(scenario, host_count, tasks)
+        size = plan_fleet(scenario, MachineLimits.measure_machine())
+        host_count = size.host_count
+        proxy_ports = await self._start_proxies(scenario, size.proxy_count, tasks)
         directory = self._groups.temporary_directory
         for index in range(host_count):
             channel, process_id = await start_worker(self._groups, directory / "sites.log")
@@ -97,16 +86,16 @@ class SiteFleet:
             channel.close()
 
     async def _start_proxies(
-        self, scenario: Scenario, host_count: int, tasks: asyncio.TaskGroup
+        self, scenario: Scenario, proxy_count: int, tasks: asyncio.TaskGroup
     ) -> list[tuple[int, ...]]:
         """Return the ports of each proxy process."""
-        if not scenario.proxy_links:
+        if not proxy_count:
             return [()]
         node_names = {
             node.config.address.ports.site: name for name, node in self._cluster.nodes.items()
         }
         log_path = self._groups.temporary_directory / "proxies.log"
-        for _ in range(math.ceil(host_count / _HOSTS_PER_PROXY)):
+        for _ in range(proxy_count):
             channel, process_id = await start_worker(self._groups, log_path)
             self.proxy_process_ids.append(process_id)
             channel.send_message(

@@ -21,6 +21,7 @@ from secagg.simulation.records.channel import (
     VersionCompared,
 )
 from secagg.simulation.records.oracle import compare_with_average
+from secagg.simulation.sites.relay import Relay
 from secagg.simulation.sites.shaping_proxy import ShapingProxy
 from secagg.simulation.sites.site_host import SiteHost
 from secagg.simulation.sites.site_sockets import TrackingLoop
@@ -33,13 +34,12 @@ _SITE_THREAD_COUNT = 3
 
 async def _run_proxies(channel: Channel, task: StartProxies) -> None:
     scenario = task.scenario
-    throttles = Throttles(Path(task.throttle_path), list(task.node_names.values()))
+    relay = Relay(Throttles(Path(task.throttle_path), list(task.node_names.values())))
     proxies = [
-        ShapingProxy(link, scenario.seed, task.node_names, throttles)
-        for link in scenario.proxy_links
+        ShapingProxy(link, scenario.seed, task.node_names, relay) for link in scenario.proxy_links
     ]
     channel.send_message(ProxiesStarted(tuple(proxy.port for proxy in proxies)))
-    await asyncio.gather(*(proxy.serve_forever() for proxy in proxies))
+    await asyncio.gather(relay.run_forever(), *(proxy.serve_forever() for proxy in proxies))
 
 
 async def _run_oracle(channel: Channel, task: CompareVersion) -> None:

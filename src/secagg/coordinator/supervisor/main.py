@@ -22,12 +22,17 @@ _ROUND_BYTES_PER_WORKER = 256 * 2**20
 _SAMPLED_SITES_PER_WORKER = 200
 
 
+def get_max_worker_count(core_count: int, sharing_count: int) -> int:
+    """Return the most workers that each of `sharing_count` replicas of a machine starts unasked."""
+    return min(16, math.ceil(core_count / (3 * sharing_count - 2)))
+
+
 def select_worker_count(directory: NodeDirectory) -> int:
     config = directory.config
     if config.worker_count is not None:
         return config.worker_count
     sharing_count = max(1, sum(item.host == config.address.host for item in config.replicas))
-    available_count = min(16, math.ceil(get_core_count() / (3 * sharing_count - 2)))
+    available_count = get_max_worker_count(get_core_count(), sharing_count)
     if not directory.genesis_path.exists():
         return available_count
     genesis = decode(directory.genesis_path.read_bytes(), Genesis)

@@ -84,7 +84,7 @@ class _AttemptReporter:
         }
         for item in list_events(events.SitesReady):
             self._end_times[0] = item.time
-        self._stored_sizes = list_events(events.StorageMeasured)[0].sizes_by_attempt
+        self._storage_events = list_events(events.StorageMeasured)
 
     def describe_attempt(self, record: AttemptRecord) -> dict[str, Any]:
         version, sample = record.version or 0, self._samples.get(record.attempt, ())
@@ -119,7 +119,10 @@ class _AttemptReporter:
             "max_relative_error": accuracy.max_relative_error if accuracy else None,
             "error_bound": self._manifests[version].error_bound if audit else None,
             "delta_bits_per_parameter": 8 * delta.size / self._parameter_count if delta else None,
-            "stored_bytes": self._stored_sizes.get(record.attempt, 0),
+            "stored_bytes": max(
+                (item.sizes_by_attempt.get(record.attempt, 0) for item in self._storage_events),
+                default=None,
+            ),
             **self.usage.describe_attempt(record, start_time, end_time),
             **self._describe_transfers(record.attempt, audit.survivors if audit else sample),
         }

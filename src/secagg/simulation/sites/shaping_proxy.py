@@ -7,21 +7,27 @@ quantum at a time, so concurrent connections share it equally. Rates apply to TC
 import asyncio
 import base64
 import contextlib
-import math
 import re
 import socket
 import struct
 import time
 from collections.abc import Mapping
+from ipaddress import IPv4Address
 
 from secagg.administration.ports import LOOPBACK_HOST
-from secagg.simulation.nodes.throttles import ETHERNET_SEGMENT_BYTES, Throttles, get_departure_time
+from secagg.simulation.nodes.throttles import ETHERNET_SEGMENT_BYTES
+from secagg.simulation.sites.link_model import (
+    MAX_QUANTUM_BYTES,
+    QUANTUM_SECONDS,
+    Pacer,
+    RateProcess,
+)
+from secagg.simulation.sites.relay import Relay
 from secagg.simulation.workload.population import Stream, create_generator
 from secagg.simulation.workload.scenario import Link
 
-_QUANTUM_SECONDS = 0.04
-_MIN_QUANTUM_BYTES = 512
-_MAX_QUANTUM_BYTES = 512 * 1024
+_IP_BIND_ADDRESS_NO_PORT = 24
+_FIRST_SITE_ADDRESS = IPv4Address("127.1.0.1")
 _MAX_HEADER_BYTES = 8192
 _REQUEST_PATTERN = re.compile(
     rb"CONNECT (\S+):(\d+) .*?\r\nProxy-Authorization: Basic (\S+)\r\n", re.DOTALL | re.IGNORECASE
@@ -34,62 +40,31 @@ def format_proxy_url(port: int, site_index: int) -> str:
 
 def limit_send_buffer(endpoint: socket.socket, link: Link) -> None:
     """Size a site's buffer for its link. Autotuning on loopback would hold seconds of data."""
-    size = int(link.up_mbps * 1e6 / 8 * (link.rtt_ms / 1000 + 2 * _QUANTUM_SECONDS))
-    if size < _MAX_QUANTUM_BYTES:
+    size = int(link.up_mbps * 1e6 / 8 * (link.rtt_ms / 1000 + 2 * QUANTUM_SECONDS))
+    if size < MAX_QUANTUM_BYTES:
         endpoint.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, max(size, 8192))
 
 
-class Pacer:
-    """One direction of one site's link."""
-
-    def __init__(self, mbps: float) -> None:
-        self._bytes_per_second = mbps * 1e6 / 8
-        quantum_bytes = int(self._bytes_per_second * _QUANTUM_SECONDS)
-        self.quantum_bytes = min(max(quantum_bytes, _MIN_QUANTUM_BYTES), _MAX_QUANTUM_BYTES)
-        self.quantum_seconds = self.quantum_bytes / self._bytes_per_second
-        self._free_at = float("-inf")
-
-    def reserve_bytes(self, size: int, now: float, rate_factor: float = 1.0) -> float:
-        """Return the time at which the last of `size` bytes has left."""
-        seconds = size / (self._bytes_per_second * rate_factor)
-        self._free_at = get_departure_time(self._free_at, seconds, now)
-        return max(self._free_at, now)
-
-
-class RateProcess:
-    """The factor of both rates of one site's link, as a function of time."""
-
-    def __init__(self, link: Link, seed: int, site_index: int, start_time: float) -> None:
-        self._link, self._factor = link, 1.0
-        self._generator = create_generator(seed, Stream.RATES, site_index)
-        self._next_draw_time = start_time
-
-    def get_factor(self, now: float) -> float:
-        """`now` must not decrease between calls."""
-        link = self._link
-        while link.rate_range and self._next_draw_time <= now:
-            self._factor = self._generator.uniform(*link.rate_range)
-            self._next_draw_time += (
-                self._generator.exponential(link.rate_seconds) if link.rate_seconds else math.inf
-            )
-        return self._factor
+def bind_site_address(endpoint: socket.socket, site_index: int) -> None:
+    """Give the site its own loopback address. One address has too few ports for 24,000 sites."""
+    endpoint.setsockopt(socket.IPPROTO_IP, _IP_BIND_ADDRESS_NO_PORT, 1)
+    endpoint.bind((str(_FIRST_SITE_ADDRESS + site_index), 0))
 
 
 class _SiteLink:
     def __init__(self, link: Link, seed: int, site_index: int) -> None:
-        self.rates = RateProcess(link, seed, site_index, time.monotonic())
-        self.up, self.down = Pacer(link.up_mbps), Pacer(link.down_mbps)
+        self.site_index = site_index
+        rates = RateProcess(link, seed, site_index, time.monotonic())
+        self.pacers = (Pacer(link.up_mbps, rates), Pacer(link.down_mbps, rates))
         self.connection_tasks: set[asyncio.Task[None]] = set()
 
 
 class ShapingProxy:
     """Serves the sites of one link class. It connects only to the ports in `node_names`."""
 
-    def __init__(
-        self, link: Link, seed: int, node_names: Mapping[int, str], throttles: Throttles
-    ) -> None:
+    def __init__(self, link: Link, seed: int, node_names: Mapping[int, str], relay: Relay) -> None:
         self._link, self._seed = link, seed
-        self._node_names, self._throttles = node_names, throttles
+        self._node_names, self._relay = node_names, relay
         self._sites: dict[int, _SiteLink] = {}
         self._listener = _create_socket(link.up_mbps)
         self._listener.bind((LOOPBACK_HOST, 0))
@@ -142,19 +117,14 @@ class ShapingProxy:
             is_closed_cleanly = False
             try:
                 await asyncio.sleep(rtt_seconds)  # The TCP handshake.
+                bind_site_address(server, site.site_index)
                 await loop.sock_connect(server, (LOOPBACK_HOST, port))
                 await loop.sock_sendall(client, b"HTTP/1.1 200 OK\r\n\r\n")
-                async with asyncio.TaskGroup() as tasks:
-                    for source, sink, pacer, ends in (
-                        (client, server, site.up, (None, self._node_names[port])),
-                        (server, client, site.down, (self._node_names[port], None)),
-                    ):
-                        in_flight_count = int(rtt_seconds / 2 / pacer.quantum_seconds) + 16
-                        queue: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(in_flight_count)
-                        tasks.create_task(self._pace_stream(source, pacer, site.rates, ends, queue))
-                        tasks.create_task(_deliver_stream(queue, sink, rtt_seconds / 2))
+                await self._relay.copy_connection(
+                    client, server, site.pacers, rtt_seconds / 2, self._node_names[port]
+                )
                 is_closed_cleanly = True
-            except* OSError:
+            except OSError:
                 pass
             finally:
                 if not is_closed_cleanly:
@@ -163,28 +133,6 @@ class ShapingProxy:
                             socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)
                         )
 
-    async def _pace_stream(
-        self,
-        source: socket.socket,
-        pacer: Pacer,
-        rates: RateProcess,
-        ends: tuple[str | None, str | None],
-        queue: asyncio.Queue[tuple[float, bytes]],
-    ) -> None:
-        while True:
-            size = self._throttles.limit_quantum(*ends, pacer.quantum_bytes)
-            try:
-                data = source.recv(size)
-            except BlockingIOError:
-                data = await asyncio.get_running_loop().sock_recv(source, size)
-            await self._throttles.pass_bytes(*ends, len(data))
-            now = time.monotonic()
-            departure_time = pacer.reserve_bytes(len(data), now, rates.get_factor(now))
-            await queue.put((departure_time, data))
-            if not data:
-                return
-            await asyncio.sleep(departure_time - time.monotonic())
-
 
 def _create_socket(receive_mbps: float) -> socket.socket:
     """With loopback's 64 KiB segments, the sender's kernel would buffer seconds of a slow link."""
@@ -192,20 +140,8 @@ def _create_socket(receive_mbps: float) -> socket.socket:
     endpoint = socket.socket()
     endpoint.setblocking(False)
     endpoint.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    if quantum_bytes < _MAX_QUANTUM_BYTES:
+    if quantum_bytes < MAX_QUANTUM_BYTES:
         segment_bytes = min(max(quantum_bytes // 8, ETHERNET_SEGMENT_BYTES), 32_000)
         endpoint.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, segment_bytes)
         endpoint.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, max(2 * quantum_bytes, 8192))
     return endpoint
-
-
-async def _deliver_stream(
-    queue: asyncio.Queue[tuple[float, bytes]], sink: socket.socket, delay_seconds: float
-) -> None:
-    while True:
-        departure_time, data = await queue.get()
-        await asyncio.sleep(departure_time + delay_seconds - time.monotonic())
-        if not data:
-            sink.shutdown(socket.SHUT_WR)
-            return
-        await asyncio.get_running_loop().sock_sendall(sink, data)
