@@ -7,11 +7,16 @@ a link in turns of one segment. A blocked path loses nothing: the sender retrans
 import asyncio
 import contextlib
 import errno
+import logging
+import re
 import socket
 import weakref
 import zlib
 from collections import deque
 
+logger = logging.getLogger(__name__)
+
+_HTTP_START_LINE = re.compile(rb"((?:[A-Z]+ /|HTTP/1.1 )[ -~]+)\r\n")
 _SEGMENT_SECONDS = 0.05
 _MIN_SEGMENT_BYTES = 1400
 _MAX_SEGMENT_BYTES = 256 * 1024
@@ -151,6 +156,8 @@ class Transport(asyncio.Transport):
     def write(self, data):
         if self._is_closed or not len(data):
             return
+        if logger.isEnabledFor(logging.DEBUG) and (match := _HTTP_START_LINE.match(data)):
+            logger.debug("to %s: %s", self._target, match[1].decode())
         self._append_unsent(memoryview(bytes(data)))
         if self._unsent_size > _SEND_BUFFER_BYTES and not self._is_writing_paused:
             self._is_writing_paused = True
