@@ -35,7 +35,7 @@ class Node:
         self.follower = SimpleNamespace(
             view=self.rounds.view,
             hints=Hints(),
-            clock=SimpleNamespace(get_time=lambda: 0.0),
+            clock=SimpleNamespace(now=0.0, get_time=lambda: self.follower.clock.now),
             changed=Notifier(),
             has_leader=True,
             epoch=1,
@@ -207,6 +207,18 @@ def test_mirror_is_never_added_and_lets_its_site_resume(tmp_path):
     asyncio.run(check())
 
 
+def test_node_that_commits_nothing_reports_a_failure(tmp_path):
+    async def check():
+        node = Node(tmp_path)
+        node.request = lambda *arguments, **options: asyncio.sleep(3600)
+        async with node.start_core():
+            await node.send_uploads(0)
+            node.follower.clock.now = 60.0
+            await wait_until(lambda: "it does not commit its uploads" in node.failures)
+
+    asyncio.run(check())
+
+
 def test_full_disk_refuses_mirrors_and_uploads(tmp_path):
     async def check():
         node = Node(tmp_path)
@@ -217,6 +229,6 @@ def test_full_disk_refuses_mirrors_and_uploads(tmp_path):
             with pytest.raises(UnavailableError, match="no space for an upload"):
                 await node.reserve_upload(0)
             assert node.files.list_sizes() == {}
-            assert node.failures == ["staging: the disk is full"]
+            assert node.failures == ["its disk is full"]
 
     asyncio.run(check())

@@ -109,6 +109,22 @@ def test_backlog_lasts_until_a_commit_or_until_commits_are_overdue():
     assert not state.has_backlog(2.0)
 
 
+@pytest.mark.parametrize(
+    ("slot", "now", "leaderless_at", "is_overdue"),
+    [
+        pytest.param(0, 59, 0, False, id="in_time"),
+        pytest.param(0, 61, 0, True, id="overdue"),
+        pytest.param(0, 61, 40, False, id="after_a_failover"),
+        pytest.param(EXTENSION, 500, 0, False, id="extension"),
+    ],
+)
+def test_overdue_commit(slot, now, leaderless_at, is_overdue):
+    state = create_state()
+    add_uploads(state, [slot])
+
+    assert state.is_commit_overdue(now, leaderless_at) == is_overdue
+
+
 def test_uploads_that_are_not_addable_are_verified_once_and_are_no_backlog():
     state = create_state(deferred_slots=range(40))
     for slot in range(40):
@@ -127,7 +143,7 @@ def test_uploads_that_are_not_addable_are_verified_once_and_are_no_backlog():
     ("slots", "options", "expected_delay"),
     [
         pytest.param([], {"should_flush": True}, math.inf, id="nothing_added"),
-        pytest.param([0], {"now": 5.0}, 10.0, id="interval"),
+        pytest.param([0], {"now": 5.0}, 25.0, id="interval"),
         pytest.param([0], {"should_flush": True}, 0, id="flush"),
         pytest.param([0], {"needs_disk": True}, 0, id="disk"),
         pytest.param(range(32), {}, 0, id="limit"),

@@ -55,6 +55,7 @@ class RunIngest:
             accumulator.run(self._schedule_deletion),
             self.mirroring.run(),
             repeat_forever(self._maintain_queue, 0.0),
+            self._report_overdue_commits(),
         )
 
     def close(self) -> None:
@@ -79,6 +80,16 @@ class RunIngest:
         if self.queue.is_waiting_for_disk:
             self.changed.notify()
 
+    async def _report_overdue_commits(self) -> NoReturn:
+        """The sites of a degraded node leave it, and send their uploads to another."""
+        leaderless_at = self._get_time()
+        while True:
+            await asyncio.sleep(SAMPLE_SECONDS)
+            if not self._services.follower.has_leader:
+                leaderless_at = self._get_time()
+            if self.state.is_commit_overdue(self._get_time(), leaderless_at):
+                self._services.health.report_failure("it does not commit its uploads")
+
     async def _release_disk_space(self) -> None:
         slots, self._closed_slots = self._closed_slots, []
 
@@ -97,7 +108,7 @@ class RunIngest:
         upload = state.get_upload(slot)
         if upload.stage is Stage.IDLE and self._is_open(slot):
             if state.exceeds_disk_budget(slot):
-                self._services.health.report_failure("staging: the disk is full")
+                self._services.health.report_failure("its disk is full")
                 raise UnavailableError(
                     f"the disk has no space for an upload of {upload.size} bytes"
                 )

@@ -24,7 +24,8 @@ _DISK_FRACTION = 0.7
 _MIN_UNCOMMITTED_COUNT = 32
 _MIN_UNCOMMITTED_BYTES = 2**30
 """A checkpoint is due at the larger of these two limits, which bound the dirty page cache."""
-_CHECKPOINT_BYTES_PER_SECOND = 4e6
+_CHECKPOINT_BYTES_PER_SECOND = 2e6
+"""Checkpoints are spaced to replicate at most this, up to `get_stall_seconds` apart."""
 _MIN_CHECKPOINT_SECONDS = 0.1
 
 
@@ -84,7 +85,7 @@ class IngestState:
         )
         self._checkpoint_seconds = min(
             max(sum_size / _CHECKPOINT_BYTES_PER_SECOND, _MIN_CHECKPOINT_SECONDS),
-            self._settings.silence_seconds,
+            get_stall_seconds(run),
         )
 
     def is_open(self, slot: int) -> bool:
@@ -146,16 +147,17 @@ class IngestState:
         size = extra_size + sum(upload.predict_size(seconds) for upload in self.uploads.values())
         return size / max(self._disk_budget, 1)
 
-    def has_backlog(self, now: float) -> bool:
-        """Whether more uploads await a checkpoint than the next one needs.
-
-        False once commits are overdue: a site leaves such a node only after its upload.
-        """
-        times = sorted(
+    def _list_uncommitted_times(self) -> list[float]:
+        """Return since when each upload that calls for a checkpoint has waited, oldest first."""
+        return sorted(
             upload.updated_at
             for upload in self.iterate_uploads(*_WHOLE_STAGES)
             if self._is_base(upload) and self.run.addable_slots[upload.slot]
         )
+
+    def has_backlog(self, now: float) -> bool:
+        """Whether more uploads await a checkpoint than the next one needs, and commits go on."""
+        times = self._list_uncommitted_times()
         if len(times) <= self._max_uncommitted_count:
             return False
         started_at = max(times[self._max_uncommitted_count], self._committed_at)
@@ -221,6 +223,13 @@ class IngestState:
         if should_flush or (bases and needs_disk):
             return 0.0
         return max(0.0, bases[0].updated_at + self._checkpoint_seconds - now) if bases else math.inf
+
+    def is_commit_overdue(self, now: float, leaderless_at: float) -> bool:
+        """Whether this node has stopped committing. The time without a leader does not count."""
+        if not (times := self._list_uncommitted_times()):
+            return False
+        due_at = max(times[0] + self._checkpoint_seconds, self._committed_at, leaderless_at)
+        return now > due_at + get_stall_seconds(self.run)
 
     def begin_checkpoint(self) -> None:
         self.sequence_number += 1
