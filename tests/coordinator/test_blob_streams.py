@@ -185,6 +185,16 @@ def test_hedged_local_write_stores_the_bytes_from_before_the_call_returned(tmp_p
     asyncio.run(check())
 
 
+def test_slow_sender_of_the_same_blob_delays_no_other(tmp_path):
+    async def check():
+        async with start_replicas(tmp_path) as (replicator, stores):
+            async with stores[1].lock_blob(EXPECTED_BLOB), stores[2].lock_blob(EXPECTED_BLOB):
+                await replicator.store_on_majority(EXPECTED_BLOB, HEADER + BODY, copy_to_all=False)
+            assert sum(map(is_stored, stores)) >= 2
+
+    asyncio.run(check())
+
+
 def test_load_for_a_view_does_not_wait_for_a_stalled_disk(tmp_path):
     async def check():
         async with start_replicas(tmp_path) as (replicator, stores):

@@ -178,21 +178,21 @@ class BlobStore:
         return [blob for blob in contents if blob not in valid]
 
     @contextlib.asynccontextmanager
-    async def lock_blob(self, blob: BlobRef) -> AsyncIterator[None]:
-        """Exclude the other processes of this node. The lock ends with its holder."""
+    async def lock_blob(self, blob: BlobRef, *, should_wait: bool = True) -> AsyncIterator[None]:
+        """Exclude the other processes of this node. The lock ends with its holder.
+
+        It only saves transfers. Without `should_wait`, the body runs even if another has it.
+        """
         path = self.get_path(blob.attempt, blob.digest).with_suffix(".lock")
         await asyncio.to_thread(path.parent.mkdir, parents=True, exist_ok=True)
         with await asyncio.to_thread(path.open, "wb") as file:
-            while True:
-                try:
-                    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                    break
-                except BlockingIOError:
-                    await asyncio.sleep(0.005)
+            while not (is_held := _try_lock(file.fileno(), fcntl.LOCK_EX)) and should_wait:
+                await asyncio.sleep(0.005)
             try:
                 yield
             finally:
-                await run_in_thread_to_completion(lambda: path.unlink(missing_ok=True))
+                if is_held:
+                    await run_in_thread_to_completion(lambda: path.unlink(missing_ok=True))
 
     def read_blob(self, attempt: int, digest: bytes) -> memoryview | None:
         """Return a verified, read-only copy, or None if missing. A corrupt file is renamed."""
@@ -249,12 +249,15 @@ class BlobStore:
                 path.unlink(missing_ok=True)
 
 
-def _is_locked(path: Path) -> bool:
+def _try_lock(descriptor: int, operation: int) -> bool:
     try:
-        with path.open("rb") as file:
-            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        fcntl.flock(descriptor, operation | fcntl.LOCK_NB)
     except BlockingIOError:
-        return True
-    except FileNotFoundError:
-        pass
+        return False
+    return True
+
+
+def _is_locked(path: Path) -> bool:
+    with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+        return not _try_lock(file.fileno(), fcntl.LOCK_SH)
     return False

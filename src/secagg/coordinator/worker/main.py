@@ -41,7 +41,8 @@ def list_blob_routes(blobs: BlobReplicator) -> list[web.RouteDef]:
         attempt, digest = parse_integer(request, "attempt"), parse_digest(request, "digest")
         blob = BlobRef(attempt, digest, get_content_length(request, 2**62))
         # Holding the lock keeps the other processes from fetching what is already arriving.
-        async with blobs.local.lock_blob(blob):
+        # Its holder may be receiving the same blob from a slow node, which must delay no other.
+        async with blobs.local.lock_blob(blob, should_wait=False):
             await blobs.receive_blob(attempt, digest, request.content)
         return web.Response()
 
