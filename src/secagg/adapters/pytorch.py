@@ -8,7 +8,6 @@ are saved in the site's directory after each call.
 import io
 import logging
 import os
-import pickle
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
@@ -196,7 +195,7 @@ def _serialize_entries(entries: Mapping[str, Any]) -> bytes:
         if type(value) is not torch.Tensor:
             try:
                 _load_bytes(_save_bytes(value))
-            except (pickle.PickleError, AttributeError, TypeError):
+            except Exception:  # Serialization runs the entry's own code.
                 raise ConfigurationError(
                     f"excluded entry {name!r} cannot be saved; use tensors and built-in types, or "
                     "register its classes with torch.serialization.add_safe_globals"

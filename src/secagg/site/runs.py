@@ -26,6 +26,7 @@ from secagg.protocol.messages import (
     WithdrawalReason,
 )
 from secagg.protocol.participant import Participant
+from secagg.protocol.vector.quantization import UnencodableUpdateError
 from secagg.protocol.wire import compute_digest, decode
 from secagg.site.audit import AuditLog
 from secagg.site.connection import Connection
@@ -51,6 +52,10 @@ class _Run:
     @property
     def digest(self) -> bytes:
         return self.participant.context.digest
+
+    @property
+    def base_version(self) -> int:
+        return self.participant.context.descriptor.base_version
 
     @property
     def is_main(self) -> bool:
@@ -116,8 +121,8 @@ class RunHandler:
         while True:
             await self._connection.changed.wait()
             if (status := self._connection.status) is not None:
-                run = self._run
-                if run and run.participant.context.descriptor.base_version < status.head_version:
+                # A local variable would keep the run's keys and update during the next wait.
+                if self._run and self._run.base_version < status.head_version:
                     self._leave_run()
                 self._updates.discard_update(before_version=status.head_version)
 
@@ -243,6 +248,8 @@ class RunHandler:
             )
         except (SecaggError, OSError) as error:
             logger.error("site %s refuses the upload: %s", self._config.name, error)
+            if isinstance(error, UnencodableUpdateError):
+                return WithdrawalReason.TRAINING_FAILED
             return WithdrawalReason.REFUSED_REQUEST
         try:
             await self._send_while_pending(run.digest, run.transfer)

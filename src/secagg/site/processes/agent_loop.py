@@ -9,6 +9,7 @@ import uvloop
 from secagg.configuration import ClientDirectory
 from secagg.core_dumps import disable_core_dumps
 from secagg.site.agent import SiteAgent
+from secagg.site.processes.allocator import configure_allocator
 from secagg.site.processes.trainer_child import TrainerChild, TrainerCommand
 from secagg.site.processes.trainer_client import TrainerClient, TrainerProcess, get_call_timeout
 from secagg.site.round_log import RoundLog
@@ -20,6 +21,7 @@ async def run_agent(
     proxy: str | None,
     until_version: int | None,
 ) -> None:
+    configure_allocator()
     client = TrainerClient(trainer, lambda: get_call_timeout(log.round_seconds))
     log: RoundLog = RoundLog(client.produce_update)
     async with contextlib.aclosing(client):

@@ -43,7 +43,7 @@ class _TrainerParent:
 
     async def exchange(self, call: Call, model_data: memoryview) -> Packet:
         with self._ranks.offer_call(call, model_data):
-            await run_in_thread_to_completion(lambda: self._channel.send(call, [model_data]))
+            await run_in_thread_to_completion(lambda: self._channel.send_call(call, model_data))
             return await self._answers.get()
 
 

@@ -2,20 +2,24 @@
 
 A packet carries only descriptors of shared memory: one for the message, and one for its model, if
 it has one. The two sides alternate, so sending never blocks, whatever the sizes.
+
+The result overwrites the call's file, because allocating shared memory costs three times as much
+as filling it. The file is sent a second time for that, and waits in the socket during the call,
+where the processes that the trainer forks do not inherit it.
 """
 
 import asyncio
 import contextlib
 import os
 import socket
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
 from secagg.protocol.wire import BytesLike
-from secagg.site.processes.shared_memory import create_sealed_file, map_sealed_file
+from secagg.site.processes.shared_memory import create_file, map_file, overwrite_and_seal
 from secagg.site.training import TrainContext
 
 
@@ -24,7 +28,7 @@ class Ready(msgspec.Struct, tag=True):
 
 
 class Call(msgspec.Struct, tag=True):
-    """Comes with the base version."""
+    """Comes with the base version, and is followed by that file alone."""
 
     context: TrainContext
 
@@ -66,30 +70,33 @@ class Channel:
         own_socket, child_socket = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         return Channel(own_socket), child_socket
 
-    def send(self, message: Message, model_buffers: Sequence[BytesLike] = ()) -> None:
-        """If the peer has gone, the next `receive` reports it."""
-        with contextlib.ExitStack() as stack:
-            descriptors = []
-            for buffers in filter(None, (model_buffers, [_encoder.encode(message)])):
-                descriptors.append(create_sealed_file(buffers))
-                stack.callback(os.close, descriptors[-1])
-            with contextlib.suppress(ConnectionError):
-                socket.send_fds(self.socket, [b"\0"], descriptors)
+    def send(self, message: Message, *descriptors: int) -> None:
+        with create_file(_encoder.encode(message)) as message_descriptor:
+            self._send_descriptors([message_descriptor, *descriptors])
+
+    def send_call(self, call: Call, model_data: memoryview) -> None:
+        with create_file(model_data) as descriptor:
+            self.send(call, descriptor)
+            self._send_descriptors([descriptor])
+
+    def answer_call(
+        self, message: Returned | Failed, offset: int = 0, buffers: Sequence[BytesLike] = ()
+    ) -> None:
+        """`buffers` replace the base version's bytes from `offset` on."""
+        with self._receive_descriptors() as descriptors:
+            if isinstance(message, Failed):
+                self.send(message)
+            elif descriptors:
+                overwrite_and_seal(descriptors[0], offset, buffers)
+                self.send(message, *descriptors)
 
     def receive(self) -> Packet | None:
         """Return None once either side has shut the channel down."""
-        try:
-            _, descriptors, _, _ = socket.recv_fds(self.socket, 1, 2)
-        except ConnectionError:
-            return None
-        try:
+        with self._receive_descriptors() as descriptors:
             if not descriptors:
                 return None
-            *models, message_data = map(map_sealed_file, descriptors)
+            message_data, *models = map(map_file, descriptors)
             return Packet(_decoder.decode(message_data), models[0] if models else memoryview(b""))
-        finally:
-            for descriptor in descriptors:
-                os.close(descriptor)
 
     async def receive_async(self) -> Packet | None:
         loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
@@ -104,3 +111,18 @@ class Channel:
         """Unlike closing, this reaches the peer although forked processes share the socket."""
         with contextlib.suppress(OSError):
             self.socket.shutdown(socket.SHUT_RDWR)
+
+    def _send_descriptors(self, descriptors: Sequence[int]) -> None:
+        with contextlib.suppress(ConnectionError):  # The next `receive` reports it.
+            socket.send_fds(self.socket, [b"\0"], descriptors)
+
+    @contextlib.contextmanager
+    def _receive_descriptors(self) -> Iterator[list[int]]:
+        descriptors: list[int] = []
+        with contextlib.suppress(ConnectionError):
+            _, descriptors, _, _ = socket.recv_fds(self.socket, 1, 2)
+        try:
+            yield descriptors
+        finally:
+            for descriptor in descriptors:
+                os.close(descriptor)

@@ -91,6 +91,4 @@ class RankServer:
                 while self._call is None or self._call_count == served_count:
                     await self._changed.wait()
                 served_count = self._call_count
-                await run_in_thread_to_completion(
-                    functools.partial(channel.send, self._call[0], [self._call[1]])
-                )
+                await run_in_thread_to_completion(functools.partial(channel.send_call, *self._call))

@@ -1,10 +1,11 @@
-"""Immutable shared memory: sealed anonymous files, which have no name and never reach a disk."""
+"""Shared memory: anonymous files, which have no name and never reach a file system."""
 
+import contextlib
 import ctypes
 import fcntl
 import mmap
 import os
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from secagg.protocol.wire import BytesLike
 
@@ -15,32 +16,38 @@ _F_ADD_SEALS = 1033
 _F_SEAL_SHRINK = 2
 _F_SEAL_GROW = 4
 _F_SEAL_WRITE = 8
+_MADV_POPULATE_READ = 22
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
-def create_sealed_file(buffers: Sequence[BytesLike]) -> int:
-    """Return the descriptor of a file that holds `buffers`, and that no process can change.
+@contextlib.contextmanager
+def create_file(data: BytesLike) -> Iterator[int]:
+    """Yield the descriptor of a file that holds `data`. A sealed size rules out SIGBUS."""
+    descriptor: int = _libc.memfd_create(b"secagg", _MFD_CLOEXEC | _MFD_ALLOW_SEALING)
+    if descriptor < 0:
+        raise OSError(error_number := ctypes.get_errno(), os.strerror(error_number))
+    with open(descriptor, "wb") as file:
+        file.write(data)
+        file.flush()
+        fcntl.fcntl(descriptor, _F_ADD_SEALS, _F_SEAL_SHRINK | _F_SEAL_GROW)
+        yield descriptor
+
+
+def overwrite_and_seal(descriptor: int, offset: int, buffers: Sequence[BytesLike]) -> None:
+    """Afterwards no process can change the file.
 
     The copy holds the GIL from its first byte to its last, so no Python thread can start to modify
     a buffer in between.
     """
-    descriptor: int = _libc.memfd_create(b"secagg", _MFD_CLOEXEC | _MFD_ALLOW_SEALING)
-    if descriptor < 0:
-        raise OSError(error_number := ctypes.get_errno(), os.strerror(error_number))
-    try:
-        os.ftruncate(descriptor, sum(map(len, buffers)))
-        with mmap.mmap(descriptor, 0) as mapping:
-            mapping.madvise(
-                mmap.MADV_DONTFORK
-            )  # A child's writable mapping would prevent the seal.
-            sum(map(mapping.write, buffers))  # A `for` loop would yield the GIL between buffers.
-        fcntl.fcntl(descriptor, _F_ADD_SEALS, _F_SEAL_SHRINK | _F_SEAL_GROW | _F_SEAL_WRITE)
-    except BaseException:
-        os.close(descriptor)
-        raise
-    return descriptor
+    with mmap.mmap(descriptor, 0) as mapping:
+        mapping.madvise(mmap.MADV_DONTFORK)  # A child's writable mapping would prevent the seal.
+        with contextlib.suppress(OSError):  # Since Linux 5.14; it halves the time of the copy.
+            mapping.madvise(_MADV_POPULATE_READ)
+        mapping.seek(offset)
+        sum(map(mapping.write, buffers))  # A `for` loop would yield the GIL between buffers.
+    fcntl.fcntl(descriptor, _F_ADD_SEALS, _F_SEAL_WRITE)
 
 
-def map_sealed_file(descriptor: int) -> memoryview:
-    """The mapping ends with the last reference to it."""
+def map_file(descriptor: int) -> memoryview:
+    """The mapping is read-only, and ends with the last reference to it."""
     return memoryview(mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE, mmap.PROT_READ))

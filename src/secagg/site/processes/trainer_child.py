@@ -118,7 +118,7 @@ class TrainerChild:
             process = await self._start_process()
         self._is_idle = False
         with self._ranks.offer_call(call, model_data):
-            await run_in_thread_to_completion(lambda: process.channel.send(call, [model_data]))
+            await run_in_thread_to_completion(lambda: process.channel.send_call(call, model_data))
             packet = await process.receive()
         self._is_idle = True
         return packet

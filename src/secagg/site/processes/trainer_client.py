@@ -15,6 +15,7 @@ from secagg.protocol.messages import WithdrawalReason
 from secagg.protocol.settings import Settings
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.update import Update
+from secagg.site.processes.allocator import release_free_memory
 from secagg.site.processes.channel import Call, Failed, Packet, Returned
 from secagg.site.training import TrainContext, TrainedUpdate, TrainerError, TrainResult
 
@@ -58,6 +59,7 @@ class TrainerClient:
     async def produce_update(self, model: Model, context: TrainContext) -> Update:
         """A cancellation leaves the call running, and discards its result."""
         await self._wait_for_abandoned_call()
+        release_free_memory()  # The site needs the most memory during a call.
         message, data = await asyncio.shield(self._start_call(model, context))
         if isinstance(message, Failed):
             cause = TrainerTraceback(f"\n{message.traceback}") if message.traceback else None

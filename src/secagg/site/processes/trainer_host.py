@@ -36,27 +36,28 @@ def _serve_call(channel: Channel, trainer: Trainer) -> bool:
     if packet is None or not isinstance(packet.message, Call):
         return False
     context, base, process_id = packet.message.context, Model(packet.model_data), os.getpid()
-    header, tensors, arrays = (
-        bytes(base.data[: base.header_bytes]),
-        base.tensors,
-        base.copy_arrays(),
-    )
-    del packet, base  # This frees the shared memory, before a forked worker can inherit it.
+    header_size, tensors, arrays = base.header_bytes, base.tensors, base.copy_arrays()
+    del packet, base  # A forked worker would inherit the mapping, and hold its memory for good.
     try:
         returned_value = trainer(arrays, context)
         if os.getpid() != process_id:
             sys.exit()
         result = validate_result(tensors, returned_value)
-        buffers = [values.reshape(-1).view(np.uint8).data for values in result.model.values()]
-        channel.send(Returned(result.sample_count, dict(result.metrics)), [header, *buffers])
     except BaseException as error:
         if os.getpid() != process_id or _is_stop_request(error):
             raise
         if isinstance(error, InvalidResultError):
-            channel.send(create_failure(str(error)))
+            channel.answer_call(create_failure(str(error)))
         else:
             description = f"trainer raised {_describe_exception(error)}"
-            channel.send(create_failure(description, "".join(traceback.format_exception(error))))
+            channel.answer_call(
+                create_failure(description, "".join(traceback.format_exception(error)))
+            )
+    else:
+        buffers = [values.reshape(-1).view(np.uint8).data for values in result.model.values()]
+        channel.answer_call(
+            Returned(result.sample_count, dict(result.metrics)), header_size, buffers
+        )
     return True
 
 

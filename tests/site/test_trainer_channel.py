@@ -1,0 +1,171 @@
+"""Calls over a real channel to a host thread, and the handling of hung calls."""
+
+import asyncio
+import contextlib
+import os
+import threading
+from pathlib import Path
+
+import ml_dtypes
+import numpy as np
+import pytest
+
+from secagg import TrainContext, TrainResult
+from secagg.protocol.messages import WithdrawalReason
+from secagg.protocol.vector.model import DTYPE_NAMES, Model
+from secagg.site.processes import shared_memory
+from secagg.site.processes.channel import Call, Channel, Failed, Packet, Returned
+from secagg.site.processes.trainer_client import TrainerClient, TrainerProcess
+from secagg.site.processes.trainer_host import serve_calls
+from secagg.site.training import TrainerError
+from tests.protocol.membership_fixtures import create_model
+
+BASE = create_model({"weight": np.zeros(2, np.float32)})
+CONTEXT = TrainContext("site", 0, 0.0)
+
+
+@contextlib.contextmanager
+def start_host(trainer):
+    channel, host_socket = Channel.create_pair()
+    thread = threading.Thread(target=serve_calls, args=(Channel(host_socket), trainer))
+    thread.start()
+    with channel.socket, host_socket:
+        try:
+            yield channel
+        finally:
+            channel.shut_down()
+            thread.join()
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_arguments_and_result_cross_the_channel_unchanged(seed):
+    generator = np.random.default_rng(seed)
+    dtypes = [ml_dtypes.bfloat16 if name == "bfloat16" else name for name in DTYPE_NAMES.values()]
+    shapes = [tuple(generator.integers(0, 5, generator.integers(0, 4))) for _ in dtypes]
+    base, trained = (
+        {
+            f"tensor_{index}": np.asarray(generator.integers(0, 100, shape)).astype(dtype)
+            for index, (dtype, shape) in enumerate(zip(dtypes, shapes, strict=True))
+        }
+        for _ in range(2)
+    )
+    context = TrainContext("site", seed, 1.5, Path(os.fsdecode(b"/\xff")), {"a": 1, "b": 1.0})
+    metrics = {f"metric_{index}": float(index) for index in range(1000 * seed)}
+    calls = []
+
+    def train(arrays, context):
+        calls.append((arrays, context))
+        arrays = {name: np.asarray(values, order="F") for name, values in trained.items()}
+        return TrainResult(arrays, 2**48, metrics)
+
+    with start_host(train) as channel:
+        channel.send_call(Call(context), create_model(base).data)
+        message, data = channel.receive()
+
+    [(arrays, received_context)] = calls
+    assert (received_context, message) == (context, Returned(2**48, metrics))
+    for actual, expected in ((arrays, base), (Model(data).get_arrays(), trained)):
+        for name, values in expected.items():
+            np.testing.assert_array_equal(actual[name], values, strict=True)
+
+
+def test_arrays_and_results_of_earlier_calls_never_change():
+    retained_arrays = []
+
+    def train(arrays, context):
+        if context.version == 1:
+            raise ValueError(os.fsdecode(b"\xff"))
+        retained_arrays.append(arrays["weight"])
+        arrays["weight"] += 1 + context.version
+        return TrainResult(arrays, 1)
+
+    packets = []
+    with start_host(train) as channel:
+        for version in range(3):
+            channel.send_call(Call(TrainContext("site", version, 0.0)), BASE.data)
+            packets.append(channel.receive())
+    assert [values.tolist() for values in retained_arrays] == [[1, 1], [3, 3]]
+    for values in retained_arrays:
+        values.fill(np.nan)
+
+    assert isinstance(failure := packets.pop(1).message, Failed) and "in train" in failure.traceback
+    assert [Model(data).get_values(0).tolist() for _, data in packets] == [[1, 1], [3, 3]]
+
+
+def test_sealed_file_refuses_every_change():
+    with shared_memory.create_file(b"base") as descriptor:
+        shared_memory.overwrite_and_seal(descriptor, 1, [b"1", b"23"])
+
+        with pytest.raises(PermissionError):
+            os.pwrite(descriptor, b"x", 0)
+        with pytest.raises(PermissionError):
+            os.ftruncate(descriptor, 0)
+        assert shared_memory.map_file(descriptor) == b"b123"
+
+
+class HungProcess:
+    """Its calls return once `may_return` is set."""
+
+    def __init__(self):
+        self.may_return = asyncio.Event()
+        self.call_count, self.lifetimes = 0, []
+
+    async def exchange(self, call, model_data):
+        self.call_count += 1
+        self._started_at = asyncio.get_running_loop().time()
+        await self.may_return.wait()
+        return Packet(Returned(7, {}), model_data)
+
+    async def kill(self):
+        self.lifetimes.append(asyncio.get_running_loop().time() - self._started_at)
+
+
+async def assert_times_out(client):
+    with pytest.raises(TrainerError) as failure:
+        await client.produce_update(BASE, CONTEXT)
+    assert failure.value.reason is WithdrawalReason.TRAINING_TIMED_OUT
+
+
+async def abandon_call(client, process):
+    call_count = process.call_count
+    task = asyncio.create_task(client.produce_update(BASE, CONTEXT))
+    while process.call_count == call_count:
+        await asyncio.sleep(0)
+    task.cancel()
+
+
+def test_each_replacement_doubles_the_time_until_the_next():
+    async def script():
+        process, timeout_seconds = HungProcess(), 0.02
+        client = TrainerClient(
+            TrainerProcess(process.exchange, process.kill), lambda: timeout_seconds
+        )
+        for factor in (1, 2, 4, 8):
+            await assert_times_out(client)
+            assert process.lifetimes[-1] >= (factor - 0.5) * timeout_seconds
+        process.may_return.set()
+        timeout_seconds = 60
+        assert (await client.produce_update(BASE, CONTEXT)).sample_count == 7
+
+        # After a call in time, the next hung one is replaced at once, and the site takes part.
+        process.may_return.clear()
+        timeout_seconds = 0.02
+        await abandon_call(client, process)
+        await abandon_call(client, process)
+        assert len(process.lifetimes) == 5
+        await client.aclose()
+
+    asyncio.run(script())
+
+
+def test_call_that_cannot_be_replaced_is_never_joined_by_another():
+    async def script():
+        process = HungProcess()
+        client = TrainerClient(TrainerProcess(process.exchange), lambda: 0.02)
+        await abandon_call(client, process)
+        for _ in range(3):
+            await assert_times_out(client)
+        assert process.call_count == 1
+        await client.aclose()
+
+    asyncio.run(script())
