@@ -1,0 +1,84 @@
+"""Sites on slow, varying and recovering links. The checker fails if a live site is left out."""
+
+import contextlib
+import dataclasses
+
+import pytest
+
+from secagg.protocol.operations import Exclusion
+from tests.deterministic.checker import parse_indexes
+from tests.deterministic.federation import Layout
+from tests.deterministic.world import SITE_BYTES_PER_SECOND, open_world
+
+LAYOUT = Layout(replica_count=1, parameter_count=2**19, round_seconds=60)
+MODEL_BYTES = 4 * LAYOUT.parameter_count
+SLOW_RATE = MODEL_BYTES / 36
+"""The whole model and a full-width upload take 72 s, of a window of 54 s."""
+UNUSABLE_RATE = SLOW_RATE / 10
+SLOW_SITE = 0
+
+
+@contextlib.contextmanager
+def open_slow_world(seed=0, **changes):
+    with open_world(seed, dataclasses.replace(LAYOUT, **changes)) as world:
+        world.checker.max_error = 2e-4
+        world.workload.max_training_seconds = 3.0
+        yield world, world.sites[SLOW_SITE]
+
+
+def wait_until_counted(world, max_version_count):
+    """The attempt that is open when the link recovers does not count."""
+    last_version = world.checker.head_version + 1 + max_version_count
+    while SLOW_SITE not in world.checker.survivor_sets[-1]:
+        assert world.checker.head_version < last_version
+        world.wait_for_version(world.checker.head_version + 1, 2 * LAYOUT.round_seconds)
+
+
+def test_first_version_counts_a_site_that_needs_a_prefetch():
+    with open_slow_world() as (world, site):
+        site.set_link_rate(SLOW_RATE)
+
+        world.wait_for_version(2, 3 * LAYOUT.round_seconds)
+
+        assert world.checker.survivor_sets == [set(range(LAYOUT.site_count))] * 2
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_only_slow_site_is_counted_while_its_rate_varies(seed):
+    with open_slow_world(seed) as (world, site):
+
+        def change_rate():
+            site.set_link_rate(1.3 * SLOW_RATE * world.generator.uniform(0.6, 1.0))
+            world.scheduler.call_later(world.generator.expovariate(1 / 4.5), change_rate)
+
+        change_rate()
+        world.wait_for_version(3, 4 * LAYOUT.round_seconds)
+
+        assert world.checker.survivor_sets == [set(range(LAYOUT.site_count))] * 3
+
+
+@pytest.mark.parametrize("direction", ["uplink", "downlink"])
+def test_unusable_link_holds_no_round_and_is_counted_after_it_recovers(direction):
+    with open_slow_world() as (world, site):
+        world.checker.is_exclusion_allowed = True
+        getattr(site, direction).bytes_per_second = UNUSABLE_RATE
+        world.wait_for_version(8, 4 * LAYOUT.round_seconds)
+        record = world.checker.attempts[-1]
+        assert parse_indexes(record.exclusions[Exclusion.LINK_TOO_SLOW]) == [SLOW_SITE]
+        assert record.ended_at - record.opened_at < 10
+
+        site.set_link_rate(SITE_BYTES_PER_SECOND)
+        wait_until_counted(world, 2)
+
+
+def test_first_retry_publishes_once_a_required_link_has_recovered():
+    with open_slow_world(min_survivors=LAYOUT.site_count) as (world, site):
+        world.checker.is_abort_allowed = world.checker.is_exclusion_allowed = True
+        site.uplink.bytes_per_second = SLOW_RATE / 3
+        assert world.run_for(3 * LAYOUT.round_seconds, lambda: world.checker.attempts)
+        assert world.checker.head_version == 0
+
+        site.uplink.bytes_per_second = SLOW_RATE
+        world.wait_for_version(1, 2 * LAYOUT.round_seconds)
+
+        assert len(world.checker.attempts) == 2
