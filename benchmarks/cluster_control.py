@@ -22,6 +22,7 @@ from secagg.simulation.records.history import Event, History
 from secagg.simulation.runner import run_simulation
 from secagg.simulation.workload.scenario import parse_scenario
 from secagg.storage.blobs import BlobStore
+from secagg.storage.history import list_history_blobs
 
 TIMEOUT_SECONDS = 150.0
 PROCESS_ROLES = ("worker", "core", "etcd")
@@ -77,7 +78,8 @@ class ClusterControl:
 
     async def list_version_blobs(self) -> list[BlobRef]:
         manifests = await self.client.list_manifests()
-        return [blob for item in manifests for blob in item.manifest.blobs]
+        replica_count = sum(node.config.is_replica for node in self.cluster.nodes.values())
+        return list_history_blobs([item.manifest for item in manifests], replica_count)
 
     async def wait_for_recovery(self) -> None:
         """Wait until every replica follows the leader and holds the versions published so far."""

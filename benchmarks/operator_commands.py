@@ -9,6 +9,7 @@ replicas. The history is fabricated with real signatures, and every output is ch
 import argparse
 import asyncio
 import contextlib
+import itertools
 import json
 import os
 import resource
@@ -41,12 +42,16 @@ from secagg.protocol.operations import AttemptRecord, Exclusion
 from secagg.protocol.rounds.state import STATE_KEY, get_attempt_key, get_version_key
 from secagg.protocol.signatures import sign_payload
 from secagg.protocol.topology import Topology
+from secagg.protocol.vector.delta import create_delta, encode_delta_header
+from secagg.protocol.vector.model import Model
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.storage.blobs import BlobStore
+from secagg.storage.history import RECENT_VERSION_COUNT, SNAPSHOT_INTERVAL, list_history_blobs
 from secagg.storage.store import MAX_OPERATION_COUNT
 
 ATTEMPT_RECORD_COUNT = 1000
 CATCH_UP_TIMEOUT_SECONDS = 1800
+GRID_STEP = 2.0**-20
 MASK_PROGRAM = """
 import os, sys, numpy
 from secagg.protocol.kernel import add_masks
@@ -67,13 +72,17 @@ CASES = {
     "small": Case(40, 1000, 10),
     "medium": Case(2400, 1000, 5000),
     "long": Case(24_000, 1000, 50_000),
-    "large-model": Case(40, 20_000_000, 20),
+    "large-model": Case(40, 20_000_000, 44),
 }
 
 
-def create_model(case, version):
-    values = np.random.default_rng(version).random(case.parameter_count, dtype=np.float32)
-    return safetensors.numpy.save({"weights": values})
+def iterate_models(case):
+    """Yield each version's model, whose changes carry 12.5 bits for each value."""
+    generator = np.random.default_rng(0)
+    indexes = generator.integers(2**19, size=case.parameter_count)
+    while True:
+        yield safetensors.numpy.save({"weights": (indexes * GRID_STEP).astype(np.float32)})
+        indexes += np.rint(generator.normal(0, 1400, len(indexes))).astype(np.int64)
 
 
 def fabricate_history(federation, case):
@@ -88,7 +97,9 @@ def fabricate_history(federation, case):
     generator, size = np.random.default_rng(1), policy.sample_size
     signers = wire.pack_positions(range(parameters.threshold), parameters.committee_size)
     survivors = np.arange(size) >= size // 20
-    for version in range(1, case.version_count + 1):
+    pairs = itertools.pairwise(map(Model, iterate_models(case)))
+    header = encode_delta_header(((GRID_STEP,),), 0)
+    for version, (base, model) in zip(range(1, case.version_count + 1), pairs, strict=False):
         sample = np.sort(generator.choice(case.site_count, size, replace=False))
         previous_digest = wire.compute_digest(manifests[-1])
         descriptor = wire.encode(
@@ -113,7 +124,8 @@ def fabricate_history(federation, case):
         manifest = Manifest(
             version=version,
             previous_digest=previous_digest,
-            model=link_blob(stores, version, create_model(case, version)),
+            model=link_blob(stores, version, model.data),
+            delta=link_blob(stores, version, create_delta(base, model, [header])),
             evidence=link_blob(stores, version, evidence),
             survivor_count=int(survivors.sum()),
             error_bound=1e-8,
@@ -235,7 +247,7 @@ class Benchmark:
                 OPENBLAS_NUM_THREADS="1",
             )
         model_path = self.directory / "model.safetensors"
-        model_path.write_bytes(create_model(case, 0))
+        model_path.write_bytes(next(iterate_models(case)))
         self.time_program(
             "init",
             ["-m", "secagg", "init", path, "--model", model_path, "--sites", case.site_count],
@@ -255,19 +267,19 @@ class Benchmark:
                     asyncio.run(cluster.get_leader_name())
                     wait_until_serving(cluster)
             self.wait_until_idle(cluster)
-            self.measure_reads()
+            self.measure_reads(cluster, manifests)
             for _ in range(self.repetition_count):
                 self.measure_catch_up(cluster, manifests)
 
     def wait_until_idle(self, cluster):
-        """After a start, each replica compares its files with the version chain."""
+        """After a start, each replica compares its files with the chain, and compacts them."""
         with self.time_cluster("from the election until idle", cluster):
             previous_seconds = -np.inf
             while (seconds := cluster.measure_usage().cpu_seconds) > previous_seconds + 0.3:
                 previous_seconds = seconds
                 time.sleep(1)
 
-    def measure_reads(self):
+    def measure_reads(self, cluster, manifests):
         path, count = self.federation.path, self.case.version_count
         self.time_command(
             "status", path, "--json", check=lambda data: (json.loads(data)["head_version"], count)
@@ -277,23 +289,39 @@ class Benchmark:
             "model list", path, "--json", check=lambda data: (len(json.loads(data)), count + 1)
         )
         model_path = self.directory / "downloaded.safetensors"
-        for version, arguments in ((count, ()), (1, ("--version", "1"))):
-            expected = wire.compute_digest(create_model(self.case, version))
+
+        def delete_copies():
+            model_path.unlink(missing_ok=True)
+            for node in cluster.nodes.values():
+                shutil.rmtree(node.data_directory / "rebuilt", ignore_errors=True)
+
+        # The last version before a snapshot needs the most deltas.
+        for version in (count, 1, min(SNAPSHOT_INTERVAL, count) - 1):
+            expected = wire.decode(manifests[version], Manifest).model.digest
             self.time_command(
                 "model get",
-                *(path, *arguments, Path(f"--output={model_path}")),
-                prepare=lambda: model_path.unlink(missing_ok=True),
+                *(path, "--version", str(version), Path(f"--output={model_path}")),
+                prepare=delete_copies,
                 check=lambda _, digest=expected: (
                     wire.compute_digest(model_path.read_bytes()),
                     digest,
                 ),
             )
+        if count >= SNAPSHOT_INTERVAL + RECENT_VERSION_COUNT:
+            directory = cluster.nodes["replica-1"].blob_directory
+            files = (
+                file
+                for attempt in range(1, SNAPSHOT_INTERVAL + 1)
+                for file in (directory / str(attempt)).iterdir()
+            )
+            size = sum(file.stat().st_size for file in files) / SNAPSHOT_INTERVAL
+            print(f"Stored for each version: {size / 2**20:.2f} MiB", file=sys.stderr)
 
     def measure_catch_up(self, cluster, manifests):
         leader = asyncio.run(cluster.get_leader_name())
         name = next(name for name in cluster.nodes if name != leader)
         store = BlobStore(cluster.nodes[name].blob_directory)
-        blobs = [blob for data in manifests for blob in wire.decode(data, Manifest).blobs]
+        blobs = list_history_blobs([wire.decode(data, Manifest) for data in manifests], 3)
         cluster.wipe_node(name)
         os.sync()
         deadline = time.monotonic() + CATCH_UP_TIMEOUT_SECONDS

@@ -23,6 +23,7 @@ import psutil
 from benchmarks.cluster_control import PROCESS_ROLES, ClusterControl, run_script
 from benchmarks.fault_matrix import DROPOUT_MODES, list_report_failures
 from secagg.simulation.workload.scenario import DROPOUT_PHASES
+from secagg.storage.blobs import PUBLISHED_SUFFIX
 
 REVERSIBLE_ACTIONS = ("pause", "partition")
 ACTIONS = (
@@ -139,7 +140,7 @@ class Soak:
                 for node in control.cluster.nodes.values()
                 for directory in (node.blob_directory, node.staging_directory)
                 for path in _list_files(directory)
-                if path.name not in expected_names
+                if path.name not in expected_names and path.suffix != PUBLISHED_SUFFIX
             ]
 
         try:

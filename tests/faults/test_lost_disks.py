@@ -6,7 +6,7 @@ import pytest
 
 from secagg.administration.directories import FederationDirectory
 from secagg.cluster.status import SupervisorState, read_supervisor_status
-from secagg.errors import UnavailableError
+from secagg.errors import SecaggError, UnavailableError
 from secagg.protocol.wire import compute_digest, decode
 from secagg.storage.blobs import BlobStore
 from secagg.transport.client import NodeClient
@@ -126,12 +126,13 @@ def test_damaged_blobs_are_repaired_and_never_served(tmp_path):
         assert list(map(compute_digest, page)) == [blob.digest for blob in evidence]
 
         model = manifests[1].model
-        intact_bytes = get_blob_path(control, name, model).read_bytes()
+        intact_delta = get_blob_path(control, name, manifests[1].delta).read_bytes()
         for replica in control.names:
             corrupt_in_place(get_blob_path(control, replica, model))
-        with pytest.raises(UnavailableError):
+            corrupt_in_place(get_blob_path(control, replica, manifests[1].delta))
+        with pytest.raises(SecaggError):
             await read_model(control, name, 1)
-        get_blob_path(control, name, model).write_bytes(intact_bytes)
+        get_blob_path(control, name, manifests[1].delta).write_bytes(intact_delta)
         for replica in control.names:
             await wait_for_intact_copies(control, replica)
         await control.publish_until(4)

@@ -3,9 +3,7 @@ import os
 
 import pytest
 
-pytest.register_assert_rewrite("tests.integration.base_case", "tests.integration.deployment")
-
-from tests.integration.deployment import Deployment  # noqa: E402 - after the registration
+from tests.integration.deployment import Deployment
 
 
 @pytest.fixture

@@ -22,6 +22,7 @@ from secagg.site.agent import SiteAgent
 from secagg.site.round_log import RoundLog
 from secagg.site.training import TrainerRunner
 from secagg.storage.blobs import BlobStore
+from secagg.storage.history import list_history_blobs
 from tests.integration import base_case
 from tests.support.commands import COMMAND
 from tests.support.replica_group import wait_until
@@ -183,7 +184,8 @@ class Deployment:
 
     def wait_until_complete(self, name):
         """Wait until the replica's disk has the files of every version."""
-        blobs = [blob for item in self.list_versions() for blob in item.manifest.blobs]
+        manifests = [item.manifest for item in self.list_versions()]
+        blobs = list_history_blobs(manifests, len(self.cluster.nodes[name].config.replicas))
         store = BlobStore(self.cluster.nodes[name].blob_directory)
         wait_until(lambda: all(map(store.has_blob, blobs)), f"{name} has every version")
 

@@ -155,6 +155,38 @@ def test_recovery_during_reveal_keeps_the_retry_rule(create_deployment):
     assert_version(deployment, 1, ALL_SITES)
 
 
+def test_files_of_published_versions_outlive_a_store_that_was_rolled_back(create_deployment):
+    deployment = create_deployment()
+    [(name, node)] = deployment.cluster.nodes.items()
+    store = BlobStore(node.blob_directory)
+    deployment.start_training()
+    deployment.wait_for_version(1)
+    deployment.cluster.stop_nodes(name)
+    old_files = {path: path.read_bytes() for path in node.data_directory.glob("store.sqlite*")}
+    deployment.cluster.start_nodes(name)
+    deployment.change_settings(max_versions=2)
+    lost = deployment.wait_for_version(2).manifest
+    directory = store.get_path(lost.model.attempt, lost.model.digest).parent
+    wait_until(lambda: len(list(directory.glob("*.published"))) == 3, "the files are marked")
+    deployment.stop_sites(*ALL_SITES)
+    deployment.cluster.stop_nodes(name)
+    for path in node.data_directory.glob("store.sqlite*"):
+        path.unlink()
+    for path, data in old_files.items():
+        path.write_bytes(data)
+    for path in (deployment.path / "operator", *(deployment.path / "sites").iterdir()):
+        shutil.rmtree(path / "data")
+    (unpublished_path := directory / ("00" * 32)).touch()
+
+    deployment.cluster.start_nodes(name)
+    deployment.start_training(absent_site_ids=ALL_SITES[:1])
+    deployment.change_settings(max_versions=2)
+
+    assert deployment.wait_for_version(2).manifest.model != lost.model
+    wait_until(lambda: not unpublished_path.exists(), "the attempt is pruned")
+    assert all(map(store.has_blob, lost.blobs))
+
+
 def read_list_error(deployment):
     return read_error_output("model", "list", deployment.path, "--timeout", 1)
 
@@ -168,7 +200,7 @@ def test_backup_and_restore(create_deployment, tmp_path, replica_count):
     first_report = read_json_output("backup", deployment.path, backup_path)
     train_until(deployment, 3, deployment.site_ids)
     report = read_json_output("backup", deployment.path, backup_path)
-    assert report["downloaded_blob_count"] == 3 * (3 - first_report["head_version"])
+    assert report["downloaded_blob_count"] == 2 * (3 - first_report["head_version"])
     assert report["has_current_settings"] is True
     assert Backup(backup_path).read_index().settings.max_versions == 3
     expected_versions = deployment.list_versions()
@@ -226,7 +258,7 @@ def test_damaged_or_foreign_backup_is_refused_and_can_be_repaired(create_deploym
     assert "another federation" in read_error_output(*arguments)
 
     paths = sorted(backup_path.glob("*/*/*"))
-    assert len(paths) == 3 + 7 + 1  # Manifests, the blobs of the versions, and the roster.
+    assert len(paths) == 3 + 5 + 1  # Manifests, version 0, deltas and evidence, and the roster.
     backup = Backup(backup_path)
     for path in paths:
         data = path.read_bytes()
@@ -259,4 +291,10 @@ def test_counters_pass_those_of_an_earlier_restore_unless_the_clock_is_behind():
     assert second.attempt_count > lost.attempt_count
     assert second.sequence_number > first.sequence_number and second.epoch > first.epoch
     with pytest.raises(ConfigurationError, match="clock"):
-        advance_counters(lost, created_at=1000, now=2000)
+        advance_counters(state, created_at=1000, now=1000 - 2 * 86_400)
+
+    # After a recovery on a clock 30 days ahead, the counters still increase with every recovery.
+    ahead = advance_counters(state, created_at=1000, now=2000 + 30 * 86_400)
+    third, fourth = (advance_counters(ahead, created_at=1000, now=now) for now in (2000, 2060))
+    assert ahead.attempt_count + 86_400 * 50 < third.attempt_count < fourth.attempt_count - 60 * 50
+    assert third.sequence_number > ahead.sequence_number and third.updated_at == 2000

@@ -1,29 +1,12 @@
 import contextlib
 import fcntl
 import os
-import tarfile
 import tempfile
 from pathlib import Path
 
 import pytest
 
-from secagg.administration.directories import FederationDirectory
-from secagg.simulation.nodes.local_cluster import LocalCluster
-from tests.integration.base_case import ALL_SITES
-from tests.integration.deployment import Deployment
-
-
-class ReleasedDeployment(Deployment):
-    """A federation that `write_fixtures.py` stored. Entering it starts the nodes."""
-
-    def __init__(self, path, replica_count):
-        archive_path = Path(__file__).with_name(f"format-1-replicas-{replica_count}.tar.xz")
-        with tarfile.open(archive_path) as archive:
-            archive.extractall(path, filter="tar")
-        self.path, self.federation = path, FederationDirectory(path)
-        self.site_ids = list(ALL_SITES)
-        self.cluster = LocalCluster(path)
-        self.threads, self.processes = {}, {}
+from tests.upgrade.released import ReleasedDeployment
 
 
 @pytest.fixture

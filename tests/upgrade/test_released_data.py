@@ -1,11 +1,13 @@
 """Directories that release 0.1.0 wrote open without a manual step, verify and train on."""
 
 import asyncio
+from unittest import mock
 
 import msgspec
 import pytest
 
 from secagg.administration.enrollment import Invitation
+from secagg.administration.restore import restore_backup
 from secagg.configuration import read_config
 from secagg.identity.certificates import compute_fingerprint
 from secagg.protocol.operations import AbortReason
@@ -37,17 +39,16 @@ def test_federation_verifies_and_trains_on(extract_federation, replica_count):
         run_command("restore", path / "backup", "--dry-run")
 
 
-def test_backup_restores(extract_federation):
+def test_backup_restores_although_the_command_ends_right_after_its_commit(extract_federation):
     deployment = extract_federation(1)
     [node] = deployment.cluster.nodes.values()
 
-    output = run_command("restore", deployment.path / "backup", node.path, "--yes").stdout
+    with mock.patch("secagg.cluster.data_replacement.finish_replacement"):
+        head = asyncio.run(restore_backup(deployment.path / "backup", node)).head
 
-    assert "is at version 36" in output
-    digest = output.split("--digest ")[1].split()[0]
-    run_command("accept-loss", deployment.path, "--version", 36, "--digest", digest)
+    run_command("accept-loss", deployment.path, "--version", 36, "--digest", head.digest.hex())
     with deployment:
-        deployment.get_status()
+        assert deployment.get_status().head_version == 36
         assert read_json_output("model", "verify", deployment.path)["model_count"] == 37
 
 

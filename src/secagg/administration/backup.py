@@ -1,7 +1,8 @@
 """An online, incremental copy of every version, with the rosters, the policy and the settings.
 
 Invariant: `backup.json` is replaced last, so it names only files that are durable. An interrupted
-run leaves the previous backup intact. Files are named by digest and never deleted.
+run leaves the previous backup intact. Files are named by digest and never deleted. A model is left
+out only after the files in the backup have rebuilt its digest.
 """
 
 import contextlib
@@ -18,11 +19,19 @@ from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.configuration import Config, encode_config, read_config
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
 from secagg.protocol import chain, wire
+from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_policy, verify_roster
 from secagg.protocol.settings import Settings
-from secagg.protocol.wire import BlobRef
-from secagg.storage.blobs import BlobStore, map_file
+from secagg.protocol.wire import BlobRef, BytesLike
+from secagg.storage.blobs import BlobStore
 from secagg.storage.files import acquire_lock, sync_directory, write_durably
+from secagg.storage.history import (
+    is_snapshot,
+    list_stored_blobs,
+    read_intact_blob,
+    read_model,
+    rebuild_model,
+)
 
 
 class BackupIndex(Config, frozen=True, kw_only=True):
@@ -35,6 +44,12 @@ class BackupIndex(Config, frozen=True, kw_only=True):
     signed_policy: bytes | None
     settings: Settings | None
     """None, like `signed_policy`, if no run has reached a leader."""
+    whole_versions: frozenset[int] | None = None
+    """The versions whose models are stored. None, in a backup of release 0.1.0, means all."""
+
+    def list_blobs(self, manifest: Manifest) -> list[BlobRef]:
+        is_whole = self.whole_versions is None or manifest.version in self.whole_versions
+        return list_stored_blobs(manifest, is_whole=is_whole)
 
 
 @dataclass(frozen=True)
@@ -57,15 +72,14 @@ class Backup:
             )
         return read_config(self.index_path, BackupIndex)
 
-    def read_blob(self, blob: BlobRef) -> memoryview:
-        return _read_verified(self.blobs.get_path(blob.attempt, blob.digest), blob.digest)
+    def read_blob(self, blob: BlobRef) -> bytes:
+        return _read_verified(self.blobs, blob)
 
     def read_manifests(self, index: BackupIndex) -> list[EncodedManifest]:
         items: list[EncodedManifest] = []
         digest: bytes | None = index.head_digest
         while digest is not None:
-            data = _read_verified(self.manifests.get_path(0, digest), digest)
-            items.append(EncodedManifest(bytes(data)))
+            items.append(EncodedManifest(_read_verified(self.manifests, BlobRef(0, digest, 0))))
             digest = items[-1].manifest.previous_digest
         items.reverse()
         if [item.manifest.version for item in items] != list(range(index.head_version + 1)):
@@ -73,30 +87,40 @@ class Backup:
         return items
 
     def verify_files(
-        self, index: BackupIndex, report_progress: ProgressCallback = ignore_progress
-    ) -> list[EncodedManifest]:
-        """Check every digest, link and signature without writing, and return the manifests."""
+        self,
+        index: BackupIndex,
+        report_progress: ProgressCallback = ignore_progress,
+        last_version: int | None = None,
+    ) -> tuple[list[EncodedManifest], BytesLike]:
+        """Check every digest, link and signature up to `last_version`, without writing.
+
+        Returns all manifests, and the model of `last_version` or of the head.
+        """
         items = self.read_manifests(index)
+        manifests = [item.manifest for item in items]
+        if last_version is not None:
+            del manifests[last_version + 1 :]
         rosters = {
-            blob.digest: verify_roster(index.authority_key, bytes(self.read_blob(blob)))
+            blob.digest: verify_roster(index.authority_key, self.read_blob(blob))
             for blob in index.rosters
         }
         if index.signed_policy is not None:
             policy = verify_policy(index.authority_key, index.signed_policy)
             if policy.genesis_digest != items[0].digest:
                 raise ProtocolError("version 0 is not the one that the authority signed")
-        for count, item in enumerate(items, 1):
-            contents = {blob: self.read_blob(blob) for blob in item.manifest.blobs}
-            if item.manifest.version:
-                blob = item.manifest.evidence
-                evidence = bytes(contents[blob]) if blob else b""
+        for count, manifest in enumerate(manifests, 1):
+            contents = {blob: self.read_blob(blob) for blob in index.list_blobs(manifest)}
+            if manifest.version:
+                evidence = contents[manifest.evidence] if manifest.evidence else b""
                 if (roster := rosters.get(chain.get_roster_digest(evidence))) is None:
                     raise ProtocolError(
-                        f"{self.index_path} lacks the roster of version {item.manifest.version}"
+                        f"{self.index_path} lacks the roster of version {manifest.version}"
                     )
-                chain.verify_evidence(item.manifest, evidence, roster, index.authority_key)
-            report_progress(count, len(items))
-        return items
+                chain.verify_evidence(manifest, evidence, roster, index.authority_key)
+            report_progress(count, len(manifests))
+        if (model := read_model(self.blobs, manifests)) is None:
+            raise ProtocolError(f"{self.path} does not rebuild version {manifests[-1].version}")
+        return items, model
 
     @contextlib.contextmanager
     def lock_for_writing(self) -> Iterator[None]:
@@ -113,14 +137,13 @@ class Backup:
             yield
 
 
-def _read_verified(path: Path, digest: bytes) -> memoryview:
-    with contextlib.suppress(FileNotFoundError):
-        if wire.compute_digest(data := map_file(path)) == digest:
-            return data
-    raise ProtocolError(
-        f"{path} is missing or corrupt; repair it from the cluster with `secagg backup --full`, "
-        "or use another copy of the backup"
-    )
+def _read_verified(store: BlobStore, blob: BlobRef) -> bytes:
+    if (data := read_intact_blob(store, blob)) is None:
+        raise ProtocolError(
+            f"{store.get_path(blob.attempt, blob.digest)} is missing or corrupt; repair it from "
+            "the cluster with `secagg backup --full`, or use another copy of the backup"
+        )
+    return data
 
 
 async def update_backup(
@@ -159,9 +182,7 @@ class _BackupRun:
             await self._copy_roster(blob.digest)
         policies = [previous.signed_policy] if previous and previous.signed_policy else []
         policies += await self._copy_evidence(items)
-        for count, item in enumerate(items, 1):
-            await self._copy_version(item)
-            report_progress(count, len(items))
+        whole_versions = await self._copy_versions(items, report_progress)
         settings, status = previous.settings if previous else None, None
         with contextlib.suppress(UnavailableError):  # The versions can be read without a quorum.
             status = await client.get_status()
@@ -181,6 +202,7 @@ class _BackupRun:
                 default=None,
             ),
             settings=settings,
+            whole_versions=whole_versions,
         )
         write_durably(self._backup.index_path, encode_config(index))
         return BackupReport(
@@ -189,7 +211,7 @@ class _BackupRun:
 
     def _has_blob(self, store: BlobStore, blob: BlobRef) -> bool:
         if self._is_full:
-            return store.read_blob(blob.attempt, blob.digest) is not None
+            return store.verify_blob(blob.attempt, blob.digest) is not None
         return store.has_blob(blob)
 
     async def _copy_roster(self, digest: bytes) -> None:
@@ -229,13 +251,34 @@ class _BackupRun:
                 self._downloaded_count += 1
         return policies
 
-    async def _copy_version(self, item: EncodedManifest) -> None:
-        manifest = item.manifest
-        await self._copy_blob(manifest.version, "model", manifest.model)
-        if manifest.delta:
-            await self._copy_blob(manifest.version, "delta", manifest.delta)
-        if not self._has_blob(self._backup.manifests, wire.create_blob_ref(0, item.data)):
-            self._backup.manifests.write_blob(0, item.data)
+    async def _copy_versions(
+        self, items: list[EncodedManifest], report_progress: ProgressCallback
+    ) -> frozenset[int]:
+        """Return the versions whose models are stored."""
+        previous, blobs = self._previous, self._backup.blobs
+        manifests = [item.manifest for item in items]
+        whole_versions: set[int] = set()
+        model: BytesLike | None = None
+        for version, (item, manifest) in enumerate(zip(items, manifests, strict=True)):
+            if manifest.delta:
+                await self._copy_blob(version, "delta", manifest.delta)
+            if previous and version <= previous.head_version:
+                is_whole = manifest.model in previous.list_blobs(manifest)
+            elif manifest.delta is None or is_snapshot(manifest):
+                is_whole, model = True, None
+            else:
+                base = model or read_model(blobs, manifests[:version])
+                model = base and rebuild_model(
+                    base, self._backup.read_blob(manifest.delta), manifest
+                )
+                is_whole = model is None
+            if is_whole:
+                whole_versions.add(version)
+                await self._copy_blob(version, "model", manifest.model)
+            if not self._has_blob(self._backup.manifests, wire.create_blob_ref(0, item.data)):
+                self._backup.manifests.write_blob(0, item.data)
+            report_progress(version + 1, len(items))
+        return frozenset(whole_versions)
 
     async def _copy_blob(
         self, version: int, kind: Literal["model", "delta"], blob: BlobRef

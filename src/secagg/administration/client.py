@@ -26,6 +26,7 @@ from secagg.protocol.manifest import Evidence, Manifest
 from secagg.protocol.membership import Roster, verify_roster
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.operations import AttemptRecord, ClusterStatus, OperatorCommand
+from secagg.protocol.storage_status import StorageStatus
 from secagg.storage.files import TEMPORARY_SUFFIX, sync_directory
 from secagg.transport.client import NodeClient, Params
 
@@ -120,6 +121,9 @@ class ClusterClient:
         """Return what one replica knows, which may be older than what was reported before."""
         body = await self._get_body(endpoint, "/v1/head")
         return EncodedManifest(wire.decode_message(body, bytes, endpoint.name))
+
+    async def get_storage_status(self, endpoint: Endpoint) -> StorageStatus:
+        return wire.decode(await self._get_body(endpoint, "/v1/storage"), StorageStatus)
 
     async def get_head(self) -> EncodedManifest:
         """Return the newest manifest, never an older one than before. Works without a quorum."""

@@ -8,9 +8,10 @@ from pathlib import Path
 
 from secagg.configuration import ClientDirectory, NodeDirectory
 from secagg.errors import ConfigurationError
-from secagg.storage.files import sync_directory
+from secagg.storage.files import lock_directory, sync_directory
 
 _STAGING_NAME = ".incomplete"
+_COMMITTED_NAME = ".complete"
 
 
 @dataclass(frozen=True)
@@ -88,28 +89,45 @@ def create_directory_atomically(path: Path) -> Iterator[Path]:
     """Yield a staging directory whose content moves to `path`. An exception leaves nothing.
 
     The staging directory is inside `path`, which may be a mount point or the working directory.
+    After a kill, the next call deletes it, or finishes the move if the content was complete.
     """
-    if path.exists() and (not path.is_dir() or any(path.iterdir())):
-        raise ConfigurationError(
-            f"{path} already exists and is not an empty directory; choose another path"
-        )
+    if path.exists() and not path.is_dir():
+        raise _create_existence_error(path)
     missing_paths = [parent for parent in (path, *path.parents) if not parent.exists()]
-    staging_path = path / _STAGING_NAME
-    staging_path.mkdir(parents=True)  # Fails if a concurrent call is writing to `path`.
-    owned_paths = [staging_path]
-    try:
-        yield staging_path
-        for child in list(staging_path.iterdir()):
-            owned_paths.append(child.rename(path / child.name))
-        staging_path.rmdir()
-        sync_directory(path)
-        sync_directory(path.parent)
-    except BaseException:
-        for owned_path in owned_paths:
-            if owned_path.is_dir():
-                shutil.rmtree(owned_path)
-            owned_path.unlink(missing_ok=True)
-        for missing_path in missing_paths:
-            with contextlib.suppress(OSError):
-                missing_path.rmdir()
-        raise
+    path.mkdir(parents=True, exist_ok=True)
+    staging_path, committed_path = path / _STAGING_NAME, path / _COMMITTED_NAME
+    with lock_directory(path, f"{path} already exists and is in use; choose another path"):
+        if committed_path.exists():
+            _move_into_parent(committed_path)
+            raise ConfigurationError(
+                f"{path} already exists: an interrupted command had written it, and it is now "
+                "complete"
+            )
+        if any(child != staging_path for child in path.iterdir()):
+            raise _create_existence_error(path)
+        shutil.rmtree(staging_path, ignore_errors=True)
+        try:
+            staging_path.mkdir()
+            yield staging_path
+        except BaseException:
+            shutil.rmtree(staging_path, ignore_errors=True)
+            for missing_path in missing_paths:
+                with contextlib.suppress(OSError):
+                    missing_path.rmdir()
+            raise
+        _move_into_parent(staging_path.rename(committed_path))
+
+
+def _create_existence_error(path: Path) -> ConfigurationError:
+    return ConfigurationError(
+        f"{path} already exists and is not an empty directory; choose another path"
+    )
+
+
+def _move_into_parent(directory: Path) -> None:
+    """A JSON file identifies a directory to other commands, so it arrives last."""
+    for child in sorted(directory.iterdir(), key=lambda child: child.suffix == ".json"):
+        child.rename(directory.parent / child.name)
+    directory.rmdir()
+    sync_directory(directory.parent)
+    sync_directory(directory.parent.parent)

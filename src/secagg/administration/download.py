@@ -1,5 +1,6 @@
 """A blob download that resumes on another replica and verifies the digest."""
 
+import asyncio
 from collections.abc import Sequence
 from typing import IO
 
@@ -11,10 +12,17 @@ from secagg.errors import ProtocolError, SecaggError, UnavailableError
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.wire import BlobRef
 from secagg.transport.client import HttpClient
+from secagg.transport.errors import ErrorCode, RequestError
 
 STALL_TIMEOUT_SECONDS = 5.0
 """A replica that sends nothing for this long is treated as unavailable."""
 MAX_STALLED_TRANSFER_COUNT = 6
+_BUSY_RETRY_SECONDS = 0.02
+_MIN_REBUILD_BYTES_PER_SECOND = 1e6
+
+
+def _is_busy(error: SecaggError) -> bool:
+    return isinstance(error, RequestError) and error.code is ErrorCode.BUSY
 
 
 class BlobDownload:
@@ -53,7 +61,7 @@ class BlobDownload:
             if start == 0:
                 first_endpoint = endpoint
             try:
-                await self._receive_remainder(endpoint)
+                await self._receive_when_ready(endpoint)
             except SecaggError as error:
                 stalled_count = stalled_count + 1 if self._offset == start else 0
                 if not is_retriable(error) or stalled_count == MAX_STALLED_TRANSFER_COUNT:
@@ -63,14 +71,31 @@ class BlobDownload:
 
     async def _probe_endpoint(self, endpoint: Endpoint) -> None:
         """Ask for one byte, so that hedged requests do not multiply the transfer."""
-        await self._client.request(
-            endpoint,
-            "GET",
-            self._path,
-            headers={"Range": "bytes=0-0"},
-            timeout_seconds=STALL_TIMEOUT_SECONDS,
-            max_response_bytes=self._blob.size,
-        )
+        try:
+            await self._client.request(
+                endpoint,
+                "GET",
+                self._path,
+                headers={"Range": "bytes=0-0"},
+                timeout_seconds=STALL_TIMEOUT_SECONDS,
+                max_response_bytes=self._blob.size,
+            )
+        except RequestError as error:
+            if not _is_busy(error):
+                raise
+
+    async def _receive_when_ready(self, endpoint: Endpoint) -> None:
+        """Stay with a replica that is rebuilding the model, so that no other repeats the work."""
+        loop = asyncio.get_running_loop()
+        rebuild_seconds = self._blob.size / _MIN_REBUILD_BYTES_PER_SECOND
+        deadline = loop.time() + STALL_TIMEOUT_SECONDS + rebuild_seconds
+        while True:
+            try:
+                return await self._receive_remainder(endpoint)
+            except RequestError as error:
+                if not _is_busy(error) or loop.time() > deadline:
+                    raise
+            await asyncio.sleep(_BUSY_RETRY_SECONDS)
 
     async def _receive_remainder(self, endpoint: Endpoint) -> None:
         async with self._client.open_response(

@@ -98,6 +98,13 @@ def combine_errors(errors: Sequence[SecaggError]) -> SecaggError:
             "other replicas, or, if the operator confirms that versions were lost in a restore or "
             f"a recovery, run `secagg accept-loss`:{causes}"
         )
+    if any(
+        isinstance(error, RequestError) and error.code is ErrorCode.NOT_FOUND for error in errors
+    ):
+        return UnavailableError(
+            "no replica that answers has the requested files; start the other replicas, or see "
+            f"the warnings of `secagg status`:{causes}"
+        )
     return UnavailableError(
         "no replica could answer; check that a majority of the replicas is running "
         f"(`secagg cluster up` or `secagg coordinator run`):{causes}"

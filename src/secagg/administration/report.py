@@ -25,9 +25,12 @@ from secagg.identity.certificates import get_expiry
 from secagg.protocol.membership import Roster, verify_policy
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.operations import AttemptRecord, AttemptStatus, ClusterStatus
+from secagg.protocol.storage_status import StorageStatus
 from secagg.protocol.wire import unpack_indexes
+from secagg.storage.history import format_versions
 
 EXPIRY_WARNING_PERIOD = timedelta(days=30)
+DISK_WARNING_PERIOD = timedelta(days=14)
 PROBE_GRACE_SECONDS = 1.0
 """How long a replica may take to answer after the leader's status has arrived."""
 
@@ -42,6 +45,7 @@ class NodeReport:
     site_count: int | None = None
     certificate_expiry: datetime | None = None
     supervisor: str | None = None
+    storage: StorageStatus | None = None
 
 
 @dataclass(frozen=True)
@@ -124,6 +128,8 @@ async def collect_report(client: ClusterClient, path: Path) -> StatusReport:
         report.error = str(error)
     await _probe_replicas(report, client, endpoints)
     _add_local_nodes(report, federation)
+    for node in report.nodes:
+        report.warnings += list_storage_warnings(node.name, node.storage) if node.storage else []
     expiries = [(client.directory.config.name, report.certificate_expiry)]
     expiries += [
         (node.name, node.certificate_expiry) for node in report.nodes if node.certificate_expiry
@@ -134,6 +140,27 @@ async def collect_report(client: ClusterClient, path: Path) -> StatusReport:
         if expiry - datetime.now(UTC) < EXPIRY_WARNING_PERIOD
     ]
     return report
+
+
+def list_storage_warnings(name: str, storage: StorageStatus) -> list[str]:
+    warnings, repair, seconds = [], storage.repair, storage.seconds_until_full
+    if repair.incomplete_versions:
+        warnings.append(
+            f"{name} lacks files of version(s) {format_versions(repair.incomplete_versions)}, and "
+            "no reachable replica has them; start the other replicas, or run "
+            "`cp -r BACKUP/blobs/. NODE_DIRECTORY/data/blobs`"
+        )
+    if repair.pending_version_count:
+        warnings.append(
+            f"{name} is still checking or copying {repair.pending_version_count} versions"
+        )
+    if seconds is not None and seconds < DISK_WARNING_PERIOD.total_seconds():
+        warnings.append(
+            f"the disk of {name} will be full in {seconds / 86_400:.1f} days: it has "
+            f"{storage.free_bytes / 2**20:,.0f} MiB free, and a version takes "
+            f"{storage.bytes_per_version / 2**20:,.1f} MiB; enlarge it"
+        )
+    return warnings
 
 
 def _get_node_report(report: StatusReport, name: str) -> NodeReport:
@@ -192,6 +219,7 @@ async def _probe_replicas(
             node.head_version = (await client.get_replica_head(endpoint)).manifest.version
             if node.state == "unreachable":
                 node.state = "reachable"
+            node.storage = await client.get_storage_status(endpoint)
 
     await request_all(endpoints, probe_replica, PROBE_GRACE_SECONDS)
     versions = [node.head_version for node in report.nodes if node.head_version is not None]

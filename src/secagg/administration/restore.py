@@ -1,15 +1,14 @@
 """Restarts a cluster from an earlier state: a backup, or the disk of one surviving replica.
 
-Both edit the store of one stopped replica. The others then discard their logs and copy from it.
+Both prepare a new store beside that of one stopped replica, and swap it in as their last step, so a
+command that refuses or is killed has no effect. The others then discard their logs and copy it.
 Sites refuse an attempt number that they have seen and nodes refuse an older state, so the counters
 jump past every value that the lost history can have used.
 """
 
-import asyncio
-import contextlib
 import shutil
 import time
-from collections.abc import AsyncIterator
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -17,64 +16,77 @@ from msgspec.structs import replace
 
 from secagg.administration.backup import Backup
 from secagg.administration.client import EncodedManifest
+from secagg.administration.launcher import validate_node
+from secagg.administration.offline_store import copy_store, list_store_paths, open_staged_store
 from secagg.administration.progress import ProgressCallback, ignore_progress
-from secagg.cluster.etcd_process import (
-    MIN_ELECTION_MILLISECONDS,
-    build_etcd_command,
-    get_peer_url,
-    runs_etcd_member,
-    start_etcd,
+from secagg.cluster.data_replacement import (
+    commit_replacement,
+    finish_replacement,
+    stage_replacement,
 )
-from secagg.cluster.etcd_wal import commit_whole_log
-from secagg.cluster.guarded_disk import GuardedDisk, accept_local_state, lock_node_directory
-from secagg.cluster.local_store import open_local_store
-from secagg.cluster.membership import format_join_flags
-from secagg.concurrency import retry_until_available
+from secagg.cluster.etcd_binary import find_version_conflict
+from secagg.cluster.etcd_process import runs_etcd_member
+from secagg.cluster.guarded_disk import GuardedDisk, lock_node_directory
 from secagg.configuration import Genesis, NodeDirectory
 from secagg.coordinator.leader.state_store import read_state
-from secagg.errors import ConfigurationError, UnavailableError
+from secagg.errors import ConfigurationError
 from secagg.protocol import wire
 from secagg.protocol.chain import get_survivor_indexes
 from secagg.protocol.descriptor import Descriptor, RunKind
-from secagg.protocol.manifest import Manifest
-from secagg.protocol.rounds.state import STATE_KEY, ClusterState, get_roster_key, get_version_key
+from secagg.protocol.manifest import Evidence, Manifest, Statement
+from secagg.protocol.operations import AttemptRecord
+from secagg.protocol.rounds.state import (
+    STATE_KEY,
+    ClusterState,
+    get_attempt_key,
+    get_roster_key,
+    get_version_key,
+)
+from secagg.protocol.settings import Settings
 from secagg.storage.blobs import BlobStore
-from secagg.storage.files import sync_directory
-from secagg.storage.store import MAX_OPERATION_COUNT, Store
+from secagg.storage.history import is_snapshot, list_stored_blobs, read_intact_blob, read_model
+from secagg.storage.store import MAX_OPERATION_COUNT, Record, Store
 
 MAX_ATTEMPTS_PER_SECOND = 100
 """An upper bound: an attempt needs six sequential durable commits and five exchanges with sites."""
 _CLOCK_MARGIN_SECONDS = 86_400
 _MAX_COMMITS_PER_ATTEMPT = 1000
 """On average, at the maximum rate of attempts."""
-_STORE_TIMEOUT_SECONDS = 120.0
+_PAGE_SIZE = 1000
 
 
 @dataclass(frozen=True)
 class RestoreReport:
     head: EncodedManifest
-    has_head_blobs: bool = True
-    replaced_path: Path | None = None
+    replaced_path: Path | None
+    incomplete_versions: Sequence[int] = ()
+    """The versions of which the replica lacks a file."""
 
 
 def advance_counters(state: ClusterState, created_at: float, now: float) -> ClusterState:
     """Return `state` without its open attempt, paused, and ahead of every lost state.
 
     The bound follows from the federation's age alone, so it also holds for a history that began
-    with an earlier restore of the same backup.
+    with an earlier restore of the same backup. The stored times may come from a wrong clock, so
+    they are replaced.
     """
     attempt_count = int((now - created_at + _CLOCK_MARGIN_SECONDS) * MAX_ATTEMPTS_PER_SECOND)
-    if attempt_count <= state.attempt_count or now < state.updated_at - _CLOCK_MARGIN_SECONDS:
+    if attempt_count <= 0:
         raise ConfigurationError(
-            f"this machine's clock (time={now:.0f}) is behind the stored state; correct it and "
-            "repeat the command"
+            f"this machine's clock (time={now:.0f}) is before the creation of the federation "
+            f"(time={created_at:.0f}); correct it and repeat the command"
         )
+    if attempt_count <= state.attempt_count:  # An earlier recovery ran on a later clock.
+        attempt_count += state.attempt_count
     return replace(
         state,
         epoch=max(state.epoch, attempt_count),
         leader="",
         sequence_number=max(state.sequence_number + 1, attempt_count * _MAX_COMMITS_PER_ATTEMPT),
+        updated_at=now,
+        slot_at=None,
         attempt=None,
+        last_attempt=None,
         attempt_count=attempt_count,
         first_prunable_attempt=attempt_count + 1,
         settings=replace(state.settings, paused=True),
@@ -86,125 +98,196 @@ def _list_frozen_sets(state: ClusterState) -> list[bytes]:
     """The lost history may have revealed the sum of the open attempt."""
     if state.attempt is None or (statement := state.attempt.run.statement) is None:
         return []
-    descriptor = wire.decode(state.attempt.run.descriptor, Descriptor)
+    return _list_survivor_sets(state.attempt.run.descriptor, statement)
+
+
+def _list_survivor_sets(encoded_descriptor: bytes, statement: Statement) -> list[bytes]:
+    descriptor = wire.decode(encoded_descriptor, Descriptor)
     survivors = wire.pack_indexes(get_survivor_indexes(descriptor, statement).tolist())
     return [survivors] if descriptor.kind is RunKind.MAIN else []
 
 
-def _read_genesis(node: NodeDirectory) -> tuple[Genesis, float]:
+def _create_state(
+    items: Sequence[EncodedManifest],
+    version: int,
+    blobs: BlobStore,
+    membership: tuple[bytes, wire.BlobRef],
+    settings: Settings,
+) -> ClusterState:
+    """Return a state whose head is `version`. Its successor in `items` is a revealed sum on it."""
+    blob = items[version + 1].manifest.evidence if version + 1 < len(items) else None
+    data = read_intact_blob(blobs, blob) if blob else None
+    evidence = wire.decode(data, Evidence) if data else None
+    return ClusterState(
+        head=items[version].data,
+        signed_policy=membership[0],
+        roster=membership[1],
+        settings=settings,
+        attempt_count=items[-1].manifest.model.attempt,
+        revealed_sets=tuple(
+            _list_survivor_sets(evidence.descriptor, evidence.statement) if evidence else ()
+        ),
+    )
+
+
+def select_version(version: int | None, head_version: int, source: Path) -> int:
+    if version is not None and not 0 <= version <= head_version:
+        raise ConfigurationError(f"{source} has no version={version}: expected 0 to {head_version}")
+    return head_version if version is None else version
+
+
+def _check_replica(node: NodeDirectory) -> tuple[Genesis, float]:
+    """Return the genesis and its time."""
     if not node.config.is_replica:
         raise ConfigurationError(f"{node.path} is an aggregator, expected a replica")
+    validate_node(node)
     genesis = wire.decode(node.genesis_path.read_bytes(), Genesis)
     return genesis, wire.decode(genesis.manifest, Manifest).published_at
 
 
-@contextlib.asynccontextmanager
-async def _open_stopped_store(node: NodeDirectory, flags: list[str]) -> AsyncIterator[Store]:
-    """Run the node's etcd member as a cluster of one. The caller must hold the node's lock."""
-    async with contextlib.AsyncExitStack() as stack:
-        disk = GuardedDisk(node)
-        log_path = disk.path / "etcd.log"
-        if runs_etcd_member(node.config):
-            disk.path.mkdir(parents=True, exist_ok=True)
-            command = build_etcd_command(
-                node, disk.etcd_directory, flags, MIN_ELECTION_MILLISECONDS
-            )
-            await stack.enter_async_context(start_etcd(command, log_path))
-        store = open_local_store(node)
-        stack.push_async_callback(store.close)
-        try:
-            async with asyncio.timeout(_STORE_TIMEOUT_SECONDS):
-                await retry_until_available(lambda: store.get(STATE_KEY), 0.05)
-        except TimeoutError:
-            raise UnavailableError(f"the store did not start; see {log_path}") from None
-        yield store
-
-
-async def recover_from_disk(node: NodeDirectory) -> RestoreReport:
-    """Make the state on this stopped replica's disk the cluster's state."""
-    _, created_at = _read_genesis(node)
-    if runs_etcd_member(node.config):
-        accept_local_state(node)
+async def recover_from_disk(node: NodeDirectory, version: int | None = None) -> RestoreReport:
+    """Make this stopped replica's disk, up to `version` or its newest, the cluster's state."""
+    _, created_at = _check_replica(node)
     with lock_node_directory(node):
-        if runs_etcd_member(node.config):
-            commit_whole_log(GuardedDisk(node).etcd_directory)
-        async with _open_stopped_store(node, ["--force-new-cluster"]) as store:
-            if (record := await read_state(store)) is None:
-                raise ConfigurationError(
-                    f"{node.data_directory} holds no cluster state; choose another replica, or "
-                    "run `secagg restore`"
-                )
-            state = advance_counters(record.state, created_at, time.time())
-            await store.commit({STATE_KEY: record.revision}, {STATE_KEY: wire.encode(state)})
-    blobs = (*state.head_manifest.blobs, state.roster)
-    has_blobs = all(map(BlobStore(node.blob_directory).has_blob, blobs))
-    return RestoreReport(EncodedManifest(state.head), has_blobs)
+        finish_replacement(node)
+        if runs_etcd_member(node.config) and (
+            conflict := find_version_conflict(GuardedDisk(node).read_state().cluster_version)
+        ):
+            raise ConfigurationError(conflict)
+        with stage_replacement(node) as staged:
+            copy_store(node, staged)
+            async with open_staged_store(node, staged) as store:
+                items = await _rewrite_state(node, store, version, created_at)
+            replaced_path = commit_replacement(node, [path.name for path in list_store_paths(node)])
+    has_blob = BlobStore(node.blob_directory).has_blob
+    incomplete_versions = [
+        manifest.version
+        for manifest in (item.manifest for item in items)
+        if not all(map(has_blob, list_stored_blobs(manifest, is_whole=is_snapshot(manifest))))
+    ]
+    return RestoreReport(items[-1], replaced_path, incomplete_versions)
+
+
+async def _rewrite_state(
+    node: NodeDirectory, store: Store, version: int | None, created_at: float
+) -> list[EncodedManifest]:
+    """Return the manifests that remain."""
+    if (record := await read_state(store)) is None:
+        raise ConfigurationError(
+            f"{node.data_directory} holds no cluster state; choose another replica, or "
+            "run `secagg restore`"
+        )
+    state, blobs = record.state, BlobStore(node.blob_directory)
+    head_version = state.head_manifest.version
+    version = select_version(version, head_version, node.data_directory)
+    versions = await _list_records(store, get_version_key(0), get_version_key(head_version + 1))
+    items = [EncodedManifest(item.value) for item in versions]
+    deleted_keys = [item.key for item in versions[version + 1 :]]
+    if version < head_version:
+        attempts = await _list_records(
+            store, get_attempt_key(0), get_attempt_key(state.attempt_count + 1)
+        )
+        deleted_keys += [
+            item.key
+            for item in attempts
+            if wire.decode(item.value, AttemptRecord).base_version >= version
+        ]
+        state = replace(
+            _create_state(
+                items, version, blobs, (state.signed_policy, state.roster), state.settings
+            ),
+            attempt_count=state.attempt_count,
+            epoch=state.epoch,
+            sequence_number=state.sequence_number,
+        )
+    state = advance_counters(state, created_at, time.time())
+    _prepare_head(node, [item.manifest for item in items[: version + 1]], state.roster)
+    await _write_records(store, {STATE_KEY: wire.encode(state)}, deleted_keys)
+    return items[: version + 1]
+
+
+def _prepare_head(node: NodeDirectory, manifests: list[Manifest], roster: wire.BlobRef) -> None:
+    """Refuse a head that training cannot continue from, and store its model whole."""
+    blobs, head = BlobStore(node.blob_directory), manifests[-1]
+    remedy = f"copy them with `cp -r BACKUP/blobs/. {node.blob_directory}`, from a backup or a disk"
+    if read_intact_blob(blobs, roster) is None:
+        raise ConfigurationError(f"this disk lacks the roster's files; {remedy}")
+    model = read_model(blobs, manifests)
+    if model is None or (head.evidence and read_intact_blob(blobs, head.evidence) is None):
+        raise ConfigurationError(
+            f"this disk lacks files of version {head.version}, and nothing was changed; {remedy}, "
+            "or pass an earlier --version"
+        )
+    if read_intact_blob(blobs, head.model) is None:
+        blobs.write_known_blob(head.model, model)
+
+
+async def _list_records(store: Store, start: str, end: str) -> list[Record]:
+    records: list[Record] = []
+    while page := await store.list_range(start, end, limit=_PAGE_SIZE):
+        records += page
+        start = page[-1].key + "\0"
+    return records
+
+
+async def _write_records(store: Store, puts: Mapping[str, bytes], deletes: Sequence[str]) -> None:
+    items = list(puts.items())
+    for start in range(0, len(items), MAX_OPERATION_COUNT):
+        await store.commit({}, dict(items[start : start + MAX_OPERATION_COUNT]))
+    for start in range(0, len(deletes), MAX_OPERATION_COUNT):
+        await store.commit({}, {}, deletes[start : start + MAX_OPERATION_COUNT])
 
 
 async def restore_backup(
-    path: Path, node: NodeDirectory, report_progress: ProgressCallback = ignore_progress
+    path: Path,
+    node: NodeDirectory,
+    report_progress: ProgressCallback = ignore_progress,
+    version: int | None = None,
 ) -> RestoreReport:
-    """Replace this stopped replica's data with a verified backup. Its old data is moved aside."""
-    backup, (genesis, created_at) = Backup(path), _read_genesis(node)
+    """Replace this stopped replica's data with a backup, up to `version` or its newest."""
+    backup, (genesis, created_at) = Backup(path), _check_replica(node)
     index, config = backup.read_index(), node.config
+    version = select_version(version, index.head_version, path)
     if (index.federation_id, index.authority_key) != (config.federation_id, config.authority_key):
         raise ConfigurationError(f"{path} is a backup of another federation than {node.path}")
     if path.resolve().is_relative_to(node.data_directory.resolve()):
         raise ConfigurationError(f"{path} is inside {node.data_directory}; move it out first")
     with lock_node_directory(node):
-        items = backup.verify_files(index, report_progress)
+        finish_replacement(node)
+        items, model = backup.verify_files(index, report_progress, version)
         if items[0].data != genesis.manifest:
             raise ConfigurationError(f"version 0 of {path} differs from {node.genesis_path}")
         rosters = (wire.create_blob_ref(0, genesis.signed_roster), *index.rosters)
-        state = ClusterState(
-            head=items[-1].data,
-            signed_policy=index.signed_policy or genesis.signed_policy,
-            roster=rosters[-1],
-            settings=index.settings or genesis.settings,
-            updated_at=items[-1].manifest.published_at,
-            attempt_count=items[-1].manifest.model.attempt,
+        membership = (index.signed_policy or genesis.signed_policy, rosters[-1])
+        settings = index.settings or genesis.settings
+        state = _create_state(items, version, backup.blobs, membership, settings)
+        # The node's own files may be of later attempts than the backup's.
+        attempt_count = max([state.attempt_count, *BlobStore(node.blob_directory).list_attempts()])
+        state = advance_counters(
+            replace(state, attempt_count=attempt_count), created_at, time.time()
         )
-        state = advance_counters(state, created_at, time.time())
-        blobs = [*index.rosters, *(blob for item in items for blob in item.manifest.blobs)]
-        replaced_path = _archive_data_directory(node, sum(blob.size for blob in blobs))
-        node_blobs = BlobStore(node.blob_directory)
-        node_blobs.write_blob(0, genesis.signed_roster)
-        for count, blob in enumerate(blobs, 1):
-            node_blobs.write_known_blob(blob, backup.read_blob(blob))
-            report_progress(count, len(blobs))
-        records = [(get_version_key(item.manifest.version), item.data) for item in items]
-        records += [(get_roster_key(blob.digest), wire.encode(blob)) for blob in rosters]
-        records.append((STATE_KEY, wire.encode(state)))  # Last: without it, the node is no leader.
-        flags = format_join_flags({config.name: get_peer_url(config.address)}, "new")
-        async with _open_stopped_store(node, list(flags)) as store:
-            for start in range(0, len(records), MAX_OPERATION_COUNT):
-                await store.commit({}, dict(records[start : start + MAX_OPERATION_COUNT]))
-        sync_directory(node.data_directory)
-    if runs_etcd_member(config):
-        accept_local_state(node)
-    return RestoreReport(items[-1], replaced_path=replaced_path)
+        items, head = items[: version + 1], items[version].manifest
+        blobs = [
+            *index.rosters,
+            *(blob for item in items for blob in index.list_blobs(item.manifest)),
+        ]
+        records = {get_version_key(item.manifest.version): item.data for item in items}
+        records |= {get_roster_key(blob.digest): wire.encode(blob) for blob in rosters}
+        with stage_replacement(node) as staged:
+            _require_free_bytes(staged.path, sum(blob.size for blob in (*blobs, head.model)))
+            async with open_staged_store(node, staged) as store:
+                await _write_records(store, records | {STATE_KEY: wire.encode(state)}, ())
+            staged_blobs = BlobStore(staged.blob_directory)
+            staged_blobs.write_blob(0, genesis.signed_roster)
+            staged_blobs.write_known_blob(head.model, model)
+            for count, blob in enumerate(blobs, 1):
+                staged_blobs.write_known_blob(blob, backup.read_blob(blob))
+                report_progress(count, len(blobs))
+            return RestoreReport(items[-1], commit_replacement(node, None))
 
 
-def _archive_data_directory(node: NodeDirectory, required_bytes: int) -> Path | None:
-    """The old data stays inside the data directory, which may be a mount point."""
-    directory = node.data_directory
-    directory.mkdir(mode=0o700, exist_ok=True)
-    sync_directory(node.path)
-    if (free_bytes := shutil.disk_usage(directory).free) < required_bytes:
+def _require_free_bytes(path: Path, required_bytes: int) -> None:
+    if (free_bytes := shutil.disk_usage(path).free) < required_bytes:
         raise ConfigurationError(
-            f"{directory} has {free_bytes} free bytes, expected at least {required_bytes}"
+            f"{path.parent} has {free_bytes} free bytes, expected at least {required_bytes}"
         )
-    paths = [
-        path
-        for path in directory.iterdir()
-        if not path.name.startswith(("replaced-", "lost+found"))
-    ]
-    if not paths:
-        return None
-    replaced_path = directory / f"replaced-{time.time_ns() // 1_000_000}"
-    replaced_path.mkdir(mode=0o700)
-    for path in paths:
-        path.rename(replaced_path / path.name)
-    sync_directory(replaced_path)
-    sync_directory(directory)
-    return replaced_path

@@ -1,12 +1,17 @@
 """Verification of the whole version chain with only a site's or an operator's directory."""
 
+import io
 from dataclasses import dataclass
+from typing import Literal
 
 from secagg.administration.client import ClusterClient
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.errors import ProtocolError
 from secagg.protocol import chain
+from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_policy
+from secagg.protocol.wire import BlobRef, BytesLike
+from secagg.storage.history import is_snapshot, rebuild_model
 
 
 @dataclass(frozen=True)
@@ -51,13 +56,27 @@ async def verify_chain(
             manifests[0].digest,
         ):
             raise ProtocolError("version 0 is not the one that the authority signed")
-    for count, item in enumerate(selected, len(manifests)):
-        manifest = item.manifest
-        await client.download_blob(manifest.version, "model", manifest.model, None)
-        if manifest.delta:
-            await client.download_blob(manifest.version, "delta", manifest.delta, None)
+    model: BytesLike | None = None
+    for count, item in enumerate(reversed(selected), len(manifests)):
+        model = await _verify_model(client, item.manifest, model, is_head=item is manifests[-1])
         report_progress(count, step_count)
     head = manifests[-1]
     return VerificationReport(
         head.manifest.version, head.digest.hex(), len(manifests) - 1, len(selected)
     )
+
+
+async def _verify_model(
+    client: ClusterClient, manifest: Manifest, base: BytesLike | None, *, is_head: bool
+) -> BytesLike:
+    """Return the model. One that the replicas store as a delta is rebuilt here from `base`."""
+
+    async def download(kind: Literal["model", "delta"], blob: BlobRef) -> memoryview:
+        file = io.BytesIO()
+        await client.download_blob(manifest.version, kind, blob, file)
+        return file.getbuffer()
+
+    delta = await download("delta", manifest.delta) if manifest.delta else None
+    is_rebuilt = not (is_head or is_snapshot(manifest))
+    model = rebuild_model(base, delta, manifest) if base and delta and is_rebuilt else None
+    return model or await download("model", manifest.model)

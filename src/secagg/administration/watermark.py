@@ -1,6 +1,8 @@
 """The highest version that a client directory has seen, through commands or as a running site."""
 
+import contextlib
 import fcntl
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -9,7 +11,7 @@ from secagg.errors import ProtocolError
 from secagg.protocol import wire
 from secagg.site.guard import open_guard, read_guard_state
 from secagg.site.model_cache import list_model_files
-from secagg.storage.files import write_durably
+from secagg.storage.files import sync_directory, write_durably
 
 
 class _Record(wire.Document, frozen=True):
@@ -46,10 +48,15 @@ class Watermark:
             pins.append((site_state.version, site_state.version_digest))
         return pins
 
-    def record_version(self, version: int, digest: bytes | None = None) -> None:
+    @contextlib.contextmanager
+    def _lock_record(self) -> Iterator[None]:
         self.path.parent.mkdir(mode=0o700, exist_ok=True)
         with self.path.with_suffix(".lock").open("a") as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
+            yield
+
+    def record_version(self, version: int, digest: bytes | None = None) -> None:
+        with self._lock_record():
             old = self._read_record()
             pin = old.pin
             if digest and (pin is None or version > pin[0]):
@@ -58,22 +65,27 @@ class Watermark:
             if record != old:
                 write_durably(self.path, wire.encode(record))
 
+    def reset_version(self, version: int, digest: bytes) -> None:
+        with self._lock_record():
+            write_durably(self.path, wire.encode(_Record(version, (version, digest))))
+
 
 async def accept_lost_versions(directory: ClientDirectory, version: int, digest: bytes) -> int:
     """Make a stopped site, or an operator directory, follow the chain through this manifest.
 
     Returns the highest version that it had seen. A site keeps its record of attempts, policies
-    and rosters, and its model, which may be the last copy of a lost version.
+    and rosters, and its model, which may be the last copy of a lost version. After each step the
+    directory is pinned to the old chain or to the new one, so an interrupted call can be repeated.
     """
     watermark = Watermark(directory)
     with open_guard(directory.data_directory) as guard:
         previous_version = watermark.read_version()
+        kept_directory = directory.data_directory / "lost-versions"
         for file in list_model_files(directory.data_directory / "model"):
             if file.version > version:
-                kept_directory = directory.data_directory / "lost-versions"
                 kept_directory.mkdir(exist_ok=True)
                 file.path.rename(kept_directory / file.path.name)
+                sync_directory(kept_directory)
         await guard.reset_version(version, digest)
-        watermark.path.unlink(missing_ok=True)
-        watermark.record_version(version, digest)
+        watermark.reset_version(version, digest)
     return previous_version

@@ -15,6 +15,9 @@ if TYPE_CHECKING:
     from secagg.administration.restore import RestoreReport
 
 BackupPath = Annotated[Path, typer.Argument(metavar="BACKUP_DIRECTORY")]
+LastVersion = Annotated[
+    int | None, typer.Option(min=0, help="Discard the later versions. Default: the newest.")
+]
 
 
 def back_up_cluster(
@@ -53,6 +56,7 @@ def restore_cluster(
     directory: Annotated[
         Path | None, typer.Argument(metavar="[NODE_DIRECTORY]", help="One stopped replica.")
     ] = None,
+    version: LastVersion = None,
     is_dry_run: Annotated[bool, typer.Option("--dry-run", help="Only verify the backup.")] = False,
     is_confirmed: Confirmed = False,
 ) -> None:
@@ -61,14 +65,15 @@ def restore_cluster(
 
     from secagg.administration.backup import Backup
     from secagg.administration.directories import require_node_directory
-    from secagg.administration.restore import restore_backup
+    from secagg.administration.restore import restore_backup, select_version
 
     backup = Backup(backup_path)
     index = backup.read_index()
-    description = f"versions 0 to {index.head_version} as of {format_time(index.created_at)}"
+    version = select_version(version, index.head_version, backup_path)
+    description = f"versions 0 to {version} as of {format_time(index.created_at)}"
     if is_dry_run:
         with show_progress("Verifying") as report_progress:
-            backup.verify_files(index, report_progress)
+            backup.verify_files(index, report_progress, version)
         print_line(f"Verified {description}.")
         return
     if directory is None:
@@ -78,11 +83,13 @@ def restore_cluster(
         prompt = f"Every replica will hold only {description}, and lose later ones. Continue?"
         typer.confirm(prompt, abort=True, err=True)
     with show_progress("Restoring") as report_progress:
-        report = asyncio.run(restore_backup(backup_path, node, report_progress))
+        report = asyncio.run(restore_backup(backup_path, node, report_progress, version))
     print_restart_steps(node.config.name, report)
 
 
 def print_restart_steps(name: str, report: "RestoreReport") -> None:
+    from secagg.storage.history import format_versions
+
     version, digest = report.head.manifest.version, report.head.digest.hex()
     print_line(f"{name} is at version {version}, and training is paused. Next:")
     print_line(f"  1. Start {name}, then the other replicas. They will rejoin it.")
@@ -91,10 +98,12 @@ def print_restart_steps(name: str, report: "RestoreReport") -> None:
     print_line("  3. Run `secagg authority sync DIRECTORY`, then `secagg resume DIRECTORY`.")
     if report.replaced_path:
         print_notes([f"The previous data is in {report.replaced_path}."])
-    if not report.has_head_blobs:
+    if report.incomplete_versions:
         note = (
-            f"This disk lacks files of version {version}. If no other disk and no backup has "
-            "them, the cluster cannot continue from it; run `secagg restore` instead."
+            f"This disk lacks files of version(s) {format_versions(report.incomplete_versions)}. "
+            "The replica fetches them from any other that has them. Otherwise copy them with "
+            "`cp -r BACKUP/blobs/. NODE_DIRECTORY/data/blobs`; until then `secagg status` warns "
+            "and `secagg backup` fails."
         )
         print_notes([note])
 

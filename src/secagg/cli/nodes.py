@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from secagg.cli.backup import print_restart_steps
+from secagg.cli.backup import LastVersion, print_restart_steps
 from secagg.cli.enrollment import install_and_report, write_request
 from secagg.cli.options import (
     CertificatePath,
@@ -93,6 +93,7 @@ def replace_node(
 @coordinator_app.command("recover")
 def recover_cluster(
     directory: NodePath,
+    version: LastVersion = None,
     is_confirmed: Confirmed = False,
 ) -> None:
     """Restart the cluster from this stopped replica's disk, after a majority of disks was lost."""
@@ -102,13 +103,16 @@ def recover_cluster(
     from secagg.administration.restore import recover_from_disk
 
     node = require_node_directory(directory)
+    lost_versions = (
+        f"that {node.config.name} does not hold" if version is None else f"after {version}"
+    )
     prompt = (
-        f"Every other replica will discard its log, and versions that {node.config.name} does not "
-        "hold will be lost. Continue?"
+        f"Every other replica will discard its log, and versions {lost_versions} will be lost. "
+        "Continue?"
     )
     if not is_confirmed:
         typer.confirm(prompt, abort=True, err=True)
-    print_restart_steps(node.config.name, asyncio.run(recover_from_disk(node)))
+    print_restart_steps(node.config.name, asyncio.run(recover_from_disk(node, version)))
 
 
 @aggregator_app.command("add")

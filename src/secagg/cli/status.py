@@ -61,10 +61,26 @@ def _print_summary(report: "StatusReport") -> None:
         print_line(f"Warning: {warning}")
 
 
+def _format_days(seconds: float | None) -> str | None:
+    if seconds is None:
+        return None
+    days = seconds / 86_400
+    return f"{days:,.0f} days" if days < 3650 else "over 10 years"
+
+
 def _print_nodes(report: "StatusReport") -> None:
     print_line()
     print_table(
-        ("NODE", "ROLE", "STATE", "VERSION", "SITES", "CERTIFICATE EXPIRY", "LOCAL SUPERVISOR"),
+        (
+            "NODE",
+            "ROLE",
+            "STATE",
+            "VERSION",
+            "SITES",
+            "DISK FULL IN",
+            "CERTIFICATE EXPIRY",
+            "LOCAL SUPERVISOR",
+        ),
         (
             [
                 "-" if cell is None else cell
@@ -74,6 +90,7 @@ def _print_nodes(report: "StatusReport") -> None:
                     node.state,
                     node.head_version,
                     node.site_count,
+                    node.storage and _format_days(node.storage.seconds_until_full),
                     node.certificate_expiry and f"{node.certificate_expiry:%Y-%m-%d}",
                     node.supervisor,
                 )

@@ -5,7 +5,7 @@ import contextlib
 import os
 import shutil
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
 import msgspec
 from msgspec.structs import replace
@@ -15,19 +15,12 @@ from secagg.cluster.etcd_process import get_peer_url, runs_etcd_member
 from secagg.cluster.etcd_wal import has_log, read_log_position
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
-from secagg.storage.files import TEMPORARY_SUFFIX, acquire_lock, sync_directory, write_durably
+from secagg.storage.files import TEMPORARY_SUFFIX, lock_directory, sync_directory, write_durably
 
 
-@contextlib.contextmanager
-def lock_node_directory(directory: NodeDirectory) -> Iterator[None]:
-    descriptor = os.open(directory.path, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        acquire_lock(
-            descriptor, f"a coordinator is already running in {directory.path}; stop it first"
-        )
-        yield
-    finally:
-        os.close(descriptor)
+def lock_node_directory(directory: NodeDirectory) -> contextlib.AbstractContextManager[None]:
+    message = f"a coordinator is already running in {directory.path}; stop it first"
+    return lock_directory(directory.path, message)
 
 
 class GuardedDisk:
@@ -139,7 +132,7 @@ def prepare_first_boot(directory: NodeDirectory) -> None:
     sync_directory(directory.path)
 
 
-def accept_local_state(directory: NodeDirectory) -> None:
+def accept_local_state(directory: NodeDirectory, superseded_generation: int = 0) -> None:
     """Declare this stopped replica's disk authoritative after the loss of the quorum.
 
     At its next start it forms a new cluster, and every other replica discards its own log and
@@ -156,6 +149,7 @@ def accept_local_state(directory: NodeDirectory) -> None:
                 "a backup of the data directory first"
             )
         # The clock orders this override after one that a restored backup does not know of.
-        generation = max(disk.state.generation + 1, time.time_ns() // 1_000_000)
+        known_generation = max(disk.state.generation, superseded_generation)
+        generation = max(known_generation + 1, time.time_ns() // 1_000_000)
         state = GuardState(generation=generation, is_forced=True, history_id=disk.state.history_id)
         disk.write_state(disk.claim_files(state))

@@ -5,6 +5,7 @@ import signal
 import socket
 from collections.abc import Mapping, Sequence
 
+from secagg.cluster.data_replacement import finish_replacement
 from secagg.cluster.etcd_binary import require_etcd
 from secagg.cluster.etcd_process import runs_etcd_member
 from secagg.cluster.guarded_disk import lock_node_directory
@@ -56,6 +57,7 @@ async def run_supervisor(
 
     loop = asyncio.get_running_loop()
     with lock_node_directory(directory), _reserve_site_port(directory.config):
+        finish_replacement(directory)
         for signal_number in _STOP_SIGNALS:
             loop.add_signal_handler(signal_number, stop_requested.set)
         try:

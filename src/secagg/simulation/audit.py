@@ -2,7 +2,7 @@
 
 import asyncio
 import functools
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -22,6 +22,7 @@ from secagg.simulation.records.oracle import TensorComparison
 from secagg.simulation.workload.population import Population
 from secagg.simulation.workload.scenario import Scenario
 from secagg.storage.blobs import BlobStore
+from secagg.storage.history import is_snapshot, list_stored_blobs, rebuild_model
 
 _VALUES_PER_WORKER = 3 * 10**8
 
@@ -30,27 +31,26 @@ async def audit_versions(
     history: History, scenario: Scenario, nodes: Sequence[NodeDirectory], groups: ProcessGroups
 ) -> None:
     """Append each version's survivor set, lost blobs and accuracy to `history`."""
-    model_paths = _audit_blobs(history, [BlobStore(node.blob_directory) for node in nodes])
-    audits = [
-        audit
-        for audit in history.list_events(events.VersionAudited)
-        if audit.version in model_paths and audit.version - 1 in model_paths
-    ]
-    value_count = scenario.model.parameters * sum(len(audit.survivors) for audit in audits)
+    stores = [BlobStore(node.blob_directory) for node in nodes]
+    _audit_blobs(history, stores)
+    audits = {audit.version: audit for audit in history.list_events(events.VersionAudited)}
+    value_count = scenario.model.parameters * sum(len(audit.survivors) for audit in audits.values())
     worker_count = min(get_core_count(), 1 + value_count // _VALUES_PER_WORKER)
     log_path = groups.temporary_directory / "oracle.log"
     channels = [(await start_worker(groups, log_path))[0] for _ in range(worker_count)]
     sample_counts = Population(scenario).sample_counts
     magnitudes: dict[int, list[float]] = {}
-    for audit in audits:
+    for version, base_path, path in _iterate_models(history, stores, groups.temporary_directory):
+        if (audit := audits.get(version)) is None:
+            continue
         for shard_index, channel in enumerate(channels):
             channel.send_message(
                 CompareVersion(
                     scenario,
                     str(groups.temporary_directory),
                     audit.version,
-                    str(model_paths[audit.version - 1]),
-                    str(model_paths[audit.version]),
+                    str(base_path),
+                    str(path),
                     audit.survivors,
                     shard_index,
                     worker_count,
@@ -86,19 +86,35 @@ async def _receive_shard(channel: Channel, log_path: Path) -> list[TensorCompari
     return message.comparisons
 
 
-def _audit_blobs(history: History, stores: Sequence[BlobStore]) -> dict[int, Path]:
-    """Return the path of an intact model file for each version."""
-    model_paths = {}
+def _audit_blobs(history: History, stores: Sequence[BlobStore]) -> None:
     for version, manifest in sorted(history.get_manifests().items()):
-        for blob in manifest.blobs:
+        for blob in list_stored_blobs(manifest, is_whole=False):
             path = _find_intact_copy(stores, blob)
             if path is None:
                 history.append_event(events.BlobLost(version, blob.digest))
-            elif blob == manifest.model:
-                model_paths[version] = path
             elif blob == manifest.evidence:
                 history.append_event(_read_evidence(version, decode(path.read_bytes(), Evidence)))
-    return model_paths
+
+
+def _iterate_models(
+    history: History, stores: Sequence[BlobStore], temporary_directory: Path
+) -> Iterator[tuple[int, Path, Path]]:
+    """Yield each version with the files of its base and its model, rebuilt if no store has one."""
+    paths: dict[int, Path | None] = {}
+    for version, manifest in sorted(history.get_manifests().items()):
+        base_path, path = paths.get(version - 1), _find_intact_copy(stores, manifest.model)
+        if path is None and base_path and manifest.delta and not is_snapshot(manifest):
+            delta_path = _find_intact_copy(stores, manifest.delta)
+            if delta_path and (
+                data := rebuild_model(base_path.read_bytes(), delta_path.read_bytes(), manifest)
+            ):
+                path = temporary_directory / f"rebuilt-{version % 2}.safetensors"
+                path.write_bytes(data)
+        paths[version] = path
+        if path is None:
+            history.append_event(events.BlobLost(version, manifest.model.digest))
+        elif base_path is not None:
+            yield version, base_path, path
 
 
 def _find_intact_copy(stores: Sequence[BlobStore], blob: BlobRef) -> Path | None:

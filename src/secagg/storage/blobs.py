@@ -29,6 +29,7 @@ from secagg.storage.files import TEMPORARY_SUFFIX, start_writeback, sync_directo
 
 logger = logging.getLogger(__name__)
 
+PUBLISHED_SUFFIX = ".published"
 PIECE_BYTES = 2**20
 _MAX_READER_COUNT = 1024
 
@@ -235,13 +236,22 @@ class BlobStore:
             return []
         return sorted(int(name) for name in os.listdir(self.directory) if name.isdecimal())
 
+    def mark_published(self, attempt: int, digests: Collection[bytes]) -> None:
+        """Exempt the files from `prune_attempt` for ever, even if the store loses their version."""
+        for digest in digests:
+            path = self.get_path(attempt, digest).with_suffix(PUBLISHED_SUFFIX)
+            if not path.exists():
+                path.parent.mkdir(parents=True, exist_ok=True)
+                path.touch()
+
     def prune_attempt(self, attempt: int, kept_digests: Collection[bytes]) -> None:
         """Delete the files of an ended attempt, except those of `kept_digests`."""
         attempt_directory = self.directory / str(attempt)
-        if not kept_digests:
+        kept_names = {digest.hex() for digest in kept_digests}
+        kept_names.update(path.stem for path in attempt_directory.glob(f"*{PUBLISHED_SUFFIX}"))
+        if not kept_names:
             shutil.rmtree(attempt_directory, ignore_errors=True)
             return
-        kept_names = {digest.hex() for digest in kept_digests}
         for path in attempt_directory.glob("*"):
             # A temporary file with a live writer may be the repair of a kept blob.
             is_temporary = path.suffix == TEMPORARY_SUFFIX

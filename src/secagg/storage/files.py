@@ -1,9 +1,11 @@
 """Durable file replacement and exclusive file locks."""
 
+import contextlib
 import ctypes
 import fcntl
 import os
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 
 from secagg.errors import ConfigurationError
@@ -61,3 +63,13 @@ def acquire_lock(descriptor: int, conflict_message: str) -> None:
         fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:
         raise ConfigurationError(conflict_message) from None
+
+
+@contextlib.contextmanager
+def lock_directory(path: Path, conflict_message: str) -> Iterator[None]:
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        acquire_lock(descriptor, conflict_message)
+        yield
+    finally:
+        os.close(descriptor)

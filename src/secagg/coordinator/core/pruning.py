@@ -2,10 +2,12 @@
 
 Deletion relies only on facts that no later state can undo: a committed state shows that an attempt
 has ended, the version chain shows which of its blobs a version names, and a committed checkpoint
-supersedes the previous one of its source. A replica never deletes a version.
+supersedes the previous one of its source. A replica marks the files of every version that it has
+seen, so they also outlive a store that was rolled back.
 """
 
 import asyncio
+import contextlib
 import functools
 from collections import deque
 from typing import NoReturn
@@ -79,6 +81,9 @@ class BlobPruner:
                 if is_full_pass
                 else range(first_attempt, ended_attempt + 1)
             )
+            for attempt, digests in kept.items() if is_replica else ():
+                with contextlib.suppress(OSError):  # Pruning must go on while the disk is full.
+                    self._local.mark_published(attempt, digests)
             for attempt in attempts:
                 if first_attempt <= attempt <= ended_attempt:
                     self._local.prune_attempt(attempt, kept.get(attempt, ()))

@@ -1,23 +1,31 @@
 """A node fetches the blobs that it lacks, and a replica replaces its corrupt copies."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Iterator
 from typing import NoReturn
 
 from secagg.concurrency import repeat_forever, run_until_first_raises
 from secagg.coordinator.catalog import MAX_PAGE_SIZE
+from secagg.coordinator.core.compaction import ModelCompactor
+from secagg.coordinator.models import ModelReader
 from secagg.coordinator.services import NodeServices
-from secagg.errors import UnavailableError
+from secagg.coordinator.storage_status import write_repair_status
+from secagg.errors import SecaggError, UnavailableError
+from secagg.protocol.manifest import Manifest
 from secagg.protocol.rounds.state import get_roster_key
 from secagg.protocol.rounds.view import list_share_tables
+from secagg.protocol.storage_status import RepairStatus
 from secagg.protocol.wire import BlobRef, decode
+from secagg.storage.history import RECENT_VERSION_COUNT, list_stored_blobs
 
 logger = logging.getLogger(__name__)
 
 _SCRUB_BYTES_PER_SECOND = 4e6
 _MIN_SCRUB_INTERVAL_SECONDS = 1.0
 _PREFETCH_INTERVAL_SECONDS = 0.2
+_RETRY_INTERVAL_SECONDS = 5.0
 _REPAIR_CONCURRENCY = 8
 _BATCH_SIZE = 100
 _MAX_BATCHED_BLOB_BYTES = 128 * 1024
@@ -58,40 +66,93 @@ async def prefetch_share_tables(services: NodeServices) -> NoReturn:
 
 
 class BlobRepairer:
+    """Keeps a replica's files in the form that `storage.history` describes."""
+
     def __init__(self, services: NodeServices) -> None:
         self._services, self._follower = services, services.follower
         self._local = services.blobs.local
-        self._repaired_version = 0
+        self._models = ModelReader(services)
+        self._compactor = ModelCompactor(services, self._models)
+        self._next_version = 0
+        self._incomplete_versions: dict[int, Manifest] = {}
+        self._status: RepairStatus | None = None
+
+    def _get_head_version(self) -> int:
+        """Not from the view, which may wait for the repair of the head's model."""
+        return self._follower.state.head_manifest.version if self._follower.state else -1
 
     async def run(self) -> NoReturn:
-        await self._follower.changed.wait_until(lambda: self._follower.view)
+        await self._follower.changed.wait_until(lambda: self._follower.state)
         await run_until_first_raises(
-            self._repair_forever(), repeat_forever(self._scrub_versions, 5.0)
+            self._repair_forever(),
+            self._compactor.run(),
+            repeat_forever(self._retry_incomplete_versions, _RETRY_INTERVAL_SECONDS),
+            repeat_forever(self._scrub_versions, 5.0),
         )
 
     async def _repair_forever(self) -> NoReturn:
         # This disk may have lost copies that the open attempt counts on.
-        if (attempt := self._follower.get_loaded_state().attempt) is not None:
-            sums = [item.partial_sum for item in attempt.run.checkpoints]
-            await self._repair(list_share_tables(attempt.run) + sums)
+        if (state := self._follower.state) is not None and state.attempt is not None:
+            sums = [item.partial_sum for item in state.attempt.run.checkpoints]
+            await self._fetch_missing(list_share_tables(state.attempt.run) + sums)
         await repeat_forever(self._repair_new_versions, 0.5)
 
     async def _repair_new_versions(self) -> None:
         await self._follower.changed.wait_until(
-            lambda: (
-                self._follower.get_loaded_state().head_manifest.version >= self._repaired_version
-            )
+            lambda: self._get_head_version() >= self._next_version
         )
-        head_version = self._follower.get_loaded_state().head_manifest.version
-        is_complete = await self._repair(await self._list_rosters())
         async for page in self._services.catalog.iterate_manifest_pages(
-            self._repaired_version, head_version
+            self._next_version, self._get_head_version()
         ):
-            is_complete &= await self._repair([blob for item in page for blob in item.blobs])
-        if is_complete:
-            self._repaired_version = head_version + 1
-        else:
-            await asyncio.sleep(5.0)
+            await self._write_status()
+            await self._repair_versions(page)
+            self._next_version = page[-1].version + 1
+        await self._write_status()
+        while await self._fetch_missing(await self._list_rosters()):
+            if await self._follower.changed.wait_until(
+                lambda: self._get_head_version() >= self._next_version, _RETRY_INTERVAL_SECONDS
+            ):
+                return
+
+    async def _retry_incomplete_versions(self) -> None:
+        versions = sorted(self._incomplete_versions)
+        await self._repair_versions([self._incomplete_versions[version] for version in versions])
+        await self._write_status()
+
+    async def _write_status(self) -> None:
+        pending_count = self._get_head_version() + 1 - self._next_version
+        status = RepairStatus(
+            tuple(sorted(self._incomplete_versions)),
+            pending_count if pending_count > RECENT_VERSION_COUNT else 0,
+        )
+        with contextlib.suppress(OSError):  # It is advisory, and the next call repeats it.
+            if status != self._status:
+                await asyncio.to_thread(write_repair_status, self._services.directory, status)
+                self._status = status
+
+    def _list_blobs(self, manifest: Manifest) -> list[BlobRef]:
+        return list_stored_blobs(manifest, is_whole=self._compactor.is_kept_whole(manifest))
+
+    async def _repair_versions(self, manifests: list[Manifest]) -> None:
+        """`manifests` are in ascending order, so that each rebuild starts from the last one."""
+        missing = await self._fetch_missing(
+            [blob for manifest in manifests for blob in self._list_blobs(manifest)]
+        )
+        for manifest in manifests:
+            if manifest.model in missing and await self._rebuild_model(manifest):
+                missing.remove(manifest.model)
+            if missing.isdisjoint(self._list_blobs(manifest)):
+                self._incomplete_versions.pop(manifest.version, None)
+            elif manifest.version not in self._incomplete_versions:
+                logger.warning("no reachable replica has all files of version %d", manifest.version)
+                self._incomplete_versions[manifest.version] = manifest
+
+    async def _rebuild_model(self, manifest: Manifest) -> bool:
+        with contextlib.suppress(SecaggError, OSError):
+            data = await self._models.load_model(manifest)
+            await asyncio.to_thread(self._local.write_known_blob, manifest.model, data)
+            return True
+        return False
 
     async def _list_rosters(self) -> list[BlobRef]:
         rosters: list[BlobRef] = []
@@ -103,8 +164,8 @@ class BlobRepairer:
                 return rosters
             start = get_roster_key(rosters[-1].digest) + "0"
 
-    async def _repair(self, blobs: list[BlobRef]) -> bool:
-        """Fetch the missing blobs, and return whether none is still missing."""
+    async def _fetch_missing(self, blobs: list[BlobRef]) -> set[BlobRef]:
+        """Return the blobs that are still missing."""
         missing = await asyncio.to_thread(
             lambda: [blob for blob in blobs if not self._local.has_blob(blob)]
         )
@@ -120,28 +181,30 @@ class BlobRepairer:
             await asyncio.gather(*(fetch_batches() for _ in range(_REPAIR_CONCURRENCY // 2)))
         queue = iter(missing)
 
-        async def fetch_next() -> bool:
-            return all([await self._verify(blob) for blob in queue])
+        async def fetch_next() -> list[BlobRef]:
+            return [blob for blob in queue if not await self._verify(blob)]
 
-        return all(await asyncio.gather(*(fetch_next() for _ in range(_REPAIR_CONCURRENCY))))
+        failures = await asyncio.gather(*(fetch_next() for _ in range(_REPAIR_CONCURRENCY)))
+        return set().union(*failures)
 
     async def _verify(self, blob: BlobRef) -> bool:
         try:
             await self._services.blobs.verify_blob(blob)
         except (UnavailableError, OSError) as error:
-            logger.warning("cannot repair a blob of attempt %d yet: %s", blob.attempt, error)
+            level = logging.WARNING if isinstance(error, OSError) else logging.DEBUG
+            logger.log(level, "cannot repair a blob of attempt %d yet: %s", blob.attempt, error)
             return False
         return True
 
     async def _scrub_versions(self) -> None:
         """Read every version slowly, so that a corrupt copy is replaced while good ones exist."""
         async for page in self._services.catalog.iterate_manifest_pages(
-            0, self._follower.get_loaded_state().head_manifest.version
+            0, self._get_head_version()
         ):
             for manifest in page:
-                size = sum(blob.size for blob in manifest.blobs)
+                size = sum(blob.size for blob in self._list_blobs(manifest))
                 await asyncio.sleep(
                     max(_MIN_SCRUB_INTERVAL_SECONDS, size / _SCRUB_BYTES_PER_SECOND)
                 )
-                for blob in manifest.blobs:
-                    await self._verify(blob)
+                if not all([await self._verify(blob) for blob in self._list_blobs(manifest)]):
+                    await self._repair_versions([manifest])

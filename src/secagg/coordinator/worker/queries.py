@@ -1,6 +1,8 @@
 """Reads on the site port, and the operator requests that a worker passes to the leader."""
 
 import asyncio
+import contextlib
+from collections.abc import Iterator
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -16,7 +18,9 @@ from secagg.coordinator.http import (
     send_file,
 )
 from secagg.coordinator.ingest.client import IngestClient
+from secagg.coordinator.models import ModelReader
 from secagg.coordinator.services import NodeServices
+from secagg.coordinator.storage_status import build_storage_status
 from secagg.coordinator.worker.admission import get_connection
 from secagg.coordinator.worker.catch_ups import CatchUpCache
 from secagg.errors import UnavailableError
@@ -52,6 +56,7 @@ class QueryHandlers:
     def __init__(self, services: NodeServices, ingest: IngestClient) -> None:
         self._services, self._catalog = services, services.catalog
         self._ingest = ingest
+        self._models = ModelReader(services)
         self._catch_ups = CatchUpCache(
             services.blobs, self._catalog, services.follower, services.directory.catch_up_directory
         )
@@ -67,6 +72,7 @@ class QueryHandlers:
             web.get("/v1/rosters/{digest}", self.send_roster),
             web.get("/v1/attempts", _pace_queries(self.send_attempts)),
             web.get("/v1/status", _pace_queries(self.send_status)),
+            web.get("/v1/storage", _pace_queries(self.send_storage_status)),
             web.post("/v1/commands", self.forward_command),
         ]
 
@@ -85,8 +91,21 @@ class QueryHandlers:
 
     async def send_version_part(self, request: web.Request) -> web.StreamResponse:
         manifest = await self._catalog.get_manifest(parse_integer(request, "version"))
-        blob = _get_part(manifest, request.match_info["part"])
-        return await self._send_blob(request, await self._services.blobs.open_blob(blob), manifest)
+        part = request.match_info["part"]
+        reader = await self._open_part(manifest, part)
+        try:
+            return await self._send_blob(request, reader, manifest)
+        except UnavailableError:
+            if request.writer.output_size:
+                raise
+        # The first read found the file corrupt, so opening it again repairs it.
+        return await self._send_blob(request, await self._open_part(manifest, part), manifest)
+
+    async def _open_part(self, manifest: Manifest, part: str) -> BlobReader:
+        with _report_missing_file(manifest, part):
+            if part == "model":
+                return await self._models.open_model(manifest)
+            return await self._services.blobs.open_blob(_get_part(manifest, part))
 
     async def send_catch_up(self, request: web.Request) -> web.StreamResponse:
         """Without a digest, describe the catch-up; with one, send its delta."""
@@ -108,15 +127,21 @@ class QueryHandlers:
             return await send_file(request, reader.size, reader.read_piece, transfer.add_bytes)
 
     async def send_evidence_page(self, request: web.Request) -> web.Response:
-        manifests = await self._list_manifests(request, MAX_EVIDENCE_PAGE_SIZE)
-        blobs = [_get_part(decode(manifest, Manifest), "evidence") for manifest in manifests]
+        page = await self._list_manifests(request, MAX_EVIDENCE_PAGE_SIZE)
+        manifests = [decode(item, Manifest) for item in page]
+        blobs = [_get_part(manifest, "evidence") for manifest in manifests]
         # A thread switch and a mapping for each small blob would cost more than the reads.
         contents = await asyncio.to_thread(self._services.blobs.local.read_unverified_blobs, blobs)
-        by_blob: dict[BlobRef, BytesLike] = dict(zip(blobs, contents, strict=True))
-        damaged = [blob for blob, data in by_blob.items() if compute_digest(data) != blob.digest]
-        repaired = await asyncio.gather(*map(self._services.blobs.load_blob, damaged))
-        by_blob.update(zip(damaged, repaired, strict=True))
-        return create_response([by_blob[blob] for blob in blobs])
+
+        async def repair_if_corrupt(manifest: Manifest, blob: BlobRef, data: bytes) -> BytesLike:
+            if compute_digest(data) == blob.digest:
+                return data
+            with _report_missing_file(manifest, "evidence"):
+                return await self._services.blobs.load_blob(blob)
+
+        return create_response(
+            await asyncio.gather(*map(repair_if_corrupt, manifests, blobs, contents))
+        )
 
     async def send_roster(self, request: web.Request) -> web.StreamResponse:
         blob = await self._catalog.get_roster_blob(parse_digest(request, "digest"))
@@ -132,6 +157,11 @@ class QueryHandlers:
 
     async def send_status(self, request: web.Request) -> web.Response:
         return await self._forward(request, None, 5.0)
+
+    async def send_storage_status(self, request: web.Request) -> web.Response:
+        if not self._services.config.is_replica:
+            raise RequestError(ErrorCode.NOT_FOUND, "an aggregator stores no history")
+        return create_response(await build_storage_status(self._services))
 
     async def forward_command(self, request: web.Request) -> web.Response:
         if get_connection(request).identity.role != "operator":
@@ -151,8 +181,17 @@ class QueryHandlers:
         return web.Response(body=answer)
 
 
+@contextlib.contextmanager
+def _report_missing_file(manifest: Manifest, part: str) -> Iterator[None]:
+    try:
+        yield
+    except UnavailableError:
+        message = f"no reachable replica has the {part} of version {manifest.version}"
+        raise RequestError(ErrorCode.NOT_FOUND, message) from None
+
+
 def _get_part(manifest: Manifest, part: str) -> BlobRef:
-    blob = {"model": manifest.model, "delta": manifest.delta, "evidence": manifest.evidence}[part]
+    blob = {"delta": manifest.delta, "evidence": manifest.evidence}[part]
     if blob is None:
         raise RequestError(ErrorCode.NOT_FOUND, f"version {manifest.version} has no {part}")
     return blob

@@ -1,0 +1,98 @@
+"""A private copy of a stopped replica's store, which a command edits before it takes effect."""
+
+import asyncio
+import contextlib
+import shutil
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from secagg.administration.ports import LOOPBACK_HOST, allocate_loopback_address
+from secagg.cluster.etcd_process import (
+    MIN_ELECTION_MILLISECONDS,
+    build_etcd_command,
+    get_peer_url,
+    runs_etcd_member,
+    start_etcd,
+)
+from secagg.cluster.etcd_wal import commit_whole_log, has_log
+from secagg.cluster.guarded_disk import GuardedDisk, accept_local_state
+from secagg.cluster.local_store import open_local_store
+from secagg.cluster.membership import format_join_flags
+from secagg.concurrency import retry_until_available, run_until_first_returns
+from secagg.configuration import NodeDirectory, encode_config
+from secagg.errors import UnavailableError
+from secagg.protocol.rounds.state import STATE_KEY
+from secagg.storage.files import TEMPORARY_SUFFIX
+from secagg.storage.store import Store
+
+_START_TIMEOUT_SECONDS = 120.0
+
+
+def list_store_paths(node: NodeDirectory) -> list[Path]:
+    """Return the existing entries of the data directory that hold the store."""
+    if runs_etcd_member(node.config):
+        return [path] if (path := GuardedDisk(node).path).exists() else []
+    return sorted(node.data_directory.glob(f"{node.sqlite_path.name}*"))
+
+
+def copy_store(node: NodeDirectory, staged: NodeDirectory) -> None:
+    ignore = shutil.ignore_patterns(f"*{TEMPORARY_SUFFIX}", "etcd.discarded", "etcd.log*")
+    for path in list_store_paths(node):
+        if path.is_dir():
+            shutil.copytree(path, staged.data_directory / path.name, ignore=ignore)
+        else:
+            shutil.copy2(path, staged.data_directory)
+
+
+@contextlib.asynccontextmanager
+async def open_staged_store(node: NodeDirectory, staged: NodeDirectory) -> AsyncIterator[Store]:
+    """Open the store of `staged`, or create it. Afterwards it overrides the other replicas.
+
+    etcd runs as a cluster of one, on other ports and without trust in the nodes' CA. A running
+    peer could otherwise count it as a voter, or learn from it that it was removed.
+    """
+    ports = allocate_loopback_address(node.config.name).ports
+    config = replace(node.config, listen_host=LOOPBACK_HOST, listen_ports=ports)
+    staged.config_path.write_bytes(encode_config(config))
+    for path in (node.key_path, node.certificate_path, node.node_ca_path):
+        (staged.path / path.name).symlink_to(path.absolute())
+    async with contextlib.AsyncExitStack() as stack:
+        store = open_local_store(staged)
+        if runs_etcd_member(config):
+            await stack.enter_async_context(_run_etcd(node, staged, store))
+        stack.push_async_callback(store.close)
+        yield store
+    if runs_etcd_member(config):
+        accept_local_state(staged, GuardedDisk(node).read_state().generation)
+
+
+@contextlib.asynccontextmanager
+async def _run_etcd(
+    node: NodeDirectory, staged: NodeDirectory, store: Store
+) -> AsyncIterator[None]:
+    disk, config = GuardedDisk(staged), staged.config
+    disk.path.mkdir(exist_ok=True)
+    flags = format_join_flags({config.name: get_peer_url(config.address)}, "new")
+    if has_log(disk.etcd_directory):
+        commit_whole_log(disk.etcd_directory)
+        flags = ["--force-new-cluster"]
+    flags.append(f"--peer-trusted-ca-file={node.client_ca_path}")
+    command = build_etcd_command(staged, disk.etcd_directory, flags, MIN_ELECTION_MILLISECONDS)
+    log_path = disk.path / "etcd.log"
+
+    async def wait_for_store() -> int | None:
+        await retry_until_available(lambda: store.get(STATE_KEY), 0.05)
+        return None
+
+    async with start_etcd(command, log_path) as process:
+        exit_code: int | None = -1
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_START_TIMEOUT_SECONDS):
+                exit_code = await run_until_first_returns(wait_for_store(), process.wait_for_exit())
+        if exit_code is not None:
+            await store.close()
+            output = log_path.read_text() if log_path.exists() else ""
+            raise UnavailableError(f"etcd did not start; its output ends with: {output[-1500:]}")
+        yield

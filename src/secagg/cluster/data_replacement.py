@@ -1,0 +1,90 @@
+"""Replaces entries of a stopped node's data directory as one step.
+
+The new entries are prepared in `data/replacement.partial`. Renaming that to `data/replacement` is
+the commit: before it the node is unchanged, and after it whoever next locks the node finishes the
+move. The replaced entries stay in the data directory, which may be a mount point.
+"""
+
+import contextlib
+import os
+import shutil
+import time
+from collections.abc import Collection, Iterator
+from pathlib import Path
+
+import msgspec
+
+from secagg.configuration import NodeDirectory
+from secagg.storage.files import sync_directory, write_durably
+
+_PARTIAL_NAME = "replacement.partial"
+_COMMITTED_NAME = "replacement"
+_PLAN_NAME = "plan.json"
+_ARCHIVE_PREFIX = "replaced-"
+
+
+class _Plan(msgspec.Struct, frozen=True):
+    archive_name: str
+    replaced_names: list[str]
+
+
+@contextlib.contextmanager
+def stage_replacement(node: NodeDirectory) -> Iterator[NodeDirectory]:
+    """Yield a directory whose `data` takes the new entries. The caller must lock `node`."""
+    staged = NodeDirectory(node.data_directory / _PARTIAL_NAME)
+    node.data_directory.mkdir(mode=0o700, exist_ok=True)
+    sync_directory(node.path)
+    staged.data_directory.mkdir(mode=0o700, parents=True)
+    try:
+        yield staged
+    finally:
+        shutil.rmtree(staged.path, ignore_errors=True)
+
+
+def commit_replacement(node: NodeDirectory, replaced_names: Collection[str] | None) -> Path | None:
+    """Return where the replaced entries are. `replaced_names=None` replaces all entries."""
+    directory = node.data_directory
+    names = [
+        name
+        for name in sorted(os.listdir(directory))
+        if not name.startswith((_PARTIAL_NAME, _ARCHIVE_PREFIX, "lost+found"))
+        and (replaced_names is None or name in replaced_names)
+    ]
+    plan = _Plan(f"{_ARCHIVE_PREFIX}{time.time_ns() // 1_000_000}", names)
+    _sync_tree(directory / _PARTIAL_NAME / directory.name)
+    write_durably(directory / _PARTIAL_NAME / _PLAN_NAME, msgspec.json.encode(plan))
+    (directory / _PARTIAL_NAME).rename(directory / _COMMITTED_NAME)
+    finish_replacement(node)
+    return directory / plan.archive_name if names else None
+
+
+def _sync_tree(root: Path) -> None:
+    for directory, _, file_names in os.walk(root):
+        for name in file_names:
+            with open(os.path.join(directory, name), "rb") as file:
+                os.fsync(file.fileno())
+        sync_directory(Path(directory))
+
+
+def finish_replacement(node: NodeDirectory) -> None:
+    """Complete a committed replacement and discard any other. The caller must lock `node`."""
+    directory = node.data_directory
+    committed = NodeDirectory(directory / _COMMITTED_NAME)
+    shutil.rmtree(directory / _PARTIAL_NAME, ignore_errors=True)
+    if not committed.path.exists():
+        return
+    sync_directory(directory)
+    plan = msgspec.json.decode((committed.path / _PLAN_NAME).read_bytes(), type=_Plan)
+    archive_path = directory / plan.archive_name
+    for name in plan.replaced_names:
+        archive_path.mkdir(mode=0o700, exist_ok=True)
+        if not os.path.lexists(archive_path / name):
+            (directory / name).rename(archive_path / name)
+            sync_directory(archive_path)
+    sync_directory(directory)
+    for path in sorted(committed.data_directory.iterdir()):
+        path.rename(directory / path.name)
+    sync_directory(directory)
+    committed.path.rename(directory / _PARTIAL_NAME)
+    sync_directory(directory)
+    shutil.rmtree(directory / _PARTIAL_NAME)

@@ -1,0 +1,185 @@
+"""A recovery command that refuses or is killed takes full effect or none."""
+
+import asyncio
+import itertools
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from secagg.administration import restore
+from secagg.administration.authority import read_authority_state
+from secagg.administration.offline_store import copy_store, open_staged_store
+from secagg.administration.watermark import Watermark
+from secagg.cluster.data_replacement import finish_replacement, stage_replacement
+from secagg.cluster.etcd_process import runs_etcd_member
+from secagg.cluster.guarded_disk import GuardedDisk
+from secagg.coordinator.leader.state_store import read_state
+from secagg.errors import ConfigurationError
+from secagg.protocol.rounds.state import STATE_KEY
+from secagg.protocol.wire import compute_digest, encode
+from secagg.site.guard import read_guard_state
+from secagg.storage.blobs import BlobStore
+from secagg.storage.history import read_intact_blob
+from secagg.storage.sqlite_store import SqliteStore
+from tests.support.commands import read_error_output, run_command
+from tests.upgrade.released import HEAD_VERSION, extract_archive, read_backup_manifests
+
+KILLED_COMMAND = """
+import itertools, os, signal, sys
+kill_step, steps = int(sys.argv.pop(1)), itertools.count()
+def count_step(event, arguments):
+    is_step = event in ("os.rename", "shutil.rmtree", "shutil.copytree", "os.rmdir")
+    if (is_step or event == "subprocess.Popen") and next(steps) == kill_step:
+        os.kill(os.getpid(), signal.SIGKILL)
+sys.dont_write_bytecode = True
+sys.addaudithook(count_step)
+from secagg.cli.main import main
+main()
+"""
+DAY_SECONDS = 86_400
+
+
+def kill_at_each_step(*arguments):
+    """Yield after each killed run of the command. The last run is not killed."""
+    for step in itertools.count():
+        command = [sys.executable, "-c", KILLED_COMMAND, *map(str, (step, *arguments))]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=180)
+        if result.returncode != -signal.SIGKILL:
+            assert result.returncode == 0, result.stderr
+            return
+        yield step
+
+
+def hash_files(path):
+    return {
+        str(item.relative_to(path)): compute_digest(item.read_bytes())
+        for item in path.rglob("*")
+        if item.is_file()
+    }
+
+
+def copy_directory(source, destination):
+    shutil.rmtree(destination, ignore_errors=True)
+    subprocess.run(["cp", "-a", "--sparse=always", source, destination], check=True)
+
+
+def read_stored_state(node):
+    async def read_copy():
+        with stage_replacement(node) as staged:
+            copy_store(node, staged)
+            async with open_staged_store(node, staged) as store:
+                return (await read_state(store)).state
+
+    return asyncio.run(read_copy())
+
+
+@pytest.mark.parametrize(("command", "replica_count"), [("recover", 3), ("restore", 1)])
+def test_killed_override_has_full_effect_or_none(tmp_path, command, replica_count):
+    federation = extract_archive(tmp_path / "federation", replica_count)
+    node, original_path = federation.node_directories[0], tmp_path / "original"
+    copy_directory(node.data_directory, original_path)
+    original_files = hash_files(original_path)
+    arguments = ("coordinator", "recover") if command == "recover" else ("restore",)
+    arguments += (federation.path / "backup",) * (command == "restore")
+    version, outcomes = 0 if command == "restore" else 7, []
+
+    def assert_full_effect():
+        state, blobs = read_stored_state(node), BlobStore(node.blob_directory)
+        assert (state.head_manifest.version, state.settings.paused) == (version, True)
+        assert state.first_prunable_attempt > HEAD_VERSION + 1
+        assert len(state.revealed_sets) == 1  # The next version was a sum on this base.
+        assert all(read_intact_blob(blobs, blob) for blob in state.head_manifest.blobs)
+        assert GuardedDisk(node).read_state().is_forced == runs_etcd_member(node.config)
+        [replaced_path] = node.data_directory.glob("replaced-*")
+        kept_files = hash_files(node.data_directory) | hash_files(replaced_path)
+        assert original_files.items() <= kept_files.items()
+
+    for _ in kill_at_each_step(*arguments, node.path, "--version", version, "--yes"):
+        finish_replacement(node)  # As the supervisor does first.
+        outcomes.append(hash_files(node.data_directory) != original_files)
+        if outcomes[-1]:
+            assert_full_effect()
+            copy_directory(original_path, node.data_directory)
+
+    assert_full_effect()
+    assert outcomes == sorted(outcomes) and set(outcomes) == {False, True}
+
+
+@pytest.mark.parametrize("cause", ["clock", "version", "files"])
+def test_refused_recover_changes_nothing(tmp_path, cause):
+    federation = extract_archive(tmp_path, 3)
+    node, version = federation.node_directories[0], HEAD_VERSION + 1 if cause == "version" else None
+    created_at = read_backup_manifests(federation)[0].published_at
+    now = created_at - 2 * DAY_SECONDS if cause == "clock" else time.time()
+    if cause == "files":
+        shutil.rmtree(node.blob_directory / str(HEAD_VERSION))
+    files = hash_files(node.path)
+
+    with (
+        mock.patch.object(restore, "time", mock.Mock(time=lambda: now)),
+        pytest.raises(ConfigurationError, match=cause),
+    ):
+        asyncio.run(restore.recover_from_disk(node, version))
+
+    assert hash_files(node.path) == files
+
+
+def test_recover_ignores_the_time_that_a_wrong_clock_has_stored(tmp_path):
+    [node] = extract_archive(tmp_path, 1).node_directories
+    future = time.time() + 30 * DAY_SECONDS
+    state = replace(read_stored_state(node), updated_at=future, slot_at=future)
+
+    async def write_state():
+        store = SqliteStore(node.sqlite_path)
+        await store.commit({}, {STATE_KEY: encode(state)})
+        await store.close()
+
+    asyncio.run(write_state())
+
+    run_command("coordinator", "recover", node.path, "--yes")
+
+    state = read_stored_state(node)
+    assert state.updated_at <= time.time() and state.slot_at is None
+
+
+def test_killed_accept_loss_keeps_a_pin_and_can_be_repeated(tmp_path):
+    site = extract_archive(tmp_path / "federation", 1).get_site_directory("site-1")
+    watermark, guard_state = Watermark(site), read_guard_state(site.data_directory)
+    watermark.record_version(guard_state.version, guard_state.version_digest)
+    models = hash_files(site.data_directory / "model")
+    copy_directory(site.data_directory, tmp_path / "original")
+    arguments = ("accept-loss", site.path, "--version", 3, "--digest", "ab" * 32)
+
+    for _ in kill_at_each_step(*arguments):
+        assert len(watermark.list_pins()) == 2
+        run_command(*arguments)
+        assert watermark.list_pins() == [(3, b"\xab" * 32)] * 2
+        assert hash_files(site.data_directory / "lost-versions") == models != {}
+        copy_directory(tmp_path / "original", site.data_directory)
+
+
+def test_killed_replace_can_be_repeated(tmp_path):
+    federation = extract_archive(tmp_path, 1)
+    [node] = federation.node_directories
+    name, expected_names = node.config.name, {path.name for path in node.path.iterdir()} - {"data"}
+    arguments = ("coordinator", "replace", federation.path, name)
+    files = hash_files(tmp_path)
+    assert "already exists" in read_error_output(*arguments)
+    assert files.items() <= hash_files(tmp_path).items()
+    shutil.rmtree(node.path)
+
+    for _ in kill_at_each_step(*arguments):
+        if node.config_path.exists():
+            assert expected_names <= {path.name for path in node.path.iterdir()}
+        result = run_command(*arguments, expected_exit_code=None)
+        assert result.returncode == 0 or "now complete" in result.stderr, result.stderr
+        assert {path.name for path in node.path.iterdir()} == expected_names
+        record = read_authority_state(federation.authority_path).nodes[name]
+        assert record.certificate == node.certificate_path.read_bytes()
+        shutil.rmtree(node.path)

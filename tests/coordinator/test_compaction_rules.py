@@ -1,0 +1,109 @@
+"""The compactor on real files, with a mock catalog and peers that hold every blob."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from secagg.concurrency import Notifier, run_until_first_returns
+from secagg.coordinator.core import compaction
+from secagg.coordinator.core.compaction import ModelCompactor
+from secagg.coordinator.models import ModelReader
+from secagg.coordinator.replication import BlobReplicator
+from secagg.protocol.wire import compute_digest
+from secagg.storage.blobs import BlobStore
+from secagg.storage.history import RECENT_VERSION_COUNT
+from tests.upgrade.released import BACKUP_VERSION, extract_archive, read_backup_manifests
+
+LAST_DELETED_VERSION = BACKUP_VERSION - RECENT_VERSION_COUNT
+
+
+@pytest.fixture
+def history(tmp_path):
+    federation = extract_archive(tmp_path, 1)
+    return BlobStore(tmp_path / "backup/blobs"), read_backup_manifests(federation)
+
+
+def create_services(store, manifests):
+    async def get_manifest(version):
+        return manifests[version]
+
+    async def iterate_manifest_pages(start, last):
+        for first in range(start, last + 1, 7):
+            yield manifests[first : min(first + 7, last + 1)]
+
+    replicas = [SimpleNamespace(name=name) for name in "abc"]
+    config = SimpleNamespace(name="a", replicas=replicas)
+    peers = mock.Mock(config=config, majority_size=2, list_replicas=lambda: replicas)
+    peers.client.request = mock.AsyncMock()
+    state = SimpleNamespace(head_manifest=manifests[-1])
+    return SimpleNamespace(
+        config=config,
+        directory=SimpleNamespace(data_directory=store.directory.parent),
+        peers=peers,
+        blobs=BlobReplicator(store, peers),
+        catalog=SimpleNamespace(
+            get_manifest=get_manifest, iterate_manifest_pages=iterate_manifest_pages
+        ),
+        follower=SimpleNamespace(
+            state=state,
+            view=True,
+            has_leader=True,
+            get_loaded_state=lambda: state,
+            changed=Notifier(),
+        ),
+    )
+
+
+def compact_history(store, manifests):
+    """Run one pass. Return the digest of each model afterwards, and how many deltas it checked."""
+
+    async def run_pass():
+        services = create_services(store, manifests)
+        models = ModelReader(services)
+        compactor = ModelCompactor(services, models)
+
+        async def wait_for_pass():
+            while compactor._next_version == 1:
+                await asyncio.sleep(0.01)
+
+        await run_until_first_returns(compactor.run(), wait_for_pass())
+        return [compute_digest(await models.load_model(manifest)) for manifest in manifests]
+
+    with mock.patch.object(compaction, "rebuild_model", wraps=compaction.rebuild_model) as rebuild:
+        return asyncio.run(run_pass()), rebuild.call_count
+
+
+def list_old_whole_versions(store, manifests):
+    old_manifests = manifests[: LAST_DELETED_VERSION + 1]
+    return [manifest.version for manifest in old_manifests if store.has_blob(manifest.model)]
+
+
+@pytest.mark.parametrize("defect", ["malformed", "other_model"])
+def test_model_that_its_delta_does_not_rebuild_stays_whole(history, defect):
+    store, manifests = history
+    if defect == "malformed":
+        manifests[5] = replace(manifests[5], delta=store.write_blob(5, b"not a delta"))
+        expected_versions = [0, 5, 16]
+    else:
+        manifests[5] = replace(manifests[5], model=manifests[30].model)
+        expected_versions = [0, 5, 6, 16]
+
+    for _ in range(2):  # The second compactor knows the exceptions only from its file.
+        digests, check_count = compact_history(store, manifests)
+
+        assert digests == [manifest.model.digest for manifest in manifests]
+        assert list_old_whole_versions(store, manifests) == expected_versions
+    assert check_count == 0
+
+
+def test_chain_that_a_restore_replaced_is_checked_again(history):
+    store, manifests = history
+    _, first_count = compact_history(store, manifests)
+    model = manifests[-2].model
+    data = store.read_blob(model.attempt, model.digest)
+    manifests[-2] = replace(manifests[-2], model=store.write_blob(10**6, data))
+
+    assert compact_history(store, manifests)[1] == first_count > 0
