@@ -5,9 +5,11 @@ from types import SimpleNamespace
 
 import pytest
 
+from secagg.concurrency import wait_until_cancelled
 from secagg.coordinator.catalog import Catalog
 from secagg.errors import UnavailableError
 from secagg.protocol.rounds.state import get_version_key
+from secagg.protocol.wire import encode
 
 
 class RecordingCatalog(Catalog):
@@ -54,3 +56,38 @@ def test_page_from_an_unavailable_or_lagging_store_is_read_again():
     assert catalog.read_page(3, 3) == b"\3\4"
     catalog.stored_version = 5
     assert catalog.read_page(3, 3) == b"\3\4\5"
+
+
+@pytest.mark.parametrize(
+    ("replies", "expected_records", "expected_requests"),
+    [
+        pytest.param([[b"1"], [b"2"], [b"3"]], [b"1"], "a", id="first_answers"),
+        pytest.param(["hangs", [b"2"], [b"3"]], [b"2"], "ab", id="first_hangs"),
+        pytest.param(["fails", [], [b"3"]], [b"3"], "abc", id="second_lags"),
+        pytest.param([[], "fails", []], [], "abc", id="no_record"),
+    ],
+)
+def test_read_moves_on_from_a_replica_that_hangs_fails_or_lags(
+    replies, expected_records, expected_requests
+):
+    requested_names = []
+
+    async def request(name, *arguments, **options):
+        requested_names.append(name)
+        reply = replies["abc".index(name)]
+        if reply == "hangs":
+            await wait_until_cancelled()
+        if reply == "fails":
+            raise UnavailableError(f"{name} is unavailable")
+        return encode(reply)
+
+    peers = SimpleNamespace(
+        list_replicas=lambda: list("abc"),
+        connected_nodes=list("abc"),
+        get_core_endpoint=lambda name: name,
+        client=SimpleNamespace(request=request),
+    )
+    read = Catalog(peers, None).list_records("start", "end", 1)
+
+    assert asyncio.run(asyncio.wait_for(read, 30)) == expected_records
+    assert "".join(requested_names) == expected_requests

@@ -1,10 +1,17 @@
 """A starting worker delays sites instead of refusing them, but only for a limited time."""
 
 import asyncio
+from types import SimpleNamespace
 from unittest.mock import MagicMock
+
+import pytest
 
 from secagg.coordinator import follower as follower_module
 from secagg.coordinator.follower import Follower
+from secagg.coordinator.link_messages import LeaderUpdate
+from secagg.protocol.wire import encode
+from tests.protocol.membership_fixtures import get_membership
+from tests.protocol.memory_run import MemoryCoordinator
 
 
 def test_wait_for_first_leader_requires_a_leader_and_a_view(monkeypatch):
@@ -30,3 +37,25 @@ def test_wait_for_first_leader_ends_without_a_leader(monkeypatch):
     asyncio.run(asyncio.wait_for(follower.wait_for_first_leader(), 30))
 
     assert not follower.is_ready
+
+
+@pytest.mark.parametrize(
+    ("sender", "epoch", "is_replica", "is_adopted"),
+    [
+        pytest.param("other", 0, True, False, id="former_leader"),
+        pytest.param("other", 3, True, True, id="leader"),
+        pytest.param("own", 0, True, True, id="own_store"),
+        pytest.param("other", 0, False, True, id="aggregator_without_a_store"),
+    ],
+)
+def test_replica_does_not_start_from_the_state_of_a_peer_that_may_lag(
+    sender, epoch, is_replica, is_adopted
+):
+    peers = MagicMock(config=SimpleNamespace(name="own", address=None, is_replica=is_replica))
+    follower, link = Follower(peers, MagicMock(), is_worker=True), MagicMock()
+    link.replica.name = sender
+    state = MemoryCoordinator(get_membership(5, 3)).state
+
+    follower._apply_update(link, LeaderUpdate(epoch=epoch, state=encode(state)))
+
+    assert (follower.state is not None) is is_adopted

@@ -127,7 +127,7 @@ def disable_failover(monkeypatch):
 
 
 def ignore_slow_replicas(monkeypatch):
-    monkeypatch.setattr("secagg.protocol.health.find_slow_nodes", lambda *_: {})
+    monkeypatch.setattr("secagg.protocol.health.PeerComparison.find_slow_nodes", lambda *_: {})
 
 
 def keep_clock_offsets_forever(monkeypatch):

@@ -62,7 +62,6 @@ class Follower:
         """May be newer than `view`, whose blobs take time to fetch."""
         self.encoded_state: bytes | None = None
         self.health = HealthReporter()
-        self.workload = Workload.create(Settings(), model_bytes=0, sample_size=0, node_count=1)
         self.hints = Hints()
         self.clock = ClusterClock()
         self.epoch = 0
@@ -85,6 +84,16 @@ class Follower:
     def degradation(self) -> str | None:
         """Why a majority of the replicas judges this node degraded."""
         return self._peers.degradations.get(self._peers.config.name)
+
+    @property
+    def workload(self) -> Workload:
+        state, view, peers = self.state, self.view, self._peers
+        return Workload.create(
+            state.current_settings if state else Settings(),
+            model_bytes=state.head_manifest.model.size if state else 0,
+            sample_size=view.policy.sample_size if view else 0,
+            node_count=max(len(peers.config.replicas), len(peers.linked_nodes)),
+        )
 
     @property
     def tick_seconds(self) -> float:
@@ -158,12 +167,6 @@ class Follower:
         except UnavailableError as error:
             await self.changed.wait(_RECONNECT_SECONDS)
             raise UnavailableError(f"cannot load the cluster state: {error}") from None
-        self.workload = Workload.create(
-            state.current_settings,
-            state.head_manifest.model.size,
-            self.view.policy.sample_size,
-            max(len(self._peers.config.replicas), len(self._peers.linked_nodes)),
-        )
         self.changed.notify()
 
     async def _keep_link(self, replica: NodeAddress) -> NoReturn:

@@ -86,11 +86,17 @@ class Probes:
 
     async def _repeat_probe(self, probe: Callable[[], Awaitable[None]]) -> NoReturn:
         follower = self._services.follower
+
+        def has_new_interval() -> bool:
+            """The judge would count one old result as several."""
+            return follower.workload.interval_seconds != interval_seconds
+
         await follower.changed.wait_until(lambda: follower.state)
         while True:
-            next_time = get_monotonic_time() + follower.workload.interval_seconds
+            interval_seconds = follower.workload.interval_seconds
+            next_time = get_monotonic_time() + interval_seconds
             await probe()
-            await asyncio.sleep(next_time - get_monotonic_time())
+            await follower.changed.wait_until(has_new_interval, next_time - get_monotonic_time())
 
     async def _time_probe(self, field_name: str, probe: Coroutine[Any, Any, bool]) -> None:
         """A probe that is still running counts once it has outlasted the previous one."""

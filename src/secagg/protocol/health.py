@@ -7,7 +7,7 @@ judges all nodes, and a node is degraded once a majority of the replicas agrees.
 """
 
 import math
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Self
@@ -73,6 +73,10 @@ class Workload:
     interval_seconds: float
     round_seconds: float
 
+    @property
+    def confirmation_seconds(self) -> float:
+        return _CONFIRMATION_INTERVALS * self.interval_seconds
+
     @classmethod
     def create(
         cls, settings: Settings, model_bytes: int, sample_size: int, node_count: int
@@ -137,26 +141,45 @@ def _measure_slowness(
     }
 
 
-def find_slow_nodes(
-    samples: Mapping[str, NodeSample], replica_names: Collection[str], workload: Workload
-) -> Degradations:
-    """Compare the nodes that have all their processes with the fastest majority of the replicas."""
-    slowness_by_name = {
-        name: _measure_slowness(name, samples, workload)
-        for name, sample in samples.items()
-        if not sample.find_missing_process()
-    }
-    replicas = [slowness_by_name[name] for name in replica_names if name in slowness_by_name]
-    majority_size = len(replica_names) // 2 + 1
-    if len(replicas) < majority_size:
-        return {}
-    causes: Degradations = {}
-    for name, tasks in slowness_by_name.items():
-        for task, (slowness, description) in tasks.items():
-            reference = sorted(replica[task][0] for replica in replicas)[majority_size - 1]
-            if slowness > max(1.0, _MIN_PEER_RATIO * reference):
-                causes.setdefault(name, description)
-    return causes
+class PeerComparison:
+    """Compares each node with the fastest majority of the replicas, at their slowest of late.
+
+    Under overload the slowest node changes at random, which a single comparison would mistake for
+    a fault a few times an hour.
+    """
+
+    def __init__(self, replica_names: Collection[str]) -> None:
+        self._replica_names = replica_names
+        self._references: deque[tuple[float, dict[str, float]]] = deque()
+
+    def find_slow_nodes(
+        self, samples: Mapping[str, NodeSample], workload: Workload, now: float
+    ) -> Degradations:
+        """A node that lacks a process is neither compared nor a reference."""
+        tasks_by_name = {
+            name: _measure_slowness(name, samples, workload)
+            for name, sample in samples.items()
+            if not sample.find_missing_process()
+        }
+        replicas = [tasks_by_name[name] for name in self._replica_names if name in tasks_by_name]
+        majority_size = len(self._replica_names) // 2 + 1
+        if len(replicas) < majority_size:
+            return {}
+        references = {
+            task: sorted(replica[task][0] for replica in replicas)[majority_size - 1]
+            for task in replicas[0]
+        }
+        self._references.append((now, references))
+        while self._references[0][0] < now - workload.confirmation_seconds:
+            self._references.popleft()
+        causes: Degradations = {}
+        for name, tasks in tasks_by_name.items():
+            for task, (slowness, description) in tasks.items():
+                if slowness > 1 and all(
+                    slowness > _MIN_PEER_RATIO * item[task] for _, item in self._references
+                ):
+                    causes.setdefault(name, description)
+        return causes
 
 
 @dataclass
@@ -177,12 +200,12 @@ class Judge:
         self.suspected_names: Collection[str] = ()
         """The nodes with a verdict, and those whose suspicion is not confirmed yet."""
         self._replica_names = replica_names
+        self._comparison = PeerComparison(replica_names)
         self._histories: dict[str, _NodeHistory] = defaultdict(_NodeHistory)
 
     def update(self, samples: Mapping[str, NodeSample], workload: Workload, now: float) -> None:
         samples = dict.fromkeys(self._replica_names, NodeSample()) | dict(samples)
-        slow_nodes = find_slow_nodes(samples, self._replica_names, workload)
-        confirmation_seconds = _CONFIRMATION_INTERVALS * workload.interval_seconds
+        slow_nodes = self._comparison.find_slow_nodes(samples, workload, now)
         missing_nodes: Degradations = {}
         held_nodes: Degradations = {}
         suspected_names = set()
@@ -194,11 +217,11 @@ class Judge:
                 history.suspected_since = None
             elif history.suspected_since is None:
                 history.suspected_since = now
-            elif now - history.suspected_since >= confirmation_seconds:
+            elif now - history.suspected_since >= workload.confirmation_seconds:
                 if missing_process:
                     missing_nodes[name] = cause
                 else:
-                    _hold_node(history, cause, 2 * confirmation_seconds, workload, now)
+                    _hold_node(history, cause, workload, now)
             history.is_missing = bool(missing_process)
             if now < history.held_until and name not in missing_nodes:
                 held_nodes[name] = history.cause
@@ -212,14 +235,12 @@ class Judge:
         self.suspected_names = suspected_names | self.verdicts.keys()
 
 
-def _hold_node(
-    history: _NodeHistory, cause: str, min_hold_seconds: float, workload: Workload, now: float
-) -> None:
+def _hold_node(history: _NodeHistory, cause: str, workload: Workload, now: float) -> None:
     if now >= history.held_until:
         max_hold_seconds = _MAX_HOLD_ROUNDS * workload.round_seconds
         is_relapse = now < history.held_until + max_hold_seconds
         grown_seconds = min(_HOLD_GROWTH_FACTOR * history.hold_seconds, max_hold_seconds)
-        history.hold_seconds = grown_seconds if is_relapse else min_hold_seconds
+        history.hold_seconds = grown_seconds if is_relapse else 2 * workload.confirmation_seconds
         history.cause = cause
     history.held_until = now + history.hold_seconds
 

@@ -1,0 +1,72 @@
+"""Sites spread evenly over the healthy nodes, also after one of them has failed."""
+
+from collections import Counter
+
+import pytest
+
+from secagg.protocol.messages import Endpoint
+from secagg.site.node_selection import NodeSelector
+
+ENDPOINTS = tuple(Endpoint(f"replica-{index}", "node.invalid", 1) for index in range(3))
+DELAY_SECONDS = 15.0
+
+
+class SimulatedSite:
+    def __init__(self, site_id):
+        self.selector = NodeSelector(site_id, ENDPOINTS)
+        self.selector.set_announced_nodes(ENDPOINTS, 0.0)
+        self.node, self.refusal_times = self.selector.endpoints[0], []
+
+    def rebalance(self, now, refusing_nodes=()):
+        self.selector.confirm_announced_nodes(now)
+        self.node = self.selector.select_home_node(self.node, DELAY_SECONDS, now)
+        while self.node in refusing_nodes:
+            self.refusal_times.append(now)
+            self.selector.record_failure(self.node.name, now)
+            self.node = self.selector.list_by_suspicion()[0]
+
+
+def count_sites(sites, now, refusing_nodes=(), announced_nodes=ENDPOINTS):
+    for site in sites:
+        site.selector.set_announced_nodes(announced_nodes, now)
+        site.rebalance(now, refusing_nodes)
+    counts = Counter(site.node for site in sites)
+    return [counts[endpoint] for endpoint in ENDPOINTS]
+
+
+def test_sites_return_to_a_replacement_that_refused_them_at_first():
+    sites = [SimulatedSite(f"site-{index}") for index in range(900)]
+    initial_counts = count_sites(sites, 0.0)
+    assert initial_counts == pytest.approx([300] * 3, abs=40)
+
+    counts = count_sites(sites, 100.0, ENDPOINTS[:1], announced_nodes=ENDPOINTS[1:])
+    assert counts == pytest.approx([0, 450, 450], abs=40)
+    assert count_sites(sites, 200.0, ENDPOINTS[:1]) == counts
+    assert count_sites(sites, 300.0) == initial_counts
+
+
+def test_sites_spread_again_after_an_outage_that_changed_no_announcement():
+    sites = [SimulatedSite(f"site-{index}") for index in range(90)]
+    initial_counts = count_sites(sites, 0.0)
+    for site in sites:
+        for now in range(100):
+            site.selector.record_failure(ENDPOINTS[now % 3].name, now)
+        site.node = ENDPOINTS[0]
+
+    assert count_sites(sites, 100.0 + DELAY_SECONDS) == initial_counts
+
+
+def test_unreachable_home_node_is_tried_ever_more_rarely():
+    site = SimulatedSite("site-1")
+    home_node = site.node
+    for now in range(2000):
+        site.rebalance(now, [home_node])
+
+    assert site.refusal_times == [0, 15, 75, 315, 1275]
+
+
+def test_configured_address_of_a_node_overrides_the_announced_one():
+    selector = NodeSelector("site-1", ENDPOINTS[:1])
+    selector.set_announced_nodes([Endpoint("replica-0", "internal.invalid", 2), ENDPOINTS[1]], 0.0)
+
+    assert set(selector.endpoints) == set(ENDPOINTS[:2])
