@@ -10,7 +10,12 @@ from numpy.typing import NDArray
 from secagg.protocol.kernel import CHECKSUM_PRIME, add_masks, compute_checksum
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.sharing.keys import derive_key
-from secagg.protocol.vector.amplitudes import MIN_PREDICTED_VALUES, measure_change, update_history
+from secagg.protocol.vector.amplitudes import (
+    MIN_PREDICTED_VALUES,
+    SegmentChange,
+    measure_change,
+    update_history,
+)
 from secagg.protocol.vector.delta import encode_block, encode_delta_header
 from secagg.protocol.vector.encoding import UploadFormat
 from secagg.protocol.vector.error_bounds import ErrorBounds
@@ -49,8 +54,8 @@ class DecodedBlock:
     checksum: int
     model_bytes: memoryview
     delta_bytes: bytes
-    changes: list[tuple[float, float]]
-    """`measure_change` of each segment that has a history."""
+    changes: list[SegmentChange]
+    """Of each segment that has a history."""
 
 
 @dataclass(frozen=True)
@@ -195,10 +200,10 @@ class VersionDecoder:
         means *= step / sample_count
         return Grid(tensor, delta_step).add_changes(base_values, means)
 
-    def _measure_change(self, segment: Segment) -> tuple[float, float]:
+    def _measure_change(self, segment: Segment) -> SegmentChange:
         index = segment.tensor_index
         if not self._grids[index]:
-            return 0.0, 0.0
+            return SegmentChange()
         base_values, values = self._base.get_segment(segment), self._result.get_segment(segment)
         return measure_change(base_values, values, self._rounding.rounding_errors[index])
 

@@ -21,6 +21,9 @@ from secagg.protocol.wire import pack_flags
 
 _RANGE_DEVIATIONS = 5.6
 """The median of the largest of 20 million Gaussian values."""
+_DENSE_NOISE_BUDGET = 0.58 * precision.NARROW_TOLERANCE
+_SPARSE_NOISE_BUDGET = 0.47 * precision.NARROW_TOLERANCE
+"""Half a delta step then exceeds the noise, so untouched values keep their bytes."""
 _STEP_CANDIDATE_COUNT = 9
 """Consecutive steps of 4 significant bits: from the finest with full headroom to twice that."""
 _DROPPED_BITS_CANDIDATE_COUNT = 3
@@ -82,8 +85,10 @@ class _Ranges:
     rotated: NDArray[np.float64]
     """These four have one entry for each segment."""
     magnitudes: NDArray[np.float64]
-    """The total sample count times the magnitude, for each tensor."""
+    """The total sample count times the magnitude."""
     is_integer: NDArray[np.bool_]
+    is_sparse: NDArray[np.bool_]
+    """These three have one entry for each tensor."""
 
 
 @dataclass(frozen=True)
@@ -99,20 +104,24 @@ def _predict_ranges(base: Model, scales: Scales, participant_count: int) -> _Ran
     is_predicted = sizes >= MIN_PREDICTED_VALUES
     if scales.amplitudes is None or not is_predicted.any():
         return None
-    amplitudes = predict_amplitudes(scales.amplitudes, sizes[is_predicted], scales.site_count)
-    if amplitudes is None:
+    prediction = predict_amplitudes(scales.amplitudes, sizes[is_predicted], scales.site_count)
+    if prediction is None:
         return None
     sample_count = precision.predict_sample_count(scales, participant_count)
-    amplitudes += np.log2(sample_count / scales.sample_count)
+    count_growth = np.log2(sample_count / scales.sample_count)
     with np.errstate(divide="ignore"):
         magnitudes = np.log2(scales.magnitudes) + np.log2(sample_count)
     # The position of a tensor's largest value is not stable, so its segments share one peak.
     peaks = np.full(len(base.tensors), -np.inf)
-    np.maximum.at(peaks, tensor_indexes[is_predicted], amplitudes[:, 0])
+    np.maximum.at(peaks, tensor_indexes[is_predicted], prediction.peaks + count_growth)
     is_integer = np.array([tensor.is_integer for tensor in base.tensors])
     is_known = is_predicted & ~is_integer[tensor_indexes]
     rotated = np.full(len(sizes), np.inf)
-    rotated[is_predicted] = amplitudes[:, 1] + np.log2(_RANGE_DEVIATIONS)
+    rotated[is_predicted] = (
+        prediction.rotated_deviations + count_growth + np.log2(_RANGE_DEVIATIONS)
+    )
+    is_sparse = np.zeros(len(base.tensors), dtype=np.bool_)
+    is_sparse[tensor_indexes[is_predicted][prediction.is_sparse]] = True
     return _Ranges(
         tensor_indexes,
         sizes,
@@ -120,6 +129,7 @@ def _predict_ranges(base: Model, scales: Scales, participant_count: int) -> _Ran
         rotated=np.where(is_known, rotated, np.inf),
         magnitudes=magnitudes,
         is_integer=is_integer,
+        is_sparse=is_sparse,
     )
 
 
@@ -134,11 +144,12 @@ def _split_encoding(encoding: Encoding, ranges: _Ranges, dropped_bits: list[int]
     half_widths = np.logaddexp2(log_ranges - log_steps[:, tensor_indexes], log_noises)
     base_bits = np.ceil(half_widths + 1).clip(bits + MIN_WIDTH_BITS, encoding.modulus_bits)
 
-    log_budget = np.log2(precision.get_split_noise_budget(len(encoding.dropped_bits)))
+    budgets = np.where(ranges.is_sparse, _SPARSE_NOISE_BUDGET, _DENSE_NOISE_BUDGET)
+    budgets = np.minimum(budgets, precision.get_narrow_noise_budget(len(encoding.dropped_bits)))
     log_errors = log_noises + log_steps - ranges.magnitudes
-    is_allowed = (log_errors <= log_budget) & ~ranges.is_integer
+    is_allowed = (log_errors <= np.log2(budgets)) & ~ranges.is_integer
     is_allowed[0, 0] = True
-    errors = np.exp2(np.minimum(log_errors, log_budget + 0.5))
+    errors = np.exp2(np.minimum(log_errors, np.log2(1.5 * budgets)))
     delta_bits = -np.log2(precision.NARROW_ERROR_BUDGET - errors)
     segment_costs = (base_bits - bits + delta_bits[..., tensor_indexes]) * ranges.sizes
     costs = np.where(is_allowed, 0.0, np.inf).reshape(-1, len(encoding.steps))

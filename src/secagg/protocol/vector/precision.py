@@ -24,7 +24,6 @@ NARROW_TOLERANCE = 1e-4
 _NARROW_NOISE_BUDGET = 0.65 * NARROW_TOLERANCE
 NARROW_ERROR_BUDGET = 0.97 * NARROW_TOLERANCE
 """For the noise and the rounding to the delta's grid together."""
-_SPLIT_NOISE_BUDGET = 0.47 * NARROW_TOLERANCE
 _COUNT_VARIATION = 10.0
 _HEADROOM = 104.0
 _REFERENCE_SAMPLE_SIZE = 600
@@ -127,15 +126,10 @@ def _get_relative_step(modulus_bits: int, sample_size: int) -> float:
     return get_headroom(modulus_bits, sample_size) / 2.0 ** (modulus_bits - 1)
 
 
-def _get_narrow_noise_budget(sample_size: int) -> float:
+def get_narrow_noise_budget(sample_size: int) -> float:
     # The total count of a small sample varies more, and the error grows as that total falls.
     count_fall = 1 + _COUNT_VARIATION / math.sqrt(sample_size)
     return min(_NARROW_NOISE_BUDGET, NARROW_TOLERANCE / count_fall)
-
-
-def get_split_noise_budget(sample_size: int) -> float:
-    """Up to this noise, half a delta step exceeds it, so untouched values keep their bytes."""
-    return min(_SPLIT_NOISE_BUDGET, _get_narrow_noise_budget(sample_size))
 
 
 def get_max_dropped_bits(
@@ -143,7 +137,7 @@ def get_max_dropped_bits(
 ) -> int:
     """Return how many bits each of `narrow_count` sites can drop within the noise budget."""
     relative_step = _get_relative_step(modulus_bits, sample_size) * _MAX_STEP_ROUNDING
-    budget = _get_narrow_noise_budget(sample_size)
+    budget = get_narrow_noise_budget(sample_size)
     for bits in range(modulus_bits - MIN_WIDTH_BITS, 0, -1):
         noise = get_expected_noise([bits] * narrow_count + [0] * (participant_count - narrow_count))
         if noise * relative_step <= budget:
