@@ -60,6 +60,7 @@ class Aggregation:
     dropped_bits: bytes | None = None
     survivors: list | None = None
     has_slow_downloads: bool = False
+    previous_delta: bytes | None = None
     narrow_positions: Sequence[int] = ()
     """If any, the production planner chooses the encoding, and `dropped_bits` is not used."""
 
@@ -169,6 +170,7 @@ class Aggregation:
             previous_scales=scales,
             survivor_positions=self.survivors,
             has_slow_downloads=self.has_slow_downloads,
+            previous_delta=self.previous_delta,
             has_all_extensions=not missing_extensions,
         )
 

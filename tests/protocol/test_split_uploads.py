@@ -101,7 +101,9 @@ def test_600_sites_rotate_only_the_sparse_tensor_and_keep_untouched_values():
     aggregation.assert_accurate(version, 1e-4)
     untouched = version.model.copy_arrays()["sparse"][-8000:]
     assert untouched.tobytes() == base["sparse"][-8000:].tobytes()
-    assert count_base_bits(aggregation.create_format(scales)) < 15
+    upload_format = aggregation.create_format(scales)
+    assert [segment.size for segment in upload_format.rotated_segments] == [2**14 + 500]
+    assert count_base_bits(upload_format) < 16
 
 
 def test_rotation_does_not_concentrate_the_rounding_of_identical_sparse_updates():
@@ -182,6 +184,30 @@ def test_history_adapts_to_a_recurring_change(factors, max_miss_count):
         scales = aggregation.aggregate(scales).scales
 
     assert miss_count <= max_miss_count
+
+
+@pytest.mark.parametrize("name", ["dense", "sparse"])
+def test_repeating_change_narrows_the_base_part_and_its_end_needs_the_extensions(name):
+    base, version, widths = create_base(**{name: 6000}), None, []
+    first = create_round(base, 0)
+    changes = [result.model[name] - base[name] for result in first.results]
+
+    def create_next_round(sign, **options):
+        arrays = version.model.copy_arrays() if version else base
+        results = [TrainResult({name: arrays[name] + sign * x}, 1000) for x in changes]
+        options = {"previous_delta": version and version.delta, **options}
+        return Aggregation(arrays, results, narrow_positions=range(4), **options)
+
+    for _ in range(7):
+        aggregation, scales = create_next_round(1), version and version.scales
+        version = aggregation.aggregate(scales, missing_extensions=[0])
+        aggregation.assert_accurate(version, 1e-4)
+        widths.append(count_base_bits(aggregation.create_format(version.scales)))
+
+    assert widths[-1] <= widths[1] - 5
+    for aggregation in (create_next_round(-1), create_next_round(1, previous_delta=None)):
+        assert aggregation.aggregate(version.scales, missing_extensions=[0]).needs_extensions
+        aggregation.assert_accurate(aggregation.aggregate(version.scales), 1e-4)
 
 
 def create_split_format(aggregation, base_bits, rotated, dropped_bits=3):

@@ -8,7 +8,7 @@ A wrong prediction costs time but never accuracy. docs/encoding.md derives the c
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Any, NewType
+from typing import NewType
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,19 +22,28 @@ MIN_PREDICTED_VALUES = 2**10
 _MAX_AMPLITUDE = 2000.0
 """Stands in for infinity, and its negative for the logarithm of zero."""
 _MAX_FALL = 2.0
-_MAX_FIRST_GROWTH, _MAX_GROWTH = 0.75, 16.0
+_MAX_FIRST_GROWTH, _MAX_GROWTH = 0.6, 16.0
 _GROWTH_DECAY, _MAX_GROWTH_FALL = 0.85, 0.25
 _JUMP_DECAY = 0.95
-_GROWTH_MARGIN = 1.5
-_UNKNOWN_GROWTH = 1.0
-_BASE_MARGIN, _COUNT_MARGIN = 0.05, 6.0
+_GROWTH_MARGIN = 2.0
+_UNKNOWN_GROWTH = 0.75
+_BASE_MARGIN, _COUNT_MARGIN = 0.05, 4.0
 _SMALL_SEGMENT_MARGIN = 0.03
 _MIN_UNTOUCHED_FRACTION = 0.01
+_MIN_CORRELATION = 0.5
+_MAX_REPEAT_FACTOR = 1.0
 
 _RECORD = np.dtype(
-    [("level", "<f4", 2), ("growth", "<f2", 2), ("jump", "<f2", 2), ("is_sparse", "?")]
+    [
+        ("level", "<f4", 2),
+        ("growth", "<f2", 2),
+        ("jump", "<f2", 2),
+        ("whole_deviation", "<f4"),
+        ("repeat_factor", "<f2"),
+        ("is_sparse", "?"),
+    ]
 )
-"""Each pair is of the peak and of the rotated deviation.
+"""Each pair is of the peak and of the rotated deviation, after the prediction is subtracted.
 
 The level follows a rise at once, and a fall gradually. The jump is the largest recent rise above
 the level. The growth is the largest one that should be expected again, or NaN after one round.
@@ -48,41 +57,67 @@ AmplitudeHistory = NewType("AmplitudeHistory", bytes)
 class SegmentChange:
     peak: float = 0.0
     rotated_deviation: float = 0.0
+    whole_deviation: float = 0.0
+    """The rotated deviation with the predicted part, which the modulus must hold."""
+    repeat_factor: float = 0.0
     is_sparse: bool = True
 
 
 @dataclass(frozen=True)
-class Prediction:
+class ExpectedAmplitudes:
     """One entry for each segment of the history. Amplitudes are upper estimates."""
 
     peaks: NDArray[np.float64]
     rotated_deviations: NDArray[np.float64]
+    whole_deviations: NDArray[np.float32]
+    """Of the last round, without a margin."""
     is_sparse: NDArray[np.bool_]
 
 
-def measure_change(base: NDArray[Any], result: NDArray[Any], slack: float) -> SegmentChange:
-    """Describe a mean that is within `slack` of `result - base`."""
-    with np.errstate(over="ignore"):
-        changes = np.subtract(result, base, dtype=np.float64)
-        return SegmentChange(
-            peak=max(float(changes.max()), -float(changes.min())) + slack,
-            rotated_deviation=math.hypot(compute_rotated_deviation(changes), slack),
-            is_sparse=bool(
-                np.count_nonzero(changes == 0) >= _MIN_UNTOUCHED_FRACTION * len(changes)
-            ),
-        )
+def measure_change(
+    changes: NDArray[np.float64],
+    slack: float,
+    previous_changes: NDArray[np.float64] | None,
+    repeat_factor: float,
+) -> SegmentChange:
+    """Describe a mean within `slack` of `changes`, of which `repeat_factor` predicted a part."""
+    is_sparse = bool(np.count_nonzero(changes == 0) >= _MIN_UNTOUCHED_FRACTION * len(changes))
+    whole_deviation = deviation = compute_rotated_deviation(changes)
+    next_factor = 0.0 if previous_changes is None else _fit_factor(changes, previous_changes)
+    if previous_changes is not None and repeat_factor:
+        changes = changes - repeat_factor * previous_changes
+        deviation = compute_rotated_deviation(changes)
+    return SegmentChange(
+        peak=max(float(changes.max()), -float(changes.min())) + slack,
+        rotated_deviation=math.hypot(deviation, slack),
+        whole_deviation=math.hypot(whole_deviation, slack),
+        repeat_factor=next_factor,
+        is_sparse=is_sparse,
+    )
+
+
+def _fit_factor(new: NDArray[np.float64], old: NDArray[np.float64]) -> float:
+    """Return the least-squares factor, or 0 if it gains too little to be worth a wrong guess."""
+    product, old_square, new_square = (
+        float(np.einsum("i,i->", *pair)) for pair in ((new, old), (old, old), (new, new))
+    )
+    if not product > _MIN_CORRELATION * math.sqrt(old_square) * math.sqrt(new_square) > 0:
+        return 0.0
+    return min(product / old_square, _MAX_REPEAT_FACTOR)
 
 
 def update_history(
     history: AmplitudeHistory | None, changes: Sequence[SegmentChange], sample_count: int
 ) -> AmplitudeHistory:
-    sizes = np.array([(change.peak, change.rotated_deviation) for change in changes])
+    sizes = np.array([(x.peak, x.rotated_deviation, x.whole_deviation) for x in changes])
     with np.errstate(divide="ignore"):
-        amplitudes = np.log2(sizes.reshape(-1, 2))
+        amplitudes = np.log2(sizes.reshape(-1, 3))
     amplitudes += math.log2(round_mantissa(sample_count, 5, upward=True))
     amplitudes = np.nan_to_num(amplitudes, nan=np.inf).clip(-_MAX_AMPLITUDE, _MAX_AMPLITUDE)
     records = np.zeros(len(changes), _RECORD)
+    amplitudes, records["whole_deviation"] = amplitudes[:, :2], amplitudes[:, 2]
     records["level"], records["growth"] = amplitudes, np.nan
+    records["repeat_factor"] = [change.repeat_factor for change in changes]
     records["is_sparse"] = [change.is_sparse for change in changes]
     if history is not None and len(history) == records.nbytes:
         previous = np.frombuffer(history, _RECORD)
@@ -97,9 +132,14 @@ def update_history(
     return AmplitudeHistory(records.tobytes())
 
 
+def list_repeat_factors(history: AmplitudeHistory) -> list[float]:
+    factors: list[float] = np.frombuffer(history, _RECORD)["repeat_factor"].tolist()
+    return factors
+
+
 def predict_amplitudes(
     history: AmplitudeHistory, segment_sizes: NDArray[np.int64], site_count: int
-) -> Prediction | None:
+) -> ExpectedAmplitudes | None:
     """Return None if the history has another number of segments."""
     records = np.frombuffer(history, _RECORD)
     if len(records) != len(segment_sizes):
@@ -109,4 +149,6 @@ def predict_amplitudes(
     margins = np.hypot(count_margin, _GROWTH_MARGIN * growths, dtype=np.float64)
     margins += _SMALL_SEGMENT_MARGIN * np.log2(segment_sizes.max() / segment_sizes)[:, None]
     peaks, rotated_deviations = (records["level"] + margins).T
-    return Prediction(peaks, rotated_deviations, records["is_sparse"])
+    return ExpectedAmplitudes(
+        peaks, rotated_deviations, records["whole_deviation"], records["is_sparse"]
+    )

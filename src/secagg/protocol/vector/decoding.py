@@ -31,8 +31,10 @@ from secagg.protocol.vector.precision import (
     get_worst_noise,
     plan_rounding,
 )
-from secagg.protocol.vector.rotation import undo_rotation
+from secagg.protocol.vector.prediction import ChangePredictor
+from secagg.protocol.vector.rotation import rotate_values, undo_rotation
 from secagg.protocol.vector.trailer import Totals
+from secagg.protocol.wire import BytesLike
 
 _MAX_SUMMED_STEPS = 2.0**40
 """Beyond this, float64 no longer resolves single steps of the values that cancel in the sum."""
@@ -98,8 +100,12 @@ def plan_decoding(
     survivor_positions: Sequence[int],
     has_slow_downloads: bool,
     has_all_extensions: bool = True,
+    previous_delta: BytesLike | None = None,
 ) -> "VersionDecoder | DecodingFailure":
-    """This needs only the unmasked trailer, so decoding can overlap the vector's unmasking."""
+    """This needs only the unmasked trailer, so decoding can overlap the vector's unmasking.
+
+    `previous_delta` is that of `base`. Pass it if the run is split or has slow downloads.
+    """
     totals = upload_format.trailer.decode_totals(upload_format.trailer.to_bytes(trailer))
     if totals is None:
         return _CHECKSUM_FAILURE
@@ -125,6 +131,7 @@ def plan_decoding(
         previous_scales,
         survivor_positions=survivor_positions,
         has_all_extensions=has_all_extensions,
+        previous_delta=previous_delta,
     )
 
 
@@ -145,6 +152,7 @@ class VersionDecoder:
         *,
         survivor_positions: Sequence[int],
         has_all_extensions: bool,
+        previous_delta: BytesLike | None,
     ) -> None:
         self._format, self._base = upload_format, base
         self._totals, self._rounding = totals, rounding
@@ -153,6 +161,7 @@ class VersionDecoder:
         self._bias = get_narrowing_bias(self._dropped_bits)
         self._dither_width = get_dither_width(self._dropped_bits)
         self._previous_amplitudes = previous_scales.amplitudes
+        self._predictor = ChangePredictor(base, previous_scales.amplitudes, previous_delta)
         self._has_all_extensions = has_all_extensions
         # No site knows the summed checksum, and every leader derives the same seed from it.
         secret = totals.vector_checksum.to_bytes(32, "little")
@@ -170,18 +179,40 @@ class VersionDecoder:
         """`words` is the whole vector, and is not modified. Only this block must be unmasked."""
         base, (start, stop) = self._base, self.block_ranges[block_index]
         checksum, changes = 0, []
+        previous_changes = self._predictor.read_previous_changes(block_index)
         for segment in base.iterate_segments(start, stop):
-            bits = self._format.encoding.modulus_bits
-            bits = bits if self._has_all_extensions else self._format.base_bits[segment]
-            integers = _extend_sign(words[segment.get_slice(0)], bits)
+            previous = (
+                None if previous_changes is None else previous_changes[segment.get_slice(start)]
+            )
+            integers = self._unwrap_words(segment, words[segment.get_slice(0)], previous)
             checksum += compute_checksum(
                 integers, segment.vector_offset, self._format.checksum_seed
             )
             self._result.get_segment(segment)[:] = self._decode_segment(segment, integers)
             if segment.size >= MIN_PREDICTED_VALUES:
-                changes.append(self._measure_change(segment))
+                changes.append(self._measure_change(segment, previous))
         delta_bytes = encode_block(base, self._result, self._grids, start, stop)
         return DecodedBlock(checksum, self._result.get_bytes(start, stop), delta_bytes, changes)
+
+    def _unwrap_words(
+        self, segment: Segment, words: NDArray[np.uint32], previous: NDArray[np.float64] | None
+    ) -> NDArray[np.int64]:
+        """Return the integers nearest to the prediction that have the known bits of `words`."""
+        encoding, bits = self._format.encoding, self._format.base_bits[segment]
+        if self._has_all_extensions:
+            return _extend_sign(words, encoding.modulus_bits)
+        factor = self._predictor.get_factor(segment)
+        if previous is None or factor == 0 or bits == encoding.modulus_bits:
+            return _extend_sign(words, bits)
+        with np.errstate(over="ignore", invalid="ignore"):
+            values = previous * (
+                factor * self._totals.sample_count / encoding.steps[segment.tensor_index]
+            )
+            if segment in self._format.rotated_segments:
+                rotate_values(values, segment.vector_offset, self._format.rotation_seed)
+            integers = values.astype(np.int64)
+        integers += _extend_sign(words - integers.astype(np.uint32), bits)
+        return integers
 
     def _decode_segment(self, segment: Segment, integers: NDArray[np.int64]) -> NDArray[Any]:
         index, base_values = segment.tensor_index, self._base.get_segment(segment)
@@ -200,12 +231,16 @@ class VersionDecoder:
         means *= step / sample_count
         return Grid(tensor, delta_step).add_changes(base_values, means)
 
-    def _measure_change(self, segment: Segment) -> SegmentChange:
-        index = segment.tensor_index
-        if not self._grids[index]:
+    def _measure_change(
+        self, segment: Segment, previous: NDArray[np.float64] | None
+    ) -> SegmentChange:
+        if self._base.tensors[segment.tensor_index].is_integer:
             return SegmentChange()
         base_values, values = self._base.get_segment(segment), self._result.get_segment(segment)
-        return measure_change(base_values, values, self._rounding.rounding_errors[index])
+        slack = self._rounding.rounding_errors[segment.tensor_index]
+        with np.errstate(over="ignore", invalid="ignore"):
+            changes = np.subtract(values, base_values, dtype=np.float64)
+            return measure_change(changes, slack, previous, self._predictor.get_factor(segment))
 
     def verify_blocks(self, blocks: Sequence[DecodedBlock]) -> DecodedVersion | DecodingFailure:
         """`blocks` are in ascending order."""

@@ -99,14 +99,39 @@ def encode_block(base: Model, target: Model, grids: GridSteps, start: int, stop:
     return msgspec.msgpack.encode(DeltaBlock(compress_planes(codes), compress_planes(selectors)))
 
 
-def apply_delta(base: Model, encoded_delta: BytesLike) -> Model:
+def parse_delta(model: Model, encoded_delta: BytesLike) -> Delta | None:
+    """Return None for a delta of format version 1."""
     if decode(encoded_delta, _DeltaHeader).grids is None:
-        return apply_legacy_delta(base, decode(encoded_delta, LegacyDelta))
+        return None
     delta = decode(encoded_delta, Delta)
-    _validate_grids(base, delta.grids)
+    _validate_grids(model, delta.grids)
+    block_count = len(split_range(model.parameter_count, BLOCK_VALUES))
+    if len(delta.blocks) != block_count:
+        raise ProtocolError(f"delta has {len(delta.blocks)} blocks, expected {block_count}")
+    return delta
+
+
+def estimate_changes(model: Model, delta: Delta, block_index: int) -> NDArray[np.float64]:
+    """Return a block's changes in one version, without its base: index distances times the step.
+
+    The estimate is too small where the dtype is coarser than the step, and 0 for integers.
+    """
+    start = block_index * BLOCK_VALUES
+    stop = min(start + BLOCK_VALUES, model.parameter_count)
+    codes = decompress_planes(
+        delta.blocks[block_index].codes, stop - start, _get_code_size(model, start, stop)
+    )
+    codes -= codes != 0
+    changes = decode_zigzag(codes).astype(np.float64)
+    for segment in model.iterate_segments(start, stop):
+        changes[segment.get_slice(start)] *= next(iter(delta.grids[segment.tensor_index]), 0.0)
+    return changes
+
+
+def apply_delta(base: Model, encoded_delta: BytesLike) -> Model:
+    if (delta := parse_delta(base, encoded_delta)) is None:
+        return apply_legacy_delta(base, decode(encoded_delta, LegacyDelta))
     ranges = split_range(base.parameter_count, BLOCK_VALUES)
-    if len(delta.blocks) != len(ranges):
-        raise ProtocolError(f"delta has {len(delta.blocks)} blocks, expected {len(ranges)}")
     result = base.allocate_successor()
     for (start, stop), block in zip(ranges, delta.blocks, strict=True):
         codes = decompress_planes(block.codes, stop - start, _get_code_size(base, start, stop))

@@ -104,8 +104,8 @@ def _predict_ranges(base: Model, scales: Scales, participant_count: int) -> _Ran
     is_predicted = sizes >= MIN_PREDICTED_VALUES
     if scales.amplitudes is None or not is_predicted.any():
         return None
-    prediction = predict_amplitudes(scales.amplitudes, sizes[is_predicted], scales.site_count)
-    if prediction is None:
+    expected = predict_amplitudes(scales.amplitudes, sizes[is_predicted], scales.site_count)
+    if expected is None:
         return None
     sample_count = precision.predict_sample_count(scales, participant_count)
     count_growth = np.log2(sample_count / scales.sample_count)
@@ -113,20 +113,21 @@ def _predict_ranges(base: Model, scales: Scales, participant_count: int) -> _Ran
         magnitudes = np.log2(scales.magnitudes) + np.log2(sample_count)
     # The position of a tensor's largest value is not stable, so its segments share one peak.
     peaks = np.full(len(base.tensors), -np.inf)
-    np.maximum.at(peaks, tensor_indexes[is_predicted], prediction.peaks + count_growth)
+    np.maximum.at(peaks, tensor_indexes[is_predicted], expected.peaks + count_growth)
     is_integer = np.array([tensor.is_integer for tensor in base.tensors])
     is_known = is_predicted & ~is_integer[tensor_indexes]
-    rotated = np.full(len(sizes), np.inf)
-    rotated[is_predicted] = (
-        prediction.rotated_deviations + count_growth + np.log2(_RANGE_DEVIATIONS)
-    )
+    rotated, whole = np.full((2, len(sizes)), np.inf)
+    whole[is_predicted] = expected.whole_deviations + np.log2(_RANGE_DEVIATIONS)
+    rotated[is_predicted] = expected.rotated_deviations + count_growth + np.log2(_RANGE_DEVIATIONS)
+    # The step leaves headroom for a sum of up to the magnitude, which rotated values can exceed.
+    keeps_headroom = whole <= magnitudes[tensor_indexes]
     is_sparse = np.zeros(len(base.tensors), dtype=np.bool_)
-    is_sparse[tensor_indexes[is_predicted][prediction.is_sparse]] = True
+    is_sparse[tensor_indexes[is_predicted][expected.is_sparse]] = True
     return _Ranges(
         tensor_indexes,
         sizes,
         plain=np.where(is_known, peaks[tensor_indexes], np.inf),
-        rotated=np.where(is_known, rotated, np.inf),
+        rotated=np.where(is_known & keeps_headroom, rotated, np.inf),
         magnitudes=magnitudes,
         is_integer=is_integer,
         is_sparse=is_sparse,

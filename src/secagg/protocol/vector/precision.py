@@ -246,11 +246,14 @@ def plan_rounding(
         else:
             noise = noises[index in rotated_indexes] * unit
             delta_step = _round_step(noise / 2, 1, upward=False)
-            if has_coarse_delta:
-                # The previous magnitude serves only to keep untouched values within half a step.
+            if has_coarse_delta or any(dropped_bits):
+                # Narrow uploads put noise on untouched values too, and half a step should exceed
+                # it. The previous magnitude serves only that purpose.
                 budget = np.clip(2 * noise / NARROW_ERROR_BUDGET, magnitude, reference)
                 allowance = 2 * (NARROW_ERROR_BUDGET * float(budget) - noise)
-                delta_step = max(delta_step, _round_step(allowance, 4, upward=False))
+                delta_step = max(
+                    delta_step, allowance if has_coarse_delta else min(allowance, 2 * noise)
+                )
             smallest, largest = base.magnitude_ranges[index]
             excess_noise = noise - _get_ulp(tensor, max(0.0, smallest - magnitude)) * 0.49
             if excess_noise + delta_step / 2 > tolerance * reference:
@@ -266,7 +269,7 @@ def plan_rounding(
             coarse_names.append(tensor.name)
     error_bounds = create_error_bounds(bounds, storage_errors)
     rounding_errors = tuple(
-        min(delta_step / 2 + storage_error, _round_step(magnitude, 1, upward=True))
+        magnitude and min(delta_step / 2 + storage_error, _round_step(magnitude, 1, upward=True))
         for delta_step, storage_error, magnitude in zip(
             delta_steps, storage_errors, totals.magnitudes, strict=True
         )
