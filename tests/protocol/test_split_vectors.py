@@ -1,0 +1,148 @@
+"""A second implementation of the Vector and Versions sections of docs/protocol.md.
+
+It uses only the standard library, AES, BLAKE3, MessagePack and zstd. A change to split_vectors.json
+is a change of the wire format.
+"""
+
+import json
+import math
+import struct
+from pathlib import Path
+from types import SimpleNamespace
+
+import msgspec
+import numpy as np
+import pytest
+import zstandard
+from blake3 import blake3
+from safetensors.numpy import save
+from xxhash import xxh3_128
+
+from secagg.protocol.descriptor import RunKind
+from secagg.protocol.sharing.keys import MaskSeeds
+from secagg.protocol.vector.delta import apply_delta
+from secagg.protocol.vector.encoding import UploadFormat
+from secagg.protocol.vector.masking import create_masked_uploads
+from secagg.protocol.vector.model import Model
+from secagg.site.training import TrainedUpdate, TrainResult
+from tests.protocol.aggregation import read_upload
+from tests.protocol.test_vectors import PRIME, read_keystream
+
+VECTORS = {
+    name: bytes.fromhex(text)
+    for name, text in json.loads(Path(__file__).with_name("split_vectors.json").read_text()).items()
+}
+RUN, MASK_SEED, POSITION, SAMPLE_SIZE, SAMPLE_COUNT = bytes(range(32)), bytes(range(16)), 1, 3, 300
+BASE = {"a": [0.0] * 6, "b": [1.0, -3.0, 0.1]}
+# The scaled and rotated values are integral, so no private offset changes them.
+CHANGES = {"a": [1.5, -2.25, 0.0, 1000.0, 0.25, -7.0], "b": [0.5, -1.0, 0.0]}
+
+
+def create_model(values_by_name):
+    return Model(save({name: np.float32(values) for name, values in values_by_name.items()}))
+
+
+def decode_document(data):
+    return msgspec.msgpack.decode(data[1:])
+
+
+def rotate_reference(values, vector_offset, seed):
+    length = 2 ** (len(values).bit_length() - 1)
+    for start in sorted({0, len(values) - length}):
+        data = blake3(seed + struct.pack("<Q", vector_offset + start)).digest(math.ceil(length / 8))
+        signs = int.from_bytes(data, "little")
+        window = [(-1) ** (signs >> i & 1) * values[start + i] for i in range(length)]
+        values[start : start + length] = [
+            sum((-1) ** (i & k).bit_count() * window[i] for i in range(length)) / math.sqrt(length)
+            for k in range(length)
+        ]
+
+
+def create_reference_parts():
+    """Return the base part's vector, the whole extension, and the vector checksum."""
+    encoding, binding = (
+        decode_document(VECTORS["encoding"]),
+        RUN + blake3(VECTORS["encoding"]).digest(),
+    )
+    bits, dropped = encoding["modulus_bits"], encoding["dropped_bits"][POSITION]
+    masks = struct.unpack("<9I", read_keystream(MASK_SEED, 0, 36))
+    checksum_seed = blake3(b"secagg/1/checksum\0" + binding).digest(16)
+    coefficients = struct.unpack("<9Q", read_keystream(checksum_seed, 0, 72))
+    parts, checksum, offset, half = [b"", b""], 0, 0, 2 ** (dropped - 1)
+    for index, changes in enumerate(CHANGES.values()):
+        values = [change * (SAMPLE_COUNT / encoding["steps"][index]) for change in changes]
+        if encoding["rotated"][0] >> index & 1:
+            rotate_reference(values, offset, blake3(b"secagg/1/rotation\0" + binding).digest())
+        words = [(round(x) + half + masks[j]) % 2**bits for j, x in enumerate(values, offset)]
+        for j, (value, word) in enumerate(zip(values, words, strict=True), offset):
+            checksum += coefficients[j] % 2**61 * (round(value) + half - word % 2**dropped)
+        base_bits = encoding["base_bits"][index]
+        for part, (low, high) in enumerate([(dropped, base_bits), (base_bits, bits)]):
+            packed = sum(word % 2**high >> low << i * (high - low) for i, word in enumerate(words))
+            parts[part] += packed.to_bytes(math.ceil(len(words) * (high - low) / 8), "little")
+        offset += len(values)
+    digest = xxh3_128(binding + struct.pack("<I", SAMPLE_SIZE + POSITION) + parts[1]).digest()
+    return parts[0], parts[1] + digest, (checksum % PRIME).to_bytes(8, "little")
+
+
+def create_production_parts():
+    base, checksums = create_model(BASE), []
+    trained = {name: np.float32(BASE[name]) + np.float32(CHANGES[name]) for name in BASE}
+    descriptor = SimpleNamespace(kind=RunKind.MAIN)
+    context = SimpleNamespace(digest=RUN, descriptor=descriptor, size=SAMPLE_SIZE, committee=[0])
+    upload_format = UploadFormat(context, VECTORS["encoding"], base)
+
+    def create_ending(checksum):
+        checksums.append(checksum.to_bytes(8, "little"))
+        return bytes(upload_format.trailer.size + upload_format.bundle_size)
+
+    base_part, extension = create_masked_uploads(
+        upload_format,
+        POSITION,
+        base,
+        TrainedUpdate(base, TrainResult(trained, SAMPLE_COUNT)),
+        seeds=MaskSeeds(added=MASK_SEED),
+        create_ending=create_ending,
+        private_seed=bytes(32),
+    )
+    vector, _, _ = upload_format.split_upload(POSITION, read_upload(base_part))
+    return bytes(vector), bytes(read_upload(extension)), checksums[0]
+
+
+@pytest.mark.parametrize("create_parts", [create_reference_parts, create_production_parts])
+def test_upload_parts_match_vectors(create_parts):
+    assert create_parts() == (VECTORS["base_vector"], VECTORS["extension"], VECTORS["checksum"])
+
+
+def get_bits(value):
+    return struct.unpack("<I", struct.pack("<f", value))[0]
+
+
+def apply_reference_delta():
+    delta = decode_document(VECTORS["delta"])
+    [block] = delta["blocks"]
+    codes, selectors = (
+        [int.from_bytes(row, "little") for row in zip(*map(zstandard.decompress, x), strict=True)]
+        for x in block
+    )
+    values = [
+        (x, steps) for name, steps in zip(BASE, delta["grids"], strict=True) for x in BASE[name]
+    ]
+    for (value, steps), code, selector in zip(values, codes, selectors, strict=True):
+        if code == 0 or selector == len(steps):
+            yield (get_bits(value) + (code >> 1 ^ -(code & 1))) % 2**32
+            continue
+        step, code = steps[selector], code - 1
+        boundary, magnitude = 2**23 * step, abs(float(np.float32(value)))
+        index = round(min(magnitude, boundary) / step)
+        index += max(0, get_bits(magnitude) - get_bits(boundary))
+        index = (-index if value < 0 else index) + (code >> 1 ^ -(code & 1))
+        bits = get_bits(min(abs(index), 2**23) * step) + max(0, abs(index) - 2**23)
+        yield bits + 2**31 * (index < 0)
+
+
+def test_delta_matches_vectors():
+    model = apply_delta(create_model(BASE), VECTORS["delta"])
+
+    assert model.data[model.header_bytes :] == VECTORS["values_after_delta"]
+    assert struct.pack("<9I", *apply_reference_delta()) == VECTORS["values_after_delta"]
