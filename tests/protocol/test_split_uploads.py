@@ -24,7 +24,7 @@ seeded = settings(derandomize=True, deadline=None, max_examples=30)
 
 
 def create_round(base, seed, *, scale=0.01, site_count=20, narrow_count=4, **options):
-    """Tensors named `sparse` change in 2% of their first half, and `frozen` ones nowhere."""
+    """`sparse` changes in four common values and 2% of its first half, and `frozen` nowhere."""
     generator = np.random.default_rng(seed)
 
     def train_tensor(name, values):
@@ -35,7 +35,7 @@ def create_round(base, seed, *, scale=0.01, site_count=20, narrow_count=4, **opt
         changes = scale * generator.uniform(-1, 1, values.size)
         if name == "sparse":
             changes *= generator.random(values.size) < 0.02
-            changes[values.size // 2 :] = 0
+            changes[:4], changes[values.size // 2 :] = scale, 0
         return (values.astype(np.float64) + changes).astype(values.dtype)
 
     results = [
@@ -103,7 +103,7 @@ def test_600_sites_rotate_only_the_sparse_tensor_and_keep_untouched_values():
     assert untouched.tobytes() == base["sparse"][-8000:].tobytes()
     upload_format = aggregation.create_format(scales)
     assert [segment.size for segment in upload_format.rotated_segments] == [2**14 + 500]
-    assert count_base_bits(upload_format) < 16
+    assert count_base_bits(upload_format) < 20
 
 
 def test_rotation_does_not_concentrate_the_rounding_of_identical_sparse_updates():
