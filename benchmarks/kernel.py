@@ -56,7 +56,7 @@ def generate_cases():
         yield (
             f"add_packed, {word_count} words, width {width} (packed GB/s)",
             "add_packed",
-            (create_array(word_count, np.uint32), packed, width, 0, False),
+            (create_array(word_count, np.uint32), packed, width, 0),
             lambda seconds, size=packed.nbytes: size / seconds / 1e9,
         )
 

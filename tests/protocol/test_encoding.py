@@ -376,17 +376,3 @@ def test_update_that_no_step_can_encode_is_refused_in_a_calibration_too():
 
     with pytest.raises(UnencodableUpdateError, match=r"'weight'.*no step can encode it"):
         Aggregation({"weight": np.zeros(1)}, results).calibrate()
-
-
-def test_subtracting_upload_restores_partial_sum():
-    aggregation = create_aggregation(dropped_bits=bytes([0, 3, 0, 0]))
-    upload_format = aggregation.create_format(aggregation.compute_scales())
-    uploads = {item: read_upload(aggregation.create_upload(upload_format, item)) for item in (0, 1)}
-    total, expected = PartialSum(upload_format), PartialSum(upload_format)
-
-    total.add_upload(0, uploads[0])
-    total.add_upload(1, uploads[1])
-    total.add_upload(1, uploads[1], subtract=True)
-
-    expected.add_upload(0, uploads[0])
-    assert total.data == expected.data

@@ -119,8 +119,6 @@ class TestDefinitions:
             total = np.full(length, 5, np.uint32)
             kernel.add_packed(total, packed, width, shift)
             assert total.tolist() == [(5 + (value << shift)) % 2**32 for value in values]
-            kernel.add_packed(total, packed, width, shift, subtract=True)
-            assert total.tolist() == [5] * length
 
     def test_inputs_may_be_unaligned_read_only_memory_maps(self, tmp_path):
         content = np.random.default_rng(2).bytes(4096)
@@ -178,14 +176,14 @@ class TestNativeMatchesLibrary:
         assert BACKENDS[name].pack_words(words, width) == library.pack_words(words, width)
 
     @quick_settings
-    @given(lengths, st.integers(1, 32), st.integers(0, 31), st.booleans(), random_seeds)
-    def test_add_packed(self, name, length, width, shift, subtract, random_seed):
+    @given(lengths, st.integers(1, 32), st.integers(0, 31), random_seeds)
+    def test_add_packed(self, name, length, width, shift, random_seed):
         generator = np.random.default_rng(random_seed)
         packed = create_array(generator, kernel.get_packed_size(length, width), np.uint8).data
         actual = create_array(generator, length + 2, np.uint32)
         expected = actual.copy()
-        BACKENDS[name].add_packed(actual[1:-1], packed, width, shift, subtract)
-        library.add_packed(expected[1:-1], packed, width, shift, subtract)
+        BACKENDS[name].add_packed(actual[1:-1], packed, width, shift)
+        library.add_packed(expected[1:-1], packed, width, shift)
         np.testing.assert_array_equal(actual, expected)
 
 
@@ -234,8 +232,8 @@ def test_invalid_argument_is_rejected(function, arguments, expected_message):
         ("compute_checksum", (VALUES, 0, b""), "seed has 0 bytes"),
         ("apply_hadamard", (np.zeros(3),), "values has 24 bytes"),
         ("pack_words", (WORDS, 33), "width=33"),
-        ("add_packed", (WORDS, bytes(3), 8, 0, False), "packed has 3 bytes"),
-        ("add_packed", (WORDS, bytes(4), 8, -1, False), "shift=-1"),
+        ("add_packed", (WORDS, bytes(3), 8, 0), "packed has 3 bytes"),
+        ("add_packed", (WORDS, bytes(4), 8, -1), "shift=-1"),
     ],
 )
 def test_extension_validates_arguments(name, function_name, arguments, expected_message):

@@ -109,10 +109,8 @@ def add_packed(
     packed: bytes | bytearray | memoryview | mmap.mmap | NDArray[np.uint8],
     width: int,
     shift: int,
-    *,
-    subtract: bool = False,
 ) -> None:
-    """Add to or subtract from `words[i]` value `i` of `packed`, shifted left, mod 2^32.
+    """Add to `words[i]` value `i` of `packed`, shifted left, mod 2^32.
 
     `packed` has the format and the exact size that `pack_words` returns, and must not overlap
     `words`. Its padding bits are ignored.
@@ -132,7 +130,7 @@ def add_packed(
             raise KernelArgumentError("packed is strided, expected a contiguous buffer")
         if expected_size:
             with view.cast("B") as byte_view:
-                _backend.add_packed(words, byte_view, width, shift, subtract)
+                _backend.add_packed(words, byte_view, width, shift)
 
 
 def apply_hadamard(values: NDArray[np.float64]) -> None:

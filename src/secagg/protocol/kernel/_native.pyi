@@ -20,7 +20,6 @@ def add_packed(
     packed: memoryview,
     width: int,
     shift: int,
-    subtract: bool,
     /,
 ) -> None: ...
 def apply_hadamard(variant: str, values: NDArray[np.float64], /) -> None: ...

@@ -18,7 +18,7 @@ class Backend:
     add_masks: Callable[[NDArray[np.uint32], int, bytes, bytes], None]
     compute_checksum: Callable[[NDArray[np.int64], int, bytes], int]
     pack_words: Callable[[NDArray[np.uint32], int], bytes]
-    add_packed: Callable[[NDArray[np.uint32], memoryview, int, int, bool], None]
+    add_packed: Callable[[NDArray[np.uint32], memoryview, int, int], None]
     apply_hadamard: Callable[[NDArray[np.float64]], None]
 
 

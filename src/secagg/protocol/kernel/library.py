@@ -102,14 +102,11 @@ def _unpack_words(packed: memoryview, word_count: int, width: int) -> NDArray[np
     return words
 
 
-def add_packed(
-    words: NDArray[np.uint32], packed: memoryview, width: int, shift: int, subtract: bool, /
-) -> None:
-    operation = np.subtract if subtract else np.add
+def add_packed(words: NDArray[np.uint32], packed: memoryview, width: int, shift: int, /) -> None:
     for start in range(0, len(words), _TILE_LENGTH):
         tile = words[start : start + _TILE_LENGTH]
         packed_tile = packed[start * width // 8 : get_packed_size(start + len(tile), width)]
-        operation(tile, _unpack_words(packed_tile, len(tile), width) << np.uint32(shift), out=tile)
+        tile += _unpack_words(packed_tile, len(tile), width) << np.uint32(shift)
 
 
 def apply_hadamard(values: NDArray[np.float64], /) -> None:

@@ -27,15 +27,15 @@ class PartialSum:
     def trailer(self) -> int:
         return int.from_bytes(self.data[self._vector_size :], "little")
 
-    def add_upload(self, slot: int, upload: memoryview, *, subtract: bool = False) -> None:
+    def add_upload(self, slot: int, upload: memoryview) -> None:
         """One thread adds faster than any link delivers, in a third of a thread pool's CPU time."""
         vector, trailer, _ = self._format.split_upload(slot, upload)
         for item in self._format.list_ranges(slot):
             if item.width:
                 words = self.words[item.start : item.stop]
                 packed = vector[item.byte_offset : item.end_offset]
-                add_packed(words, packed, item.width, item.shift, subtract=subtract)
-        self._add_trailer(trailer, -1 if subtract else 1)
+                add_packed(words, packed, item.width, item.shift)
+        self._add_trailer(trailer)
 
     def add_partial_sums(
         self, partial_sums: Iterable[memoryview], map_blocks: BlockMapper = map
@@ -49,8 +49,8 @@ class PartialSum:
 
         list(map_blocks(add_block, split_range(len(self.words), BLOCK_VALUES)))
         for data in parts:
-            self._add_trailer(data[self._vector_size :], 1)
+            self._add_trailer(data[self._vector_size :])
 
-    def _add_trailer(self, trailer: memoryview, sign: int) -> None:
-        total = self.trailer + sign * int.from_bytes(trailer, "little")
+    def _add_trailer(self, trailer: memoryview) -> None:
+        total = self.trailer + int.from_bytes(trailer, "little")
         self.data[self._vector_size :] = self._format.trailer.to_bytes(total)

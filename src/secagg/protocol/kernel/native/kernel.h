@@ -37,7 +37,7 @@ uint64_t compute_checksum(const Variant *variant, const uint8_t *values, size_t 
 void pack_words(uint8_t *packed, const uint8_t *words, size_t word_count, unsigned width);
 
 void add_packed(uint8_t *words, size_t word_count, const uint8_t *packed, unsigned width,
-                unsigned shift, bool subtract);
+                unsigned shift);
 
 /* `values` holds doubles, and `value_count` is a power of two. */
 void apply_hadamard(uint8_t *values, size_t value_count);

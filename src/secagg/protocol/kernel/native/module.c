@@ -131,9 +131,9 @@ static PyObject *call_add_packed(PyObject *Py_UNUSED(module), PyObject *argument
 {
     const Variant *variant;
     Py_buffer words, packed;
-    int width, shift, subtract;
-    if (!PyArg_ParseTuple(arguments, "O&w*y*iip:add_packed", convert_variant, &variant, &words,
-                          &packed, &width, &shift, &subtract))
+    int width, shift;
+    if (!PyArg_ParseTuple(arguments, "O&w*y*ii:add_packed", convert_variant, &variant, &words,
+                          &packed, &width, &shift))
         return NULL;
     bool is_valid = validate_elements("words", &words, 4) &&
                     validate_range("width", width, 1, 32) &&
@@ -141,7 +141,7 @@ static PyObject *call_add_packed(PyObject *Py_UNUSED(module), PyObject *argument
                     validate_size("packed", &packed, get_packed_size(words.len / 4, width));
     if (is_valid) {
         Py_BEGIN_ALLOW_THREADS
-        add_packed(words.buf, words.len / 4, packed.buf, width, shift, subtract);
+        add_packed(words.buf, words.len / 4, packed.buf, width, shift);
         Py_END_ALLOW_THREADS
     }
     PyBuffer_Release(&words);

@@ -78,18 +78,17 @@ __attribute__((target("avx2"))) static inline Words unpack_group(const uint8_t *
 
 __attribute__((target("avx2"))) void add_packed(uint8_t *words, size_t word_count,
                                                 const uint8_t *packed, unsigned width,
-                                                unsigned shift, bool subtract)
+                                                unsigned shift)
 {
-    const uint32_t factor = (subtract ? UINT32_MAX : 1) << shift;
     size_t remaining_bytes = get_packed_size(word_count, width);
     UnalignedWord *output = (UnalignedWord *)words;
     if (width == 32) {
         for (size_t i = 0; i < word_count; i++)
-            output[i] += ((const UnalignedWord *)packed)[i] * factor;
+            output[i] += ((const UnalignedWord *)packed)[i] << shift;
         return;
     }
     while (word_count >= GROUP_LENGTH && remaining_bytes >= VECTOR_BYTES) {
-        *(Words *)output += unpack_group(packed, width) * factor;
+        *(Words *)output += unpack_group(packed, width) << shift;
         output += GROUP_LENGTH;
         word_count -= GROUP_LENGTH;
         packed += width;
@@ -101,7 +100,7 @@ __attribute__((target("avx2"))) void add_packed(uint8_t *words, size_t word_coun
     if (remaining_bytes)
         memcpy(tail, packed, remaining_bytes);
     for (size_t start = 0; start < word_count; start += GROUP_LENGTH) {
-        const Words values = unpack_group(tail + start / GROUP_LENGTH * width, width) * factor;
+        const Words values = unpack_group(tail + start / GROUP_LENGTH * width, width) << shift;
         for (size_t i = 0; i < min_size(GROUP_LENGTH, word_count - start); i++)
             output[start + i] += values[i];
     }
