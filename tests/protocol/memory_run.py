@@ -14,13 +14,14 @@ from secagg.protocol.messages import (
 from secagg.protocol.participant import Participant
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.requests import accept_answer, build_requests
-from secagg.protocol.rounds.state import Checkpoint, ShareTableRef
+from secagg.protocol.rounds.state import Checkpoint, Phase, ShareTableRef
 from secagg.protocol.rounds.view import StateView
 from secagg.protocol.settings import Settings
 from secagg.protocol.sharing.keys import join_seeds
 from secagg.protocol.sharing.recovery import (
     derive_pairwise_mask_removal,
     derive_self_mask_removal,
+    derive_trailer_secrets,
     list_dropped_sites,
     restore_secrets,
 )
@@ -118,12 +119,17 @@ def unmask_sum(view, reveals):
         memoryview(view.blobs[item.partial_sum.digest]) for item in run.run.checkpoints
     )
     dropped_sites = list_dropped_sites(run.context, survivors, secrets, run.key_table)
-    seeds = join_seeds(
-        [derive_self_mask_removal(digest, survivors, secrets)]
-        + [derive_pairwise_mask_removal(digest, site) for site in dropped_sites]
+    pairwise_seeds = [derive_pairwise_mask_removal(digest, site) for site in dropped_sites]
+    opens_vector = run.run.phase is Phase.PUBLISH
+    seeds, trailer_seeds = (
+        join_seeds([derive_self_mask_removal(digest, survivors, item), *pairwise_seeds])
+        for item in (
+            secrets,
+            derive_trailer_secrets(survivors, secrets) if opens_vector else secrets,
+        )
     )
     add_masks(total.words, 0, seeds.added, seeds.subtracted)
-    trailer = run.upload_format.trailer.apply_masks(total.trailer, seeds)
+    trailer = run.upload_format.trailer.apply_masks(total.trailer, trailer_seeds)
     if run.upload_format.is_calibration:
         return decode_calibration(run.upload_format, trailer, int(survivors.sum()))
     return decode_version(
@@ -207,14 +213,16 @@ class MemoryCoordinator:
         answers = {**self.collect_answers(positions), **dict(extra_answers)}
         self.commit(transitions.close_keys(self.state, self.run, answers, {}, None, 0.0))
 
-    def close_shares(self, positions=None, *, extra_answers=()):
+    def close_shares(self, positions=None, *, extra_answers=(), deferred=()):
         answers = {**self.collect_answers(positions), **dict(extra_answers)}
         bundles = {position: answer.bundle for position, answer in answers.items()}
         size = self.run.context.size
         steps = (2.0**-14,) if self.state.scales else ()
         encoding = Encoding(modulus_bits=32, steps=steps, dropped_bits=bytes(size), metric_names=())
         self.commit(
-            transitions.close_shares(self.state, self.run, bundles, {}, encode(encoding), 0.0)
+            transitions.close_shares(
+                self.state, self.run, bundles, {}, encode(encoding), 0.0, deferred=deferred
+            )
         )
 
     def create_uploads(self, positions=None):
@@ -243,6 +251,9 @@ class MemoryCoordinator:
         answers = self.collect_member_answers(positions)
         return {index: answer.shares for index, answer in answers.items()}
 
+    def open_vector(self):
+        self.commit(transitions.open_vector(self.state, self.run, 0.0))
+
     def publish_version(self, reveals):
         outcome = unmask_sum(self.view, reveals)
         assert isinstance(outcome, DecodedVersion), outcome
@@ -257,5 +268,6 @@ class MemoryCoordinator:
 
     def complete_round(self, survivors=None):
         self.advance_to_reveal(survivors)
+        self.open_vector()
         self.publish_version(self.collect_reveals())
         self.open_attempt()

@@ -44,6 +44,7 @@ def create_parsers():
             coordinator.get_request(0, RevealRequest),
             coordinator.collect_answers()[0],
         )
+        coordinator.open_vector()
         coordinator.publish_version(coordinator.collect_reveals())
     manifest, key, roster = (
         coordinator.state.head_manifest,

@@ -1,5 +1,7 @@
 """What a participant refuses, and what it withholds, when the coordinator deviates."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -13,12 +15,13 @@ from secagg.protocol.messages import (
     SharesRequest,
     UploadRequest,
 )
-from secagg.protocol.participant import Participant, split_rows
+from secagg.protocol.participant import DuplicateIdentityError, Participant, split_rows
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.sharing.keys import SIGNED_KEYS_BYTES
 from secagg.protocol.sharing.shamir import SHARE_BYTES
 from secagg.protocol.sharing.shares import CIPHERTEXT_BYTES, ShareTable
 from secagg.protocol.signatures import sign_payload
+from secagg.protocol.vector.decoding import CHECKSUM_FAILURE, VersionDecoder
 from secagg.protocol.vector.encoding import Encoding
 from secagg.protocol.wire import compute_digest, decode, encode, pack_positions
 from tests.protocol.membership_fixtures import get_membership, seed_urandom
@@ -252,6 +255,33 @@ def test_member_opens_only_the_certified_kind_from_the_named_sender(coordinator,
     answer = member.answer_reveal(replace(request, ciphertexts=b"".join(rows)))
 
     assert list_opened_senders(answer) == expected_senders
+
+
+def test_first_reveal_opens_the_trailer_and_leaves_the_vector_masked(coordinator):
+    coordinator.advance_to_reveal([0, 1, 2, 3])
+    trailer_reveals = coordinator.collect_reveals()
+    request = coordinator.get_request(0, RevealRequest)
+
+    # The trailer's checksum holds, so the failure is that of the vector's.
+    with mock.patch.object(
+        VersionDecoder, "verify_blocks", return_value=CHECKSUM_FAILURE
+    ) as verify:
+        unmask_sum(coordinator.view, trailer_reveals)
+    assert verify.called
+    assert unmask_sum(coordinator.view, trailer_reveals) is CHECKSUM_FAILURE
+    relabelled = coordinator.participants[0].answer_reveal(replace(request, opens_vector=True))
+    assert list_opened_senders(relabelled) == [4]
+    coordinator.open_vector()
+    assert unmask_sum(coordinator.view, trailer_reveals) is None
+    coordinator.publish_version(coordinator.collect_reveals([1, 2, 3]))
+
+
+def test_process_whose_keys_were_not_posted_refuses_to_share(coordinator):
+    coordinator.close_keys()
+    clone = Participant(coordinator.run.context, 0, coordinator.membership.identity_keys[0])
+
+    with pytest.raises(DuplicateIdentityError):
+        clone.answer_shares(coordinator.get_request(0, SharesRequest))
 
 
 def test_site_cannot_be_isolated_on_a_sparse_ring():

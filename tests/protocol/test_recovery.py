@@ -28,6 +28,7 @@ def run_with_dropouts(size, min_survivors, seed):
         coordinator.close_shares(participants)
         coordinator.close_upload(survivors)
         coordinator.close_confirm(signers)
+        coordinator.open_vector()
     assert_mean_is_published(coordinator, coordinator.collect_reveals(members), survivors)
 
 
@@ -49,6 +50,7 @@ def revealed_run():
     with seed_urandom(0):
         coordinator = MemoryCoordinator(get_membership(7, 4))
         coordinator.advance_to_reveal([0, 1, 2, 3, 4])
+        coordinator.open_vector()
     return coordinator, coordinator.collect_reveals()
 
 

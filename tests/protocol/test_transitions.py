@@ -6,11 +6,12 @@ from msgspec.structs import replace
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.protocol.membership import sign_document
 from secagg.protocol.messages import Confirmation, RevealAnswer
-from secagg.protocol.operations import AbortReason, AllowRetry, ChangeMembership
+from secagg.protocol.operations import AbortReason, AllowRetry, ChangeMembership, Exclusion
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.commands import apply_command
 from secagg.protocol.rounds.requests import accept_answer
-from secagg.protocol.rounds.scheduling import find_retry_conflict
+from secagg.protocol.rounds.retry_rule import RetryRule
+from secagg.protocol.rounds.scheduling import get_opening_time
 from secagg.protocol.rounds.transitions import CheckpointRejectedError
 from secagg.protocol.signatures import sign_payload
 from secagg.protocol.vector.error_bounds import ErrorBounds
@@ -54,11 +55,43 @@ def test_abort_after_certificate_restricts_later_survivor_sets(coordinator):
     coordinator.advance_to_reveal([0, 1, 2])
     coordinator.commit(transitions.abort_for_deadline(coordinator.state, coordinator.run, 1.0))
 
-    assert find_retry_conflict(coordinator.view, [0, 1, 2]) == []
-    assert find_retry_conflict(coordinator.view, [0, 1, 2, 4]) == ["site-4"]
-    assert find_retry_conflict(coordinator.view, [0, 1, 3, 4]) == []
+    rule = RetryRule(coordinator.view)
+    assert rule.list_exposed_sites({0, 1, 2}) == []
+    assert rule.list_exposed_sites({0, 1, 2, 4}) == ["site-4"]
+    assert rule.list_exposed_sites({0, 1, 3, 4}) == []
     coordinator.commit(apply_command(coordinator.view, AllowRetry()))
-    assert find_retry_conflict(coordinator.view, [0, 1, 2, 4]) == []
+    assert RetryRule(coordinator.view).list_exposed_sites({0, 1, 2, 4}) == []
+
+
+def test_waiver_after_a_publication_keeps_the_cadence(coordinator):
+    coordinator.advance_to_reveal()
+    coordinator.open_vector()
+    coordinator.publish_version(coordinator.collect_reveals())
+
+    coordinator.commit(apply_command(coordinator.view, AllowRetry()))
+
+    assert get_opening_time(coordinator.state) == coordinator.state.settings.round_seconds
+
+
+def test_deferred_upload_is_refused_until_it_is_released(coordinator):
+    coordinator.close_keys()
+    coordinator.close_shares(deferred=[3, 4])
+    uploads = coordinator.create_uploads()
+
+    def propose_checkpoint(*positions):
+        members = {position: uploads[position] for position in positions}
+        checkpoint = create_checkpoint(coordinator.run, coordinator.blobs, members)
+        return transitions.commit_checkpoint(coordinator.view, checkpoint)
+
+    with pytest.raises(CheckpointRejectedError) as rejection:
+        propose_checkpoint(0, 3, 4)
+    assert rejection.value.duplicates == [3, 4]
+    left_out = {1: Exclusion.DISCONNECTED, 4: Exclusion.RETRY_RULE}
+    coordinator.commit(transitions.release_uploads(coordinator.state, coordinator.run, left_out))
+    with pytest.raises(CheckpointRejectedError) as rejection:
+        propose_checkpoint(0, 1, 3, 4)
+    assert rejection.value.duplicates == [1, 4]
+    assert propose_checkpoint(0, 2, 3) is not None
 
 
 def test_publication_after_deadline_becomes_abort(coordinator):

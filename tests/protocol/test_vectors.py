@@ -7,6 +7,7 @@ A change to vectors.json is a change of the wire format.
 import json
 import math
 import struct
+from fractions import Fraction
 from pathlib import Path
 from unittest import mock
 
@@ -28,7 +29,11 @@ from secagg.protocol.sharing.keys import (
     derive_pairwise_seeds,
     derive_self_seed,
 )
-from secagg.protocol.sharing.shares import ShareKind, create_bundle, get_self_mask_binding
+from secagg.protocol.sharing.shares import (
+    create_upload_bundle,
+    derive_trailer_secret,
+    get_self_mask_binding,
+)
 from secagg.protocol.signatures import sign_payload
 from secagg.protocol.vector.encoding import Encoding, UploadFormat
 from secagg.protocol.vector.masking import create_masked_uploads
@@ -42,6 +47,7 @@ PRIME = 2**61 - 1
 MEMBERSHIP = get_membership(4, 3)
 SECRET, OTHER_SECRET = bytes(range(32)), bytes(range(32, 64))
 VALUES, SAMPLE_COUNT, LOSS, STEP = [1.5, -2.25, 0.0, 1000.0], 300, 0.75, 0.375
+NORM = math.sqrt(sum(value**2 for value in VALUES))
 POSITION, MODULUS_BITS, DROPPED_BITS = 1, 24, 3
 DESCRIPTOR = encode(
     Descriptor(
@@ -75,18 +81,20 @@ def compute_production_values():
     neighbor_keys = {0: PrivateKey(OTHER_SECRET).public_key}
     seeds = derive_pairwise_seeds(PrivateKey(SECRET), RUN, POSITION, neighbor_keys)
     seeds = MaskSeeds(derive_self_seed(SECRET, RUN, POSITION), seeds.subtracted)
+    trailer_seed = derive_self_seed(derive_trailer_secret(SECRET), RUN, POSITION)
+    trailer_seeds = MaskSeeds(trailer_seed, seeds.subtracted)
     result = TrainResult({"weight": np.array(VALUES)}, SAMPLE_COUNT, {"loss": LOSS})
     binding = get_self_mask_binding(b"\x0f", ENCODING_DIGEST)
     with mock.patch("os.urandom", lambda size: b"\x01" * size):
-        bundle = create_bundle(
-            context, ShareKind.SELF_MASK, POSITION, SECRET, {2: OTHER_SECRET}, binding
-        )
+        bundle = create_upload_bundle(context, POSITION, SECRET, {2: OTHER_SECRET}, binding)
         upload_format, update = UploadFormat(context, ENCODING, model), TrainedUpdate(model, result)
+        assert update.norms == [pytest.approx(NORM)]
+        update.norms = [NORM]  # Its last bit depends on the order of summation.
         trailer_format = upload_format.trailer
 
         def create_ending(checksum):
             trailer = trailer_format.encode_update(update, checksum)
-            return trailer_format.mask_trailer(trailer, seeds) + bundle
+            return trailer_format.mask_trailer(trailer, trailer_seeds) + bundle
 
         [upload] = create_masked_uploads(
             upload_format,
@@ -108,6 +116,7 @@ def compute_production_values():
         "keys_signature": keys.signature,
         "statement_signature": sign_payload(identity_key, "statement", statement.payload),
         "self_seed": seeds.added,
+        "trailer_seed": trailer_seed,
         "pairwise_seed": seeds.subtracted,
         "self_mask_bundle": bundle,
         "upload": upload_bytes,
@@ -124,24 +133,29 @@ def read_keystream(seed, block_index, size):
     return Cipher(algorithms.AES(seed), counter).encryptor().update(bytes(size))
 
 
-def create_reference_bundle(committee):
-    words, point = struct.unpack("<8I", SECRET), committee.index(2) + 1
+def create_reference_entries(committee, secret, kind):
+    words, point = struct.unpack("<8I", secret), committee.index(2) + 1
     limbs = [word % 2**30 for word in words]
     limbs.append(sum(word >> 30 << 2 * index for index, word in enumerate(words)))
     # The quadratic with f(0) = limb and f(1) = f(2) = 0x01010101.
     weight = (point - 1) * (point - 2) // 2
     values = ((0x01010101 + (limb - 0x01010101) * weight) % (2**31 - 1) for limb in limbs)
-    share, kind = struct.pack("<9I", *values), b"self-mask-share"
+    share = struct.pack("<9I", *values)
     associated_data = RUN + kind + struct.pack("<2I", POSITION, 2)
     associated_data += blake3(b"\x0f").digest() + ENCODING_DIGEST
     cipher = AESGCM(derive_reference_key(OTHER_SECRET, kind, POSITION, 2))
     entry = cipher.encrypt(bytes(12), share, associated_data)
     entry += blake3(b"secagg/1/share-digest\0" + share).digest(8)
-    commitment = blake3(b"secagg/1/self-mask-commitment\0" + SECRET).digest()
-    return commitment + b"".join(entry if member == 2 else bytes(60) for member in committee)
+    return b"".join(entry if member == 2 else bytes(60) for member in committee)
 
 
-def create_reference_upload(added_seed, subtracted_seed, bundle):
+def list_reference_size_fields(size):
+    noise_bits = 0.25 * (0x01010101 / 2**31 - 1)
+    root = size ** (1 / 8) * math.exp2(noise_bits / 8)
+    return [(int(size > 0), 3), (int(root * 2**168), 40), (int(Fraction(size) * 2**1074), 265)]
+
+
+def create_reference_upload(added_seed, trailer_seed, subtracted_seed, bundle):
     seeds = blake3(b"secagg/1/checksum\0" + RUN + ENCODING_DIGEST).digest()
     added, subtracted = (
         struct.unpack("<4I", read_keystream(seed, 0, 16)) for seed in (added_seed, subtracted_seed)
@@ -160,18 +174,21 @@ def create_reference_upload(added_seed, subtracted_seed, bundle):
         (SAMPLE_COUNT * 1000 * 2**149, 45),
         (SAMPLE_COUNT, 10),
         (SAMPLE_COUNT * (int(LOSS * 2**64) + 2**127), 26),
+        *list_reference_size_fields(SAMPLE_COUNT),
+        *list_reference_size_fields(NORM),
+        *list_reference_size_fields(0),
         (checksum % PRIME + blinding, 26),
     ]
-    factors = struct.unpack("<5Q", blake3(seeds[16:]).digest(40))
+    factors = struct.unpack("<14Q", blake3(seeds[16:]).digest(112))
     own_checksum = sum(factor * value for factor, (value, _) in zip(factors, fields, strict=True))
     fields.append((own_checksum % PRIME + blinding, 26))
     trailer = int.from_bytes(
         b"".join(item.to_bytes(size, "little") for item, size in fields), "little"
     )
-    for sign, seed in ((1, added_seed), (-1, subtracted_seed)):
-        trailer += sign * int.from_bytes(read_keystream(seed, 2**46, 144), "little")
+    for sign, seed in ((1, trailer_seed), (-1, subtracted_seed)):
+        trailer += sign * int.from_bytes(read_keystream(seed, 2**46, 1068), "little")
     body = vector.to_bytes(math.ceil(4 * width / 8), "little")
-    body += (trailer % 2 ** (8 * 144)).to_bytes(144, "little") + bundle
+    body += (trailer % 2 ** (8 * 1068)).to_bytes(1068, "little") + bundle
     return body + xxh3_128(RUN + ENCODING_DIGEST + struct.pack("<I", POSITION) + body).digest()
 
 
@@ -192,7 +209,12 @@ def test_specification_matches_vectors(vectors):
     self_seed = derive_reference_key(SECRET, b"self-mask", POSITION)
     shared_secret = key.exchange(other_key.public_key())
     pairwise_seed = derive_reference_key(shared_secret, b"pairwise-mask", 0, POSITION)
-    bundle = create_reference_bundle(list(vectors["committee"]))
+    trailer_secret = blake3(b"secagg/2/trailer-secret\0" + SECRET).digest()
+    trailer_seed = derive_reference_key(trailer_secret, b"self-mask", POSITION)
+    committee = list(vectors["committee"])
+    bundle = blake3(b"secagg/1/self-mask-commitment\0" + trailer_secret).digest()
+    bundle += create_reference_entries(committee, trailer_secret, b"trailer-mask-share")
+    bundle += create_reference_entries(committee, SECRET, b"self-mask-share")
 
     expected = {
         "run": blake3(vectors["descriptor"]).digest(),
@@ -201,9 +223,10 @@ def test_specification_matches_vectors(vectors):
         "keys_signature": sign(b"secagg/1/keys\0" + RUN + key.public_key().public_bytes_raw() * 2),
         "statement_signature": sign(b"secagg/1/statement\0%b\x0f%b\x07" % (RUN, ENCODING_DIGEST)),
         "self_seed": self_seed,
+        "trailer_seed": trailer_seed,
         "pairwise_seed": pairwise_seed,
         "self_mask_bundle": bundle,
-        "upload": create_reference_upload(self_seed, pairwise_seed, bundle),
+        "upload": create_reference_upload(self_seed, trailer_seed, pairwise_seed, bundle),
     }
 
     assert expected == {name: vectors[name] for name in expected}

@@ -35,6 +35,8 @@ def test_honest_round_counts_the_site(scenario):
         await scenario.close_upload()
         await scenario.exchange_phase()
         rounds.close_confirm(OTHER_SITES)
+        await scenario.exchange_phase()
+        rounds.open_vector()
         reveals = rounds.collect_reveals([1, 2])
         member_index = rounds.run.context.topology.get_member_index(0)
         reveals[member_index] = (await scenario.exchange_phase()).shares

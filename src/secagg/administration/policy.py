@@ -67,6 +67,8 @@ def derive_policy(
         organization_cap,
         min_organizations,
         threat_model,
+        values.get("max_sample_count"),
+        values.get("max_update_norm"),
     )
 
 

@@ -12,6 +12,7 @@ from secagg.configuration import MAX_WORKER_COUNT
 from secagg.errors import ConfigurationError
 from secagg.protocol.parameters import MAX_SAMPLE_SIZE, MIN_SAMPLE_SIZE, ThreatModel
 from secagg.protocol.settings import MAX_METRIC_COUNT, Settings
+from secagg.protocol.vector.update import MAX_SAMPLE_COUNT
 
 _MAX_STORED_SAMPLE_SIZE = 8000
 """The state record of a larger sample may not fit into one store transaction."""
@@ -22,6 +23,8 @@ POLICY_KEYS = (
     "max_colluding_sites",
     "min_organizations",
     "threat_model",
+    "max_sample_count",
+    "max_update_norm",
 )
 
 _METRIC_PATTERN = re.compile(r"[A-Za-z_][A-Za-z0-9_./@-]{0,63}")
@@ -37,7 +40,10 @@ class _Rule:
 
 
 def _create_number_rule(
-    number_type: type[int] | type[float], minimum: int, maximum: int, none_word: str | None = None
+    number_type: type[int] | type[float],
+    minimum: float,
+    maximum: float,
+    none_word: str | None = None,
 ) -> _Rule:
     def parse_number(value: Any) -> float | None:
         if none_word and (value is None or str(value).lower() in (none_word, "none")):
@@ -84,6 +90,8 @@ _RULES = {
     "max_colluding_sites": _create_number_rule(int, 0, MAX_SAMPLE_SIZE, "auto"),
     "min_organizations": _create_number_rule(int, 1, MAX_SAMPLE_SIZE),
     "threat_model": _Rule("malicious or semi_honest", _parse_threat_model),
+    "max_sample_count": _create_number_rule(int, 1, MAX_SAMPLE_COUNT, "unlimited"),
+    "max_update_norm": _create_number_rule(float, 1e-30, 1e30, "unlimited"),
     "worker_count": _create_number_rule(int, 1, MAX_WORKER_COUNT, "auto"),
 }
 

@@ -93,23 +93,14 @@ def list_unmasking_routes(services: NodeServices) -> list[web.RouteDef]:
     return [web.post("/v1/masks", send_masks), web.post("/v1/seeds", send_seeds)]
 
 
-def _count_exchanges(sites: Sequence[DroppedSite]) -> int:
-    return sum(len(site.neighbor_keys) for site in sites)
-
-
-def has_many_exchanges(sites: Sequence[DroppedSite]) -> bool:
-    """Whether the key exchanges of `sites` fill at least two requests to worker processes."""
-    return _count_exchanges(sites) >= 2 * _EXCHANGES_PER_REQUEST
-
-
 async def derive_pairwise_masks(
     services: NodeServices, run: bytes, trailer_size: int, sites: Sequence[DroppedSite]
 ) -> list[PairwiseMasks]:
     """Key exchanges hold the GIL, so large batches go to worker processes."""
     nodes = services.peers.connected_nodes
-    if not (nodes and has_many_exchanges(sites)):
+    exchange_count = sum(len(site.neighbor_keys) for site in sites)
+    if not nodes or exchange_count < 2 * _EXCHANGES_PER_REQUEST:
         return [await asyncio.to_thread(_SeedRequest(run, trailer_size, sites).derive_masks)]
-    exchange_count = _count_exchanges(sites)
     request_count = min(exchange_count // _EXCHANGES_PER_REQUEST, _MAX_SEED_REQUEST_COUNT)
 
     async def derive_batch(node: NodeAddress, job: _SeedRequest) -> PairwiseMasks:

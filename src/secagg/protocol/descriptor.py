@@ -101,8 +101,9 @@ class RunContext:
         return None
 
     def get_contacts(self, position: int) -> Flags:
-        """Return the sites whose keys `position` needs: its neighbors and the committee."""
+        """Return the sites whose keys `position` checks: itself, its neighbors, the committee."""
         contacts = np.zeros(self.size, dtype=np.bool_)
+        contacts[position] = True
         contacts[self.topology.get_neighbors(position)] = True
         contacts[self.topology.committee] = True
         return contacts

@@ -47,6 +47,9 @@ class Policy(Document, frozen=True):
     """Equals `max_colluding_sites` unless the roster cannot fill a sample under that cap."""
     min_organizations: int
     threat_model: ThreatModel
+    max_sample_count: int | None = None
+    max_update_norm: float | None = None
+    """A site whose result exceeds one of these two withdraws."""
 
     @property
     def parameters(self) -> Parameters:

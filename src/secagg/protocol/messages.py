@@ -10,6 +10,7 @@ from typing import Annotated
 import msgspec
 
 from secagg.protocol.manifest import Certificate, Statement
+from secagg.protocol.vector.outliers import NO_LIMITS, Sizes
 from secagg.protocol.wire import Count, Digest, Document
 
 PublicKey = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
@@ -37,6 +38,8 @@ class WithdrawalReason(StrEnum):
     TRAINING_FAILED = "training_failed"
     TRAINING_TIMED_OUT = "training_timed_out"
     TRAINER_CRASHED = "trainer_crashed"
+    OUTLIER = "outlier"
+    DUPLICATE_IDENTITY = "duplicate_identity"
     RESTARTED = "restarted"
     REFUSED_REQUEST = "refused_request"
 
@@ -94,6 +97,7 @@ class UploadRequest(Message, frozen=True):
     encoding: bytes
     upload_bytes: Count = 0
     """What this site must send by the deadline. It serves only to plan the training."""
+    size_limits: Sizes = NO_LIMITS
 
 
 class ConfirmRequest(Message, frozen=True):
@@ -108,6 +112,8 @@ class RevealRequest(Message, frozen=True):
     statement: Statement
     certificate: Certificate
     ciphertexts: bytes
+    opens_vector: bool = False
+    """Whether survivors' shares are of the self-mask secret instead of the trailer secret."""
 
 
 class Report(Message, frozen=True, kw_only=True):
@@ -148,6 +154,7 @@ class RevealAnswer(Message, frozen=True):
 
     run: Digest
     shares: bytes
+    opens_vector: bool = False
 
     def __repr__(self) -> str:
         return f"RevealAnswer(run={self.run.hex()})"

@@ -14,6 +14,8 @@ class AbortReason(StrEnum):
     RETRY_RULE = "retry_rule"
     DEADLINE_PASSED = "deadline_passed"
     UPDATE_SCALE_CHANGED = "update_scale_changed"
+    POSSIBLE_OUTLIER = "possible_outlier"
+    EXTENSION_MISSING = "extension_missing"
     CHECKSUM_MISMATCH = "checksum_mismatch"
     UPGRADED = "upgraded"
 
@@ -28,6 +30,9 @@ class Exclusion(StrEnum):
     TRAINING_FAILED = "training_failed"
     TRAINING_TIMED_OUT = "training_timed_out"
     TRAINER_CRASHED = "trainer_crashed"
+    OUTLIER = "outlier"
+    DUPLICATE_IDENTITY = "duplicate_identity"
+    RETRY_RULE = "retry_rule"
     RESTARTED = "restarted"
     REFUSED_REQUEST = "refused_request"
 

@@ -12,7 +12,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from secagg.errors import ProtocolError
 from secagg.protocol.chain import SignatureVerifier, validate_statement, verify_certificate
-from secagg.protocol.descriptor import RunContext
+from secagg.protocol.descriptor import RunContext, RunKind
 from secagg.protocol.manifest import Statement
 from secagg.protocol.messages import (
     Confirmation,
@@ -38,15 +38,22 @@ from secagg.protocol.sharing.shares import (
     CIPHERTEXT_BYTES,
     ShareKind,
     create_bundle,
+    create_upload_bundle,
     decrypt_share,
+    derive_trailer_secret,
     get_self_mask_binding,
 )
 from secagg.protocol.signatures import sign_payload, verify_signature
 from secagg.protocol.vector.encoding import UploadFormat
 from secagg.protocol.vector.masking import MaskedUpload, create_masked_uploads
 from secagg.protocol.vector.model import Model
+from secagg.protocol.vector.outliers import NO_LIMITS, measure_sizes, validate_sizes
 from secagg.protocol.vector.update import Update
 from secagg.protocol.wire import compute_digest
+
+
+class DuplicateIdentityError(ProtocolError):
+    pass
 
 
 def split_rows(data: bytes, row_count: int, row_bytes: int, description: str) -> list[bytes]:
@@ -76,10 +83,10 @@ class Participant:
         self._secrets_by_share_key: dict[bytes, bytes] = {}
         self._shares: tuple[SharesRequest, SharesAnswer] | None = None
         self._upload_request: UploadRequest | None = None
-        self._upload_secrets: tuple[MaskSeeds, bytes] | None = None
+        self._upload_secrets: tuple[MaskSeeds, MaskSeeds, bytes] | None = None
         self._has_upload = False
         self._member_keys: MemberKeys | None = None
-        self._reveal: RevealAnswer | None = None
+        self._reveals: dict[bool, RevealAnswer] = {}
 
     def answer_keys(self) -> KeysAnswer:
         run, mask_key = self.context.digest, self._mask_key.public_key
@@ -103,6 +110,12 @@ class Participant:
             self._verify(
                 site.identity_key, "keys", context.digest + keys, signature, signer=site.site_id
             )
+            own_keys = self._mask_key.public_key + self._share_key.public_key
+            if position == self.position and keys != own_keys:
+                raise DuplicateIdentityError(
+                    "another process posted keys under this site's identity; "
+                    "stop the site that runs from a copy of this directory"
+                )
             mask_keys[position] = keys[:KEY_BYTES]
             if position in members:
                 member_secrets[position] = self._exchange(keys[KEY_BYTES:])
@@ -142,21 +155,29 @@ class Participant:
             self._mask_key, context.digest, self.position, neighbor_keys
         )
         secret = os.urandom(SECRET_BYTES)
-        self_seed = derive_self_seed(secret, context.digest, self.position)
-        binding = get_self_mask_binding(request.participants, compute_digest(request.encoding))
-        bundle = create_bundle(
-            context, ShareKind.SELF_MASK, self.position, secret, self._member_secrets, binding
+        vector_seeds, trailer_seeds = (
+            MaskSeeds(
+                pairwise.added + derive_self_seed(item, context.digest, self.position),
+                pairwise.subtracted,
+            )
+            for item in (secret, derive_trailer_secret(secret))
         )
-        self._upload_secrets = (MaskSeeds(pairwise.added + self_seed, pairwise.subtracted), bundle)
+        binding = get_self_mask_binding(request.participants, compute_digest(request.encoding))
+        bundle = create_upload_bundle(context, self.position, secret, self._member_secrets, binding)
+        self._upload_secrets = (vector_seeds, trailer_seeds, bundle)
         self._upload_request = request
 
     def create_uploads(self, base_model: Model, update: Update) -> list[MaskedUpload]:
-        """Return the parts of the upload, in sending order."""
+        """Return the parts of the upload, in sending order. Raises OutlierError."""
         if self._upload_request is None or self._upload_secrets is None or self._has_upload:
             raise ProtocolError("a run has one upload, which follows the upload request")
         upload_format = UploadFormat(self.context, self._upload_request.encoding, base_model)
         self._has_upload = True
-        seeds, bundle = self._upload_secrets
+        # Limits apply in one run of an attempt, so that the coordinator learns one bit from them.
+        is_main = self.context.descriptor.kind is RunKind.MAIN
+        limits = self._upload_request.size_limits if is_main else NO_LIMITS
+        validate_sizes(measure_sizes(base_model.tensors, update), limits, self.context.policy)
+        seeds, trailer_seeds, bundle = self._upload_secrets
         trailer_format = upload_format.trailer
 
         def create_ending(vector_checksum: int) -> bytes:
@@ -164,7 +185,7 @@ class Participant:
                 trailer = trailer_format.encode_calibration(update)
             else:
                 trailer = trailer_format.encode_update(update, vector_checksum)
-            return trailer_format.mask_trailer(trailer, seeds) + bundle
+            return trailer_format.mask_trailer(trailer, trailer_seeds) + bundle
 
         return create_masked_uploads(
             upload_format,
@@ -192,12 +213,14 @@ class Participant:
         return Confirmation(self.context.digest, signature)
 
     def answer_reveal(self, request: RevealRequest) -> RevealAnswer:
-        """The kind of each share follows from the certified survivor set alone."""
+        """The certified survivor set alone decides whether a site's mask key is opened."""
         context, statement = self.context, request.statement
-        if self._reveal is not None and statement == self.accepted_statement:
-            return self._reveal
-        verify_certificate(context, statement, request.certificate, self._verify)
+        if not self._reveals or statement != self.accepted_statement:
+            verify_certificate(context, statement, request.certificate, self._verify)
         self._accept_statement(statement)
+        if request.opens_vector in self._reveals:
+            return self._reveals[request.opens_vector]
+        survivor_kind = ShareKind.SELF_MASK if request.opens_vector else ShareKind.TRAILER_MASK
         survivors = context.unpack(statement.survivors).tolist()
         senders = context.list_positions(statement.participants)
         ciphertexts = split_rows(request.ciphertexts, len(senders), CIPHERTEXT_BYTES, "share list")
@@ -206,7 +229,7 @@ class Participant:
         for sender, ciphertext in zip(senders, ciphertexts, strict=True):
             secret = self._sender_secrets.get(sender)
             if survivors[sender]:
-                kind, binding = ShareKind.SELF_MASK, self_mask_binding
+                kind, binding = survivor_kind, self_mask_binding
             else:
                 kind, binding = ShareKind.MASK_KEY, b""
             shares.append(
@@ -216,8 +239,9 @@ class Participant:
                 if secret
                 else bytes(SHARE_BYTES)
             )
-        self._reveal = RevealAnswer(context.digest, b"".join(shares))
-        return self._reveal
+        answer = RevealAnswer(context.digest, b"".join(shares), request.opens_vector)
+        self._reveals[request.opens_vector] = answer
+        return answer
 
     def _accept_statement(self, statement: Statement) -> None:
         self._require_membership()

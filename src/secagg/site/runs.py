@@ -25,7 +25,8 @@ from secagg.protocol.messages import (
     Withdrawal,
     WithdrawalReason,
 )
-from secagg.protocol.participant import Participant
+from secagg.protocol.participant import DuplicateIdentityError, Participant
+from secagg.protocol.vector.outliers import OutlierError
 from secagg.protocol.vector.quantization import UnencodableUpdateError
 from secagg.protocol.wire import compute_digest, decode
 from secagg.site.audit import AuditLog
@@ -80,6 +81,8 @@ class RunHandler:
         self._connection, self._guard, self._versions = connection, guard, versions
         self._updates, self._link, self._observer = updates, link, observer
         self._run: _Run | None = None
+        self._duplicate: Withdrawal | None = None
+        """The answer to every request of the run in which another process posted the keys."""
 
     def _get_current_run(self) -> _Run | None:
         status = self._connection.status
@@ -141,10 +144,16 @@ class RunHandler:
                     "site %s refuses %s: %s", self._config.name, type(request).__name__, error
                 )
                 answer = Withdrawal(digest, WithdrawalReason.REFUSED_REQUEST)
+                if isinstance(error, DuplicateIdentityError):
+                    answer = self._duplicate = Withdrawal(
+                        digest, WithdrawalReason.DUPLICATE_IDENTITY
+                    )
             if answer is not None:
                 await self._connection.send(answer)
 
     async def _build_answer(self, request: Request, digest: bytes) -> Answer | None:
+        if self._duplicate is not None and self._duplicate.run == digest:
+            return self._duplicate
         run = self._run if self._run and self._run.digest == digest else None
         if isinstance(request, KeysRequest):
             run = run or await self._join_run(request)
@@ -243,9 +252,15 @@ class RunHandler:
                 participants=request.participants,
                 encoding_digest=compute_digest(request.encoding).hex(),
             )
+            if run.is_main:
+                self._updates.mark_update_sent()
             run.transfer = UploadTransfer(
                 self._connection, self._observer, self._link.upload, run.digest, uploads
             )
+        except OutlierError as error:
+            logger.error("site %s stays out of the sum as an outlier: %s", self._config.name, error)
+            self._updates.discard_unsent_update()
+            return WithdrawalReason.OUTLIER
         except (SecaggError, OSError) as error:
             logger.error("site %s refuses the upload: %s", self._config.name, error)
             if isinstance(error, UnencodableUpdateError):

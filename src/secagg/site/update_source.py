@@ -39,12 +39,14 @@ class UpdateSource:
         self._models, self._produce_update = models, produce_update
         self._task: asyncio.Task[TrainingResult] | None = None
         self._version, self._attempt, self._deadline = -1, 0, 0.0
+        self._sent_version: int | None = None
+        self._is_rejected = False
 
     def start_training(
         self, base: Manifest, attempt: int, seconds_left: float
     ) -> asyncio.Task[TrainingResult]:
         task, self._deadline = self._task, time.time() + seconds_left
-        has_failed = (
+        has_failed = self._is_rejected or (
             task is not None and task.done() and isinstance(task.result(), WithdrawalReason)
         )
         if (
@@ -53,9 +55,20 @@ class UpdateSource:
             or (has_failed and attempt != self._attempt)
         ):
             self.discard_update()
+            self._is_rejected = False
             task = asyncio.create_task(self._train_on_base(base))
         self._task, self._version, self._attempt = task, base.version, attempt
         return task
+
+    def mark_update_sent(self) -> None:
+        self._sent_version = self._version
+
+    def discard_unsent_update(self) -> None:
+        """Train again in the next attempt, unless a sum on this base may hold the update.
+
+        Two sums over one survivor set would otherwise give the difference of the two updates.
+        """
+        self._is_rejected = self._sent_version != self._version
 
     def discard_update(self, *, before_version: int | None = None) -> None:
         if self._task is not None and (before_version is None or self._version < before_version):

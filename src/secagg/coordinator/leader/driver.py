@@ -17,7 +17,8 @@ from secagg.coordinator.services import NodeServices
 from secagg.errors import SecaggError, UnavailableError
 from secagg.protocol.operations import OperatorCommand
 from secagg.protocol.rounds.commands import apply_command
-from secagg.protocol.rounds.leader import Leader, UnmaskJob
+from secagg.protocol.rounds.leader import Leader
+from secagg.protocol.rounds.phases.planner import UnmaskJob
 from secagg.protocol.rounds.state import Checkpoint, ClusterState, Phase
 from secagg.protocol.rounds.transitions import CheckpointRejectedError, Proposal, commit_checkpoint
 from secagg.protocol.rounds.view import StateView
@@ -169,6 +170,8 @@ class Driver:
             self._publication = Publication(
                 self._services, run, statement, self._hub.should_wake_driver.set
             )
+        if self._publication is not None and run is not None:
+            self._publication.run = run
         return self._publication
 
     async def _replicate_blobs(self, proposal: Proposal | None) -> None:

@@ -4,34 +4,38 @@ import asyncio
 import itertools
 import logging
 from collections.abc import Callable
+from typing import cast
 
-from secagg.concurrency import get_monotonic_time, retry_until_available
+from secagg.concurrency import get_monotonic_time
 from secagg.coordinator.blob_stream import BlobStream
 from secagg.coordinator.leader.fault_gate import pass_gate
+from secagg.coordinator.leader.masked_sum import MaskedSum
 from secagg.coordinator.services import NodeServices
-from secagg.coordinator.unmasking import derive_pairwise_masks, has_many_exchanges, remove_masks
-from secagg.errors import SecaggError
 from secagg.protocol.manifest import Statement
+from secagg.protocol.operations import AbortReason
 from secagg.protocol.rounds import transitions
-from secagg.protocol.rounds.leader import Leader, UnmaskJob
+from secagg.protocol.rounds.leader import Leader
+from secagg.protocol.rounds.phases.planner import UnmaskJob
+from secagg.protocol.rounds.phases.reveal import RevealPlanner
+from secagg.protocol.rounds.state import Phase
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import RunView
-from secagg.protocol.sharing.keys import MaskSeeds, join_seeds
 from secagg.protocol.sharing.recovery import (
-    derive_self_mask_removal,
-    list_dropped_sites,
+    derive_trailer_secrets,
     restore_secrets,
 )
 from secagg.protocol.vector.decoding import (
+    CHECKSUM_FAILURE,
     DecodedBlock,
     DecodingFailure,
     VersionDecoder,
     decode_calibration,
     plan_decoding,
 )
+from secagg.protocol.vector.outliers import find_possible_outlier
 from secagg.protocol.vector.precision import Scales
-from secagg.protocol.vector.summation import PartialSum
-from secagg.protocol.wire import BlobRef, create_blob_ref, list_positions
+from secagg.protocol.vector.trailer import Totals
+from secagg.protocol.wire import list_positions
 
 logger = logging.getLogger(__name__)
 
@@ -39,22 +43,25 @@ Outcome = Callable[[Leader, float], Proposal | None]
 """Takes the leader and the time, because a command may change the state while unmasking runs."""
 
 
-def _verify_base_model(run: RunView, blob: BlobRef) -> None:
-    """It is mapped from a file, which may have changed since it was loaded.
+def _create_abort(run: RunView, failure: DecodingFailure, totals: Totals | None) -> Outcome:
+    def abort(leader: Leader, now: float) -> Proposal:
+        state = leader.view.state
+        if totals is not None:
+            state = transitions.adopt_typical_sizes(state, run, totals)
+        return transitions.abort_attempt(
+            state, run, failure.reason, failure.message, now, scales=failure.scales
+        )
 
-    The error ends this process. The next one repairs the file, and the next leader publishes.
-    """
-    if create_blob_ref(blob.attempt, run.base_model.data) != blob:
-        raise SecaggError(f"blob {blob.digest.hex()} of the base model became corrupt")
+    return abort
 
 
-def _create_abort(run: RunView, failure: DecodingFailure) -> Outcome:
-    return lambda leader, now: transitions.abort_attempt(
-        leader.view.state, run, failure.reason, failure.message, now, scales=failure.scales
-    )
+def _notify_planner(notify: Callable[[RevealPlanner], None]) -> Outcome:
+    return lambda leader, now: notify(cast(RevealPlanner, leader.planner))
 
 
 class Publication:
+    """Serves the reveal phase, which opens the trailer, and the publish phase."""
+
     def __init__(
         self,
         services: NodeServices,
@@ -62,9 +69,12 @@ class Publication:
         statement: Statement,
         on_done: Callable[[], None],
     ) -> None:
+        self.run = run
+        """The caller keeps this current."""
         self._services, self.statement, self._on_done = services, statement, on_done
         # The sums are gathered while the committee confirms and reveals.
-        self._gathering = asyncio.create_task(self._gather_sums(run))
+        self._sum = MaskedSum(services, lambda: self.run)
+        self._is_sum_unmasked = False
         self._unmasking: asyncio.Task[Outcome] | None = None
         self._started_at_by_step: dict[str, float] = {}
 
@@ -79,84 +89,83 @@ class Publication:
         return task.result()
 
     def cancel(self) -> None:
-        self._gathering.cancel()
+        self._sum.cancel()
         if self._unmasking is not None:
             self._unmasking.cancel()
 
-    async def _gather_sums(self, run: RunView) -> PartialSum:
-        blobs = [checkpoint.partial_sum for checkpoint in run.run.checkpoints]
-        parts = await retry_until_available(
-            lambda: asyncio.gather(*map(self._services.blobs.load_despite_disk_errors, blobs)), 0.1
-        )
-        total = PartialSum(run.upload_format)
-        await asyncio.to_thread(total.add_partial_sums, parts, self._services.compute_pool.map)
-        return total
-
     async def _enter_step(self, run: RunView, step: str) -> None:
-        await pass_gate(run, step)
-        self._started_at_by_step[step] = get_monotonic_time()
+        if step not in self._started_at_by_step:
+            await pass_gate(run, step)
+            self._started_at_by_step[step] = get_monotonic_time()
 
     async def _unmask(self, job: UnmaskJob) -> Outcome:
-        run = job.run
+        run, opens_vector = job.run, job.run.run.phase is Phase.PUBLISH
         await self._enter_step(run, "restore")
         secrets = await asyncio.to_thread(
             restore_secrets, run.context, self.statement, run.reveal_tables, job.reveals
         )
         if secrets is None:
             logger.warning("%d reveals hold too few correct shares", len(job.reveals))
-            return lambda leader, now: leader.request_more_reveals()
+            return _notify_planner(RevealPlanner.wait_for_more_reveals)
 
         await self._enter_step(run, "unmask")
-        total, trailer, seeds = await self._unmask_trailer(run, secrets)
-        await self._enter_step(run, "decode")
-        survivor_positions = list_positions(run.committed)
-        plan: Scales | VersionDecoder | DecodingFailure
-        if run.upload_format.is_calibration or job.view.state.scales is None:
-            plan = decode_calibration(run.upload_format, trailer, len(survivor_positions))
-        else:
-            plan = await asyncio.to_thread(
-                plan_decoding,
-                run.upload_format,
-                trailer,
-                run.base_model,
-                previous_scales=job.view.state.scales,
-                survivor_positions=survivor_positions,
-                has_slow_downloads=job.has_slow_downloads,
+        if (trailer := self._sum.trailer) is None:
+            trailer = await self._sum.unmask_trailer(
+                derive_trailer_secrets(run.committed, secrets) if opens_vector else secrets
             )
-        if isinstance(plan, Scales):
-            return lambda leader, now: transitions.start_main_run(leader.view.state, run, plan, now)
+        if self._is_sum_unmasked:
+            self._sum.gather_again()
+        totals = run.upload_format.trailer.decode_totals(
+            run.upload_format.trailer.to_bytes(trailer)
+        )
+        if totals is None:
+            return _create_abort(run, CHECKSUM_FAILURE, None)
+        plan = await self._plan_decoding(job, trailer, totals)
         if isinstance(plan, DecodingFailure):
-            return _create_abort(run, plan)
-        return await self._build_version(job, plan, total, seeds)
+            return _create_abort(run, plan, totals)
+        if isinstance(plan, Scales):
+            return lambda leader, now: transitions.start_main_run(
+                transitions.adopt_typical_sizes(leader.view.state, run, totals), run, plan, now
+            )
+        if not opens_vector:
+            self._sum.start_pairwise_removal()
+            return lambda leader, now: transitions.open_vector(leader.view.state, self.run, now)
+        await self._enter_step(run, "decode")
+        return await self._build_version(job, plan, totals, secrets)
 
-    async def _unmask_trailer(
-        self, run: RunView, secrets: dict[int, bytes]
-    ) -> tuple[PartialSum, int, MaskSeeds]:
-        """Return the sum, its unmasked trailer, and the seeds still to apply to its vector."""
-        services, digest, trailer_format = self._services, run.run.digest, run.upload_format.trailer
-        dropped_sites = list_dropped_sites(run.context, run.committed, secrets, run.key_table)
-        async with asyncio.TaskGroup() as group:
-            deriving = group.create_task(
-                derive_pairwise_masks(services, digest, trailer_format.size, dropped_sites)
+    async def _plan_decoding(
+        self, job: UnmaskJob, trailer: int, totals: Totals
+    ) -> Scales | VersionDecoder | DecodingFailure:
+        run, scales = job.run, job.view.state.scales
+        survivor_positions = list_positions(run.committed)
+        if run.upload_format.is_calibration or scales is None:
+            return decode_calibration(run.upload_format, trailer, len(survivor_positions))
+        limits = job.view.state.typical_sizes.get_limits(is_included=False)
+        if size_name := find_possible_outlier(totals.sizes, limits):
+            return DecodingFailure(
+                AbortReason.POSSIBLE_OUTLIER,
+                f"the {size_name} of one site may be 10,000 times the typical one, so the sum "
+                "stays masked; no action is needed, the retry leaves such a site out and names it",
             )
-            self_masks = await asyncio.to_thread(
-                derive_self_mask_removal, digest, run.committed, secrets
-            )
-            total = await self._gathering
-            trailer = await asyncio.to_thread(trailer_format.apply_masks, total.trailer, self_masks)
-            if has_many_exchanges(dropped_sites):
-                # The cores would be idle until the pairwise seeds arrive.
-                await remove_masks(services, total.words, self_masks)
-                self_masks = MaskSeeds()
-        batches = deriving.result()
-        trailer += sum(int.from_bytes(batch.trailer_mask, "little") for batch in batches)
-        return total, trailer, join_seeds([self_masks, *(batch.seeds for batch in batches)])
+        _, summed_run = await self._sum.get_total()
+        return await asyncio.to_thread(
+            plan_decoding,
+            run.upload_format,
+            trailer,
+            run.base_model,
+            previous_scales=scales,
+            survivor_positions=survivor_positions,
+            has_slow_downloads=job.has_slow_downloads,
+            has_all_extensions=not summed_run.missing_survivor_extensions.any(),
+        )
 
     async def _build_version(
-        self, job: UnmaskJob, decoder: VersionDecoder, total: PartialSum, seeds: MaskSeeds
+        self, job: UnmaskJob, decoder: VersionDecoder, totals: Totals, secrets: dict[int, bytes]
     ) -> Outcome:
         """Unmask, decode, hash and replicate as one pipeline of blocks."""
         run, replicator = job.run, self._services.blobs
+        total, _ = await self._sum.get_total()
+        self._is_sum_unmasked = True
         loop, attempt = asyncio.get_running_loop(), run.attempt.number
         model, delta = (
             BlobStream(attempt, header) for header in (decoder.model_header, decoder.delta_header)
@@ -182,14 +191,16 @@ class Publication:
             for stream in (model, delta, evidence)
         ]
         try:
-            await remove_masks(self._services, total.words, seeds, decode_block)
+            await self._sum.unmask_vector(secrets, decode_block)
             version = decoder.verify_blocks(blocks)
             if isinstance(version, DecodingFailure):
-                return _create_abort(run, version)
+                if version.needs_extensions:
+                    logger.info("attempt %d: the sum needs the narrow uploads' extensions", attempt)
+                    return _notify_planner(RevealPlanner.wait_for_extensions)
+                return _create_abort(run, version, totals)
             await self._enter_step(run, "replicate")
             model.mark_complete()
             delta.mark_complete()
-            await asyncio.to_thread(_verify_base_model, run, job.view.state.head_manifest.model)
             model_blob, delta_blob, evidence_blob = await asyncio.gather(*copies)
         finally:
             for task in copies:
@@ -197,7 +208,7 @@ class Publication:
         await self._enter_step(run, "commit")
         self._log_step_durations(attempt)
         return lambda leader, now: transitions.publish_version(
-            leader.view.state,
+            transitions.adopt_typical_sizes(leader.view.state, run, totals),
             run,
             (model_blob, delta_blob, evidence_blob),
             error_bounds=version.error_bounds,

@@ -214,7 +214,8 @@ class SessionHub:
         if run is None or position is None:
             return UploadState.PENDING
         if run.committed[position]:
-            return UploadState.COMMITTED
+            is_complete = not run.missing_extensions[position]
+            return UploadState.COMMITTED if is_complete else UploadState.PENDING
         is_cut_off = hints.run == run.run.digest and position in hints.cut_off
         is_excluded = is_cut_off or position in run.run.exclusions
         return UploadState.CLOSED if is_excluded else UploadState.PENDING
@@ -264,7 +265,13 @@ class SessionHub:
             return announced
         if old_run.step != run.step:
             return [*sample, *old_run.context.sample, *announced]
-        positions = [*np.flatnonzero(run.committed != old_run.committed).tolist(), *cut_off]
+        positions = [
+            *(
+                np.flatnonzero(run.committed_slots != old_run.committed_slots) % len(sample)
+            ).tolist(),
+            *cut_off,
+            *(run.run.exclusions.keys() - old_run.run.exclusions.keys()),
+        ]
         return [sample[position] for position in positions if position < len(sample)]
 
     async def expire_sessions_forever(self) -> NoReturn:

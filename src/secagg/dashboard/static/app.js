@@ -15,7 +15,7 @@ const POLL_MILLISECONDS = 1000;
 const REQUEST_TIMEOUT_MILLISECONDS = 10_000;
 const VERSION_PAGE_SIZE = 10;
 const MIN_CURVE_WIDTH = 300;
-const PHASES = ["keys", "shares", "upload", "confirm", "reveal"];
+const PHASES = ["keys", "shares", "upload", "confirm", "reveal", "publish"];
 const ACTIVE_STATES = ["committed", "uploading", "training", "downloading", "connected"];
 
 const getElement = (id) => document.getElementById(id);

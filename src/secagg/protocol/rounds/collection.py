@@ -6,7 +6,7 @@ All of it is volatile: a new leader starts empty, and sites repeat their answers
 from collections import Counter
 from collections.abc import Iterator
 
-from secagg.protocol.messages import Answer, Report, Withdrawal
+from secagg.protocol.messages import Answer, Report, Withdrawal, WithdrawalReason
 from secagg.protocol.operations import Exclusion
 from secagg.protocol.rounds.pacing import (
     RATE_VARIATION,
@@ -15,7 +15,7 @@ from secagg.protocol.rounds.pacing import (
     get_site_slack,
 )
 from secagg.protocol.rounds.presence import Presence
-from secagg.protocol.rounds.requests import PHASE_BY_ANSWER_TYPE
+from secagg.protocol.rounds.requests import get_answer_phase
 from secagg.protocol.rounds.state import Phase
 from secagg.protocol.rounds.view import RunView
 from secagg.protocol.wire import list_positions
@@ -24,6 +24,7 @@ _TRAINER_EXCLUSIONS = (
     Exclusion.TRAINING_FAILED,
     Exclusion.TRAINING_TIMED_OUT,
     Exclusion.TRAINER_CRASHED,
+    Exclusion.OUTLIER,
 )
 """Such a site cannot upload, but still serves on the committee."""
 
@@ -52,8 +53,9 @@ class PhaseCollection:
             case Phase.SHARES:
                 return list_positions(view.key_holders)
             case Phase.UPLOAD:
-                return list_positions(view.participants & ~view.committed)
-            case Phase.CONFIRM | Phase.REVEAL:
+                positions = list_positions(view.participants & ~view.committed)
+                return [item for item in positions if item not in view.run.exclusions]
+            case Phase.CONFIRM | Phase.REVEAL | Phase.PUBLISH:
                 return [
                     position for position in view.context.committee if view.key_holders[position]
                 ]
@@ -79,22 +81,31 @@ class PhaseCollection:
         """Adopt a later state of the same phase."""
         self.view = view
         if view.run.phase is Phase.UPLOAD:
-            self.pending.difference_update(list_positions(view.committed))
+            self.pending.difference_update(list_positions(view.committed), view.run.exclusions)
             # An extension that has begun outlasts the commit that averts the abort.
             if now < view.attempt.upload_deadline:
                 self.common_upload_deadline = self._select_common_upload_deadline()
 
     def add_answer(self, position: int, answer: Answer) -> None:
         """`answer` must have passed `accept_answer`. A site's first answer stands."""
-        if answer.run != self.view.run.digest or position not in self.pending:
+        if answer.run != self.view.run.digest:
+            return
+        is_duplicate = answer == Withdrawal(answer.run, WithdrawalReason.DUPLICATE_IDENTITY)
+        if is_duplicate and self.view.run.phase is Phase.SHARES and position in self.answers:
+            del self.answers[position]  # Nobody can tell which process is the original.
+            self.pending.add(position)
+        if position not in self.pending or self._is_duplicate(position):
             return
         if isinstance(answer, Withdrawal):
             exclusion = Exclusion(answer.reason.value)
             if exclusion not in _TRAINER_EXCLUSIONS or self.view.run.phase is Phase.UPLOAD:
                 self._withdrawals[position] = exclusion
-        elif PHASE_BY_ANSWER_TYPE[type(answer)] is self.view.run.phase:
+        elif get_answer_phase(answer) is self.view.run.phase:
             self.answers[position] = answer
             self.pending.remove(position)
+
+    def _is_duplicate(self, position: int) -> bool:
+        return self._withdrawals.get(position) is Exclusion.DUPLICATE_IDENTITY
 
     def iterate_awaited(self, now: float) -> Iterator[int]:
         return (position for position in self.pending if self.get_exclusion(position, now) is None)

@@ -28,12 +28,17 @@ from secagg.protocol.sharing.shares import COMMITMENT_BYTES, get_bundle_size
 from secagg.protocol.signatures import verify_signature
 from secagg.protocol.wire import pack_flags
 
-PHASE_BY_ANSWER_TYPE = {
-    KeysAnswer: Phase.KEYS,
-    SharesAnswer: Phase.SHARES,
-    Confirmation: Phase.CONFIRM,
-    RevealAnswer: Phase.REVEAL,
-}
+
+def get_answer_phase(answer: KeysAnswer | SharesAnswer | Confirmation | RevealAnswer) -> Phase:
+    match answer:
+        case KeysAnswer():
+            return Phase.KEYS
+        case SharesAnswer():
+            return Phase.SHARES
+        case Confirmation():
+            return Phase.CONFIRM
+        case RevealAnswer():
+            return Phase.PUBLISH if answer.opens_vector else Phase.REVEAL
 
 
 def build_requests(
@@ -54,7 +59,10 @@ def build_requests(
     requests: list[Request] = []
     if run.phase is Phase.UPLOAD and view.participants[position]:
         size = view.upload_format.get_upload_size(position)
-        requests.append(UploadRequest(run.digest, view.participant_bitmap, run.encoding, size))
+        limits = view.get_size_limits(position)
+        requests.append(
+            UploadRequest(run.digest, view.participant_bitmap, run.encoding, size, limits)
+        )
     member_index = context.topology.get_member_index(position)
     if member_index is None:
         return requests
@@ -63,7 +71,10 @@ def build_requests(
         requests.append(MemberKeys(run.digest, view.participant_bitmap, share_keys))
     if run.statement is not None and run.certificate is not None:
         ciphertexts = view.reveal_tables.get_ciphertexts(member_index)
-        requests.append(RevealRequest(run.digest, run.statement, run.certificate, ciphertexts))
+        opens_vector = run.phase is Phase.PUBLISH
+        requests.append(
+            RevealRequest(run.digest, run.statement, run.certificate, ciphertexts, opens_vector)
+        )
     elif run.statement is not None:
         requests.append(ConfirmRequest(run.digest, run.statement))
     return requests
@@ -76,7 +87,7 @@ def accept_answer(view: RunView, position: int, answer: Answer) -> bool:
         return False
     if isinstance(answer, Withdrawal):
         return True
-    if PHASE_BY_ANSWER_TYPE[type(answer)] is not run.phase:
+    if get_answer_phase(answer) is not run.phase:
         return False
     site = context.sites[position]
     if isinstance(answer, KeysAnswer):

@@ -10,7 +10,6 @@ from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import StateView
-from secagg.protocol.wire import unpack_indexes
 
 _MIN_ARRIVAL_GRACE_SECONDS = 5.0
 _FIRST_RETRY_SECONDS = 0.25
@@ -146,13 +145,3 @@ class Scheduler:
         if any(0 < pacing.get_opening_delay(report) < max_delay for report in reports):
             return "announced sites on slow links are still fetching the model"
         return None
-
-
-def find_retry_conflict(view: StateView, survivor_indexes: Collection[int]) -> list[str]:
-    """Return the site IDs that a subtraction from an already revealed sum would isolate."""
-    for packed_set in view.state.revealed_sets:
-        difference = set(unpack_indexes(packed_set)).symmetric_difference(survivor_indexes)
-        sites = [view.roster.sites[index] for index in sorted(difference)]
-        if 0 < len({site.organization for site in sites}) < view.policy.min_organizations:
-            return [site.site_id for site in sites]
-    return []

@@ -9,6 +9,7 @@ from functools import cached_property
 from secagg.protocol.manifest import Certificate, Manifest, Statement
 from secagg.protocol.operations import AttemptRecord, Exclusion
 from secagg.protocol.settings import Settings
+from secagg.protocol.vector.outliers import TypicalSizes
 from secagg.protocol.vector.precision import Scales
 from secagg.protocol.wire import BlobRef, Document, compute_digest, decode
 
@@ -19,7 +20,9 @@ class Phase(StrEnum):
     UPLOAD = "upload"
     CONFIRM = "confirm"
     REVEAL = "reveal"
-    """Lasts until the version is published, because revealed shares are never stored."""
+    """The committee opens the trailer. A calibration ends here."""
+    PUBLISH = "publish"
+    """It opens the vector. This lasts until publication, as revealed shares are never stored."""
 
 
 class ShareTableRef(Document, frozen=True):
@@ -72,14 +75,16 @@ class Attempt(Document, frozen=True, kw_only=True):
     signed_policy: bytes
     roster: BlobRef
     run: Run
+    calibration_seconds: float = 0.0
+    """Not counted toward the deadlines, so that the main run has the time of any other."""
 
     @property
     def upload_deadline(self) -> float:
-        return self.opened_at + self.settings.upload_window_seconds
+        return self.opened_at + self.calibration_seconds + self.settings.upload_window_seconds
 
     @property
     def deadline(self) -> float:
-        return self.opened_at + self.settings.round_seconds
+        return self.opened_at + self.calibration_seconds + self.settings.round_seconds
 
 
 class ClusterState(Document, frozen=True, kw_only=True):
@@ -104,6 +109,7 @@ class ClusterState(Document, frozen=True, kw_only=True):
     """The cadence slot in which the last attempt opened."""
     next_sample: bytes | None = None
     scales: Scales | None = None
+    typical_sizes: TypicalSizes = TypicalSizes()
     revealed_sets: tuple[bytes, ...] = ()
     """Roster indexes of each survivor set whose sum on the head version may be known."""
 

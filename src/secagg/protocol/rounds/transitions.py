@@ -31,7 +31,9 @@ from secagg.protocol.settings import Settings
 from secagg.protocol.sharing.keys import SIGNED_KEYS_BYTES
 from secagg.protocol.sharing.shares import encode_share_table
 from secagg.protocol.vector.error_bounds import ErrorBounds
+from secagg.protocol.vector.outliers import TypicalSizes
 from secagg.protocol.vector.precision import Scales
+from secagg.protocol.vector.trailer import Totals
 from secagg.protocol.wire import (
     BlobRef,
     BytesLike,
@@ -164,6 +166,8 @@ def close_shares(
     exclusions: Exclusions,
     encoding: bytes,
     now: float,
+    *,
+    deferred: Sequence[int] = (),
 ) -> Proposal:
     table = encode_share_table([bundles[position] for position in sorted(bundles)])
     blob = create_blob_ref(view.attempt.number, table)
@@ -174,6 +178,7 @@ def close_shares(
         phase_started_at=now,
         mask_key_shares=ShareTableRef(pack_positions(bundles, view.context.size), blob),
         encoding=encoding,
+        deferred=pack_positions(deferred, view.context.size) if deferred else b"",
         exclusions={**view.run.exclusions, **exclusions},
     )
     return Proposal(state, [(blob, table)])
@@ -202,6 +207,18 @@ def commit_checkpoint(view: StateView, checkpoint: Checkpoint) -> Proposal | Non
     if refused_slots := list_positions(new_members & ~run_view.addable_slots):
         raise CheckpointRejectedError(refused_slots)
     return Proposal(_update_run(view.state, run_view, checkpoints=(*others, checkpoint)))
+
+
+def release_uploads(state: ClusterState, view: RunView, left_out: Exclusions) -> Proposal:
+    """Let nodes add the deferred uploads, and never those of `left_out`."""
+    return Proposal(
+        _update_run(
+            state,
+            view,
+            deferred=pack_positions(left_out, view.context.size),
+            exclusions={**view.run.exclusions, **left_out},
+        )
+    )
 
 
 def freeze_survivors(
@@ -240,9 +257,30 @@ def certify_survivors(
     )
 
 
+def open_vector(state: ClusterState, view: RunView, now: float) -> Proposal:
+    """The trailer showed no reason to keep the vector masked."""
+    return Proposal(_update_run(state, view, phase=Phase.PUBLISH, phase_started_at=now))
+
+
+def adopt_typical_sizes(state: ClusterState, view: RunView, totals: Totals) -> ClusterState:
+    return replace(state, typical_sizes=TypicalSizes(totals.sizes, _pack_survivor_indexes(view)))
+
+
+def require_calibration(state: ClusterState) -> ClusterState:
+    return replace(state, scales=None, typical_sizes=TypicalSizes())
+
+
+def _pack_survivor_indexes(view: RunView) -> bytes:
+    return pack_indexes(view.context.sample[item] for item in list_positions(view.committed))
+
+
 def start_main_run(state: ClusterState, view: RunView, scales: Scales, now: float) -> Proposal:
     descriptor = encode(replace(view.context.descriptor, kind=RunKind.MAIN))
-    attempt = replace(view.attempt, run=Run(descriptor=descriptor, phase_started_at=now))
+    attempt = replace(
+        view.attempt,
+        run=Run(descriptor=descriptor, phase_started_at=now),
+        calibration_seconds=now - view.attempt.opened_at,
+    )
     return Proposal(replace(state, attempt=attempt, scales=scales))
 
 
@@ -281,7 +319,14 @@ def publish_version(
         published_at=now,
     )
     head = encode(manifest)
-    state = replace(state, head=head, scales=scales, revealed_sets=(), abort_count=0)
+    state = replace(
+        state,
+        head=head,
+        scales=scales,
+        typical_sizes=replace(state.typical_sizes, site_indexes=b""),
+        revealed_sets=(),
+        abort_count=0,
+    )
     record = replace(_create_record(view, {}, now), version=manifest.version)
     return _end_attempt(state, record, {get_version_key(manifest.version): head})
 
@@ -297,10 +342,8 @@ def abort_attempt(
     scales: Scales | None = None,
 ) -> Proposal:
     revealed_sets = state.revealed_sets
-    if view.run.phase is Phase.REVEAL and view.context.descriptor.kind is RunKind.MAIN:
-        revealed = pack_indexes(
-            view.context.sample[item] for item in list_positions(view.committed)
-        )
+    if view.run.certificate is not None and view.context.descriptor.kind is RunKind.MAIN:
+        revealed = _pack_survivor_indexes(view)
         if revealed not in revealed_sets:
             revealed_sets = (*revealed_sets, revealed)[-MAX_REVEALED_SET_COUNT:]
     state = replace(

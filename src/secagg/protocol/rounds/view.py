@@ -9,9 +9,10 @@ from secagg.protocol.descriptor import RunContext
 from secagg.protocol.membership import Roster, verify_policy, verify_roster
 from secagg.protocol.rounds.pacing import Pacing
 from secagg.protocol.rounds.state import Attempt, ClusterState, Phase, Run, ShareTableRef
-from secagg.protocol.sharing.shares import RevealTables, ShareTable
+from secagg.protocol.sharing.shares import RevealTables, ShareKind, ShareTable
 from secagg.protocol.vector.encoding import UploadFormat
 from secagg.protocol.vector.model import Model
+from secagg.protocol.vector.outliers import Sizes, TypicalSizes
 from secagg.protocol.wire import BlobRef, BytesLike, Flags, unpack_flags, unpack_indexes
 
 Blobs = Mapping[bytes, BytesLike]
@@ -33,16 +34,23 @@ def list_required_blobs(state: ClusterState) -> list[BlobRef]:
         blobs.append(state.attempt.roster)
         if run.key_table is not None:
             blobs.append(run.key_table)
-        if run.phase is Phase.REVEAL:
+        if run.certificate is not None:
             blobs += list_share_tables(run)
     return blobs
 
 
 class RunView:
-    def __init__(self, attempt: Attempt, context: RunContext, base_model: Model, blobs: Blobs):
+    def __init__(
+        self,
+        attempt: Attempt,
+        context: RunContext,
+        base_model: Model,
+        blobs: Blobs,
+        typical_sizes: TypicalSizes,
+    ) -> None:
         self.attempt, self.run, self.context = attempt, attempt.run, context
         self.base_model = base_model
-        self._blobs = blobs
+        self._blobs, self._typical_sizes = blobs, typical_sizes
 
     @property
     def step(self) -> tuple[bytes, Phase]:
@@ -89,6 +97,25 @@ class RunView:
         return has_extension & ~self.committed_slots[size:]
 
     @cached_property
+    def missing_survivor_extensions(self) -> Flags:
+        return self.committed & self.missing_extensions
+
+    @cached_property
+    def undecided(self) -> Flags:
+        """By position: whether the upload is deferred, and neither released nor left out yet."""
+        undecided = self._unpack_optional(self.run.deferred).copy()
+        undecided[list(self.run.exclusions)] = False
+        return undecided
+
+    @cached_property
+    def _previously_measured_indexes(self) -> frozenset[int]:
+        return frozenset(unpack_indexes(self._typical_sizes.site_indexes))
+
+    def get_size_limits(self, position: int) -> Sizes:
+        is_included = self.context.sample[position] in self._previously_measured_indexes
+        return self._typical_sizes.get_limits(is_included=is_included)
+
+    @cached_property
     def open_slots(self) -> Flags:
         """The parts that a node may receive. Survivors' extensions stay open until the run ends."""
         is_upload = self.run.phase is Phase.UPLOAD
@@ -109,7 +136,7 @@ class RunView:
 
     @cached_property
     def reveal_tables(self) -> RevealTables:
-        """Available in the reveal phase."""
+        """Available once the survivor set is certified."""
         if self.run.mask_key_shares is None:
             raise LookupError(f"no share table exists in phase {self.run.phase}")
         tables = [table for item in self.run.checkpoints for table in item.self_mask_shares]
@@ -117,6 +144,7 @@ class RunView:
             self.context.size,
             self._load_table(self.run.mask_key_shares),
             [self._load_table(table) for table in tables],
+            ShareKind.SELF_MASK if self.run.phase is Phase.PUBLISH else ShareKind.TRAILER_MASK,
         )
 
     def _load_table(self, table: ShareTableRef) -> ShareTable:
@@ -156,7 +184,7 @@ class StateView:
                     _verify_policy(authority_key, attempt.signed_policy),
                     self._load_roster(attempt.roster, previous),
                 )
-            self.run = RunView(attempt, context, self.head_model, blobs)
+            self.run = RunView(attempt, context, self.head_model, blobs, state.typical_sizes)
 
     @cached_property
     def pacing(self) -> Pacing:

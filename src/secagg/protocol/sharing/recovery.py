@@ -20,6 +20,7 @@ from secagg.protocol.sharing.shares import (
     ShareKind,
     compute_commitment,
     compute_share_digest,
+    derive_trailer_secret,
 )
 from secagg.protocol.wire import BytesLike, Document, Flags
 
@@ -51,7 +52,7 @@ def restore_secrets(
     shares = shares.reshape(len(members), len(participants), SHARE_BYTES)
 
     def is_correct(row: int, secret: bytes) -> bool:
-        kind = ShareKind.SELF_MASK if survivors[participants[row]] else ShareKind.MASK_KEY
+        kind = tables.survivor_kind if survivors[participants[row]] else ShareKind.MASK_KEY
         return compute_commitment(kind, secret) == bytes(commitments[row])
 
     secrets = combine_shares(members[:threshold], shares[:threshold])
@@ -79,9 +80,18 @@ def restore_secrets(
     return dict(zip(participants, secrets, strict=True))
 
 
+def derive_trailer_secrets(survivors: Flags, secrets: Mapping[int, bytes]) -> dict[int, bytes]:
+    """Return what the first reveal restores, from what the second restores."""
+    return {
+        position: derive_trailer_secret(secret) if survivors[position] else secret
+        for position, secret in secrets.items()
+    }
+
+
 def derive_self_mask_removal(
     run: bytes, survivors: Flags, secrets: Mapping[int, bytes]
 ) -> MaskSeeds:
+    """`secrets` are the survivors' self-mask secrets, or their trailer secrets."""
     return MaskSeeds(
         subtracted=b"".join(
             derive_self_seed(secret, run, position)

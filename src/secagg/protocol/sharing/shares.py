@@ -1,7 +1,8 @@
 """Encrypted Shamir shares: one sender's bundle, and the table that holds many bundles.
 
 A bundle is a commitment to the secret, then one entry for each member index: the ciphertext and a
-short digest of the share. The digest lets the coordinator skip a wrong revealed share.
+short digest of the share. The digest lets the coordinator skip a wrong revealed share. An upload's
+bundle has two such lists: the trailer's secret, then the self-mask secret whose hash that is.
 
 Invariant: a share's key is derived from (run, kind, sender, recipient), and a site encrypts one
 bundle of each kind per run. Each key therefore encrypts one message, and the nonce can be zero.
@@ -32,6 +33,7 @@ _TRANSPOSE_BLOCK_ROWS = 32
 
 class ShareKind(StrEnum):
     MASK_KEY = "mask-key-share"
+    TRAILER_MASK = "trailer-mask-share"
     SELF_MASK = "self-mask-share"
 
 
@@ -39,9 +41,20 @@ def get_bundle_size(committee_size: int) -> int:
     return COMMITMENT_BYTES + committee_size * ENTRY_BYTES
 
 
+def get_upload_bundle_size(committee_size: int) -> int:
+    return get_bundle_size(2 * committee_size)
+
+
+def derive_trailer_secret(self_mask_secret: bytes) -> bytes:
+    """One-way, so that the trailer can be unmasked while the vector stays masked."""
+    return compute_digest(b"secagg/2/trailer-secret\0" + self_mask_secret)
+
+
 def compute_commitment(kind: ShareKind, secret: bytes) -> bytes:
     if kind is ShareKind.MASK_KEY:
         return PrivateKey(secret).public_key
+    if kind is ShareKind.SELF_MASK:
+        secret = derive_trailer_secret(secret)
     return compute_digest(b"secagg/1/self-mask-commitment\0" + secret)
 
 
@@ -81,6 +94,24 @@ def create_bundle(
         )
         parts += (cipher.encrypt(_NONCE, share, associated_data), compute_share_digest(share))
     return b"".join(parts)
+
+
+def create_upload_bundle(
+    context: RunContext,
+    sender: int,
+    secret: bytes,
+    shared_secrets: Mapping[int, bytes],
+    binding: bytes,
+) -> bytes:
+    """Share the self-mask `secret` and its trailer secret, which have one commitment."""
+    trailer_bundle, vector_bundle = (
+        create_bundle(context, kind, sender, shared, shared_secrets, binding)
+        for kind, shared in (
+            (ShareKind.TRAILER_MASK, derive_trailer_secret(secret)),
+            (ShareKind.SELF_MASK, secret),
+        )
+    )
+    return trailer_bundle + vector_bundle[COMMITMENT_BYTES:]
 
 
 def decrypt_share(
@@ -129,15 +160,22 @@ class ShareTable:
 
 
 class RevealTables:
-    """For each participant, the one bundle whose shares the committee reveals."""
+    """For each participant, the shares that the committee opens in one reveal."""
 
     def __init__(
-        self, size: int, key_table: ShareTable, self_mask_tables: Sequence[ShareTable]
+        self,
+        size: int,
+        key_table: ShareTable,
+        self_mask_tables: Sequence[ShareTable],
+        survivor_kind: ShareKind,
     ) -> None:
+        self.survivor_kind = survivor_kind
         self._size = size
         self._participants = key_table.senders
         # Later tables overwrite earlier ones, so a survivor's row is its self-mask bundle.
         self._tables = [key_table, *self_mask_tables]
+        start = len(key_table.entries) if survivor_kind is ShareKind.SELF_MASK else 0
+        self._entries = [key_table.entries, *(item.entries[start:] for item in self_mask_tables)]
 
     def get_commitments(self) -> NDArray[np.uint8]:
         return self._merge_rows([table.commitments for table in self._tables])
@@ -149,7 +187,7 @@ class RevealTables:
         return self._get_entries(member_index)[:, CIPHERTEXT_BYTES:]
 
     def _get_entries(self, member_index: int) -> NDArray[np.uint8]:
-        return self._merge_rows([table.entries[member_index] for table in self._tables])
+        return self._merge_rows([entries[member_index] for entries in self._entries])
 
     def _merge_rows(self, rows_by_table: Sequence[NDArray[np.uint8]]) -> NDArray[np.uint8]:
         merged = np.empty((self._size, rows_by_table[0].shape[1]), dtype=np.uint8)

@@ -70,7 +70,7 @@ class DecodingFailure:
     """The sum may still decode once it holds the extension of every survivor."""
 
 
-_CHECKSUM_FAILURE = DecodingFailure(
+CHECKSUM_FAILURE = DecodingFailure(
     AbortReason.CHECKSUM_MISMATCH,
     "the unmasked sum failed its checksum, so a site or a node corrupted it; the round is retried. "
     "If this repeats, compare the samples of the failed attempts to find the site",
@@ -88,7 +88,7 @@ def decode_calibration(
     upload_format: UploadFormat, trailer: int, survivor_count: int
 ) -> Scales | DecodingFailure:
     totals = upload_format.trailer.decode_totals(upload_format.trailer.to_bytes(trailer))
-    return derive_calibrated_scales(totals, survivor_count) if totals else _CHECKSUM_FAILURE
+    return derive_calibrated_scales(totals, survivor_count) if totals else CHECKSUM_FAILURE
 
 
 def plan_decoding(
@@ -108,7 +108,7 @@ def plan_decoding(
     """
     totals = upload_format.trailer.decode_totals(upload_format.trailer.to_bytes(trailer))
     if totals is None:
-        return _CHECKSUM_FAILURE
+        return CHECKSUM_FAILURE
     if names := _list_tensors_above(base, upload_format, totals, _MAX_SUMMED_STEPS):
         return _create_scale_failure("large", names, totals, len(survivor_positions))
     rounding = plan_rounding(
@@ -265,7 +265,7 @@ class VersionDecoder:
         )
         if names := _list_tensors_above(self._base, self._format, totals, limit, _ROTATED_PEAK):
             return _create_scale_failure("large", names, totals, survivor_count)
-        return _CHECKSUM_FAILURE
+        return CHECKSUM_FAILURE
 
 
 def _list_tensors_above(

@@ -12,7 +12,7 @@ from secagg.errors import ProtocolError
 from secagg.protocol.descriptor import RunContext, RunKind
 from secagg.protocol.kernel import SEED_BYTES, get_packed_size
 from secagg.protocol.settings import MAX_METRIC_COUNT
-from secagg.protocol.sharing.shares import get_bundle_size
+from secagg.protocol.sharing.shares import get_upload_bundle_size
 from secagg.protocol.vector.model import BLOCK_VALUES, Model, Segment
 from secagg.protocol.vector.trailer import TrailerFormat
 from secagg.protocol.wire import Document, compute_digest, decode, unpack_flags
@@ -75,7 +75,7 @@ class UploadFormat:
         seeds = blake3(b"secagg/1/checksum\0" + self.run + self.encoding_digest).digest()
         self.checksum_seed = seeds[:SEED_BYTES]
         self.trailer = TrailerFormat(base_model.tensors, encoding.metric_names, seeds[SEED_BYTES:])
-        self.bundle_size = get_bundle_size(len(context.committee))
+        self.bundle_size = get_upload_bundle_size(len(context.committee))
         self.slot_count = 2 * context.size
         """The slot of a base part is its position; an extension's is that plus the sample size."""
         self.sum_size = 4 * self.word_count + self.trailer.size

@@ -16,6 +16,7 @@ from blake3 import blake3
 from secagg.protocol.kernel import CHECKSUM_PRIME, sum_wide_masks
 from secagg.protocol.sharing.keys import MaskSeeds
 from secagg.protocol.vector.model import Tensor
+from secagg.protocol.vector.outliers import SizeTotal, compute_noisy_root, measure_sizes
 from secagg.protocol.vector.update import Update
 from secagg.protocol.wire import BytesLike
 
@@ -28,6 +29,10 @@ _CHECKSUM_BYTES = 8 + _BLINDING_BYTES + 2
 _METRIC_FRACTION_BITS = 64
 _METRIC_LIMIT = 2**63
 _METRIC_BYTES = 16 + _COUNT_BYTES
+_ROOT_FRACTION_BITS, _SIZE_FRACTION_BITS = 168, 1074
+_SIZE_WIDTHS = (3, 40, 265)
+"""For each size of a site: whether it is nonzero, its noisy root, and the size itself."""
+_SIZE_COUNT = 3
 
 
 @dataclass(frozen=True, repr=False)
@@ -37,6 +42,7 @@ class Totals:
     magnitudes: tuple[float, ...]
     """For each tensor, the weighted mean of `max|update|`. Zero only if no site changed it."""
     metrics: dict[str, float]
+    sizes: tuple[SizeTotal, ...]
 
 
 def _get_magnitude_format(tensor: Tensor) -> tuple[int, int]:
@@ -59,17 +65,18 @@ def sum_trailer_masks(trailer_size: int, seeds: MaskSeeds) -> int:
 
 
 class TrailerFormat:
-    """Fields: sample count, magnitudes, (weight, sum) of each metric, vector and own checksum."""
+    """Fields: sample count, magnitudes, metrics, sizes, the vector's checksum and its own."""
 
     def __init__(self, tensors: Sequence[Tensor], metric_names: Sequence[str], seed: bytes) -> None:
         formats = [_get_magnitude_format(tensor) for tensor in tensors]
         self._fraction_bits = [fraction_bits for fraction_bits, _ in formats]
-        self._metric_names = metric_names
+        self._tensors, self._metric_names = tensors, metric_names
         self._seed = seed
         self._widths = [
             _COUNT_BYTES,
             *(width for _, width in formats),
             *(_COUNT_BYTES, _METRIC_BYTES) * len(metric_names),
+            *_SIZE_WIDTHS * _SIZE_COUNT,
             _CHECKSUM_BYTES,
             _CHECKSUM_BYTES,
         ]
@@ -84,6 +91,7 @@ class TrailerFormat:
                 fields += (update.sample_count, update.sample_count * biased)
             else:
                 fields += (0, 0)
+        fields += self._encode_sizes(update, is_calibration=False)
         return self._join_fields([*fields, _blind_checksum(vector_checksum)])
 
     def encode_calibration(self, update: Update) -> int:
@@ -93,7 +101,8 @@ class TrailerFormat:
         """
         factor = int.from_bytes(os.urandom(8), "little")
         scaled = [value + (value * factor >> 64) for value in self._encode_scales(update)]
-        return self._join_fields([*scaled, *(0, 0) * len(self._metric_names), 0])
+        sizes = self._encode_sizes(update, is_calibration=True)
+        return self._join_fields([*scaled, *(0, 0) * len(self._metric_names), *sizes, 0])
 
     def mask_trailer(self, trailer: int, seeds: MaskSeeds) -> bytes:
         return self.to_bytes(self.apply_masks(trailer, seeds))
@@ -120,7 +129,16 @@ class TrailerFormat:
             max(_divide(total, sample_count << fraction_bits), math.ulp(0.0)) if total else 0.0
             for total, fraction_bits in zip(fields[1:], self._fraction_bits, strict=False)
         )
-        metric_fields = fields[1 + len(magnitudes) : -1]
+        metric_end = 1 + len(magnitudes) + 2 * len(self._metric_names)
+        metric_fields, size_fields = fields[1 + len(magnitudes) : metric_end], fields[metric_end:-1]
+        sizes = tuple(
+            SizeTotal(
+                count,
+                _divide(root_sum, 1 << _ROOT_FRACTION_BITS),
+                _divide(linear_sum, 1 << _SIZE_FRACTION_BITS),
+            )
+            for count, root_sum, linear_sum in zip(*[iter(size_fields)] * 3, strict=True)
+        )
         metrics = {
             name: float(Fraction(total, weight << _METRIC_FRACTION_BITS) - _METRIC_LIMIT)
             for name, weight, total in zip(
@@ -128,7 +146,7 @@ class TrailerFormat:
             )
             if weight
         }
-        return Totals(sample_count, fields[-1] % CHECKSUM_PRIME, magnitudes, metrics)
+        return Totals(sample_count, fields[-1] % CHECKSUM_PRIME, magnitudes, metrics, sizes)
 
     def _encode_scales(self, update: Update) -> list[int]:
         return [
@@ -140,6 +158,14 @@ class TrailerFormat:
                 )
             ),
         ]
+
+    def _encode_sizes(self, update: Update, *, is_calibration: bool) -> list[int]:
+        fields: list[int] = []
+        for size in measure_sizes(self._tensors, update):
+            root = compute_noisy_root(size, is_calibration=is_calibration)
+            linear = 0 if is_calibration else int(Fraction(size) * 2**_SIZE_FRACTION_BITS)
+            fields += (size > 0, int(math.ldexp(root, _ROOT_FRACTION_BITS)), linear)
+        return fields
 
     def _compute_checksum(self, fields: Sequence[int]) -> int:
         coefficients = _expand_integers(self._seed, len(fields))

@@ -23,6 +23,10 @@ class Update(Protocol):
         """The largest absolute value of each tensor, in the order of `Model.tensors`."""
 
     @property
+    def norms(self) -> Sequence[float]:
+        """The Euclidean norm of each tensor."""
+
+    @property
     def metrics(self) -> Mapping[str, float]: ...
 
     def read_segment(self, segment: Segment, output: NDArray[np.float64]) -> None:

@@ -1,0 +1,90 @@
+"""The survivors' sum on the leader, and the masks that are still on it."""
+
+import asyncio
+from collections.abc import Callable, Mapping
+
+from secagg.concurrency import retry_until_available
+from secagg.coordinator.services import NodeServices
+from secagg.coordinator.unmasking import derive_pairwise_masks, remove_masks
+from secagg.protocol.rounds.view import RunView
+from secagg.protocol.sharing.keys import MaskSeeds, join_seeds
+from secagg.protocol.sharing.recovery import derive_self_mask_removal, list_dropped_sites
+from secagg.protocol.vector.summation import PartialSum
+
+
+class MaskedSum:
+    """`get_run` returns the latest view, as extensions supersede checkpoints after the freeze."""
+
+    def __init__(self, services: NodeServices, get_run: Callable[[], RunView]) -> None:
+        self.trailer: int | None = None
+        """Set by `unmask_trailer`."""
+        self._services, self._get_run = services, get_run
+        self._pairwise_seeds: list[MaskSeeds] = []
+        self._removal: asyncio.Task[None] | None = None
+        self.gather_again()
+
+    def gather_again(self) -> None:
+        """Start from the current checkpoints, with every mask on the vector."""
+        self._remaining_seeds = list(self._pairwise_seeds)
+        self._gathering = asyncio.create_task(retry_until_available(self._add_checkpoints, 0.1))
+
+    async def _add_checkpoints(self) -> tuple[PartialSum, RunView]:
+        run, load_blob = self._get_run(), self._services.blobs.load_despite_disk_errors
+        parts = await asyncio.gather(*(load_blob(item.partial_sum) for item in run.run.checkpoints))
+        total = PartialSum(run.upload_format)
+        await asyncio.to_thread(total.add_partial_sums, parts, self._services.compute_pool.map)
+        return total, run
+
+    async def get_total(self) -> tuple[PartialSum, RunView]:
+        """Return the sum, and the view whose checkpoints it holds."""
+        return await self._gathering
+
+    def cancel(self) -> None:
+        self._gathering.cancel()
+        if self._removal is not None:
+            self._removal.cancel()
+
+    async def unmask_trailer(self, secrets: Mapping[int, bytes]) -> int:
+        """`secrets` are the survivors' trailer secrets and the dropped sites' mask keys."""
+        run = self._get_run()
+        digest, trailer_format = run.run.digest, run.upload_format.trailer
+        dropped_sites = list_dropped_sites(run.context, run.committed, secrets, run.key_table)
+
+        def sum_self_masks() -> int:
+            seeds = derive_self_mask_removal(digest, run.committed, secrets)
+            return trailer_format.apply_masks(0, seeds)
+
+        batches, trailer = await asyncio.gather(
+            derive_pairwise_masks(self._services, digest, trailer_format.size, dropped_sites),
+            asyncio.to_thread(sum_self_masks),
+        )
+        trailer += sum(int.from_bytes(batch.trailer_mask, "little") for batch in batches)
+        self._pairwise_seeds = [batch.seeds for batch in batches if batch.seeds.count]
+        self._remaining_seeds = list(self._pairwise_seeds)
+        total, _ = await self.get_total()
+        self.trailer = trailer + total.trailer
+        return self.trailer
+
+    def start_pairwise_removal(self) -> None:
+        """Use the cores while the committee opens the self masks, which still hide the vector."""
+
+        async def remove_batches() -> None:
+            total, _ = await self.get_total()
+            while self._remaining_seeds:
+                await remove_masks(self._services, total.words, self._remaining_seeds.pop())
+
+        self._removal = self._removal or asyncio.create_task(remove_batches())
+
+    async def unmask_vector(
+        self, secrets: Mapping[int, bytes], on_block: Callable[[int], None]
+    ) -> None:
+        """`secrets` holds the survivors' self-mask secrets; `on_block` is as in `remove_masks`."""
+        pairwise_seeds, self._remaining_seeds = self._remaining_seeds, []
+        total, run = await self.get_total()
+        self_seeds = await asyncio.to_thread(
+            derive_self_mask_removal, run.run.digest, run.committed, secrets
+        )
+        if self._removal is not None:
+            await self._removal
+        seeds = join_seeds([self_seeds, *pairwise_seeds])
+        await remove_masks(self._services, total.words, seeds, on_block)

@@ -1,0 +1,129 @@
+"""The keys phase and the shares phase."""
+
+import random
+
+from secagg.protocol.descriptor import RunKind
+from secagg.protocol.messages import KeysAnswer, SharesAnswer
+from secagg.protocol.operations import AbortReason
+from secagg.protocol.rounds import transitions
+from secagg.protocol.rounds.phases.planner import PhasePlanner
+from secagg.protocol.rounds.presence import Presence
+from secagg.protocol.rounds.retry_rule import RetryRule
+from secagg.protocol.rounds.scheduling import draw_sample
+from secagg.protocol.rounds.state import Phase
+from secagg.protocol.rounds.transitions import Proposal
+from secagg.protocol.rounds.view import RunView, StateView
+from secagg.protocol.vector.encoding import Encoding
+from secagg.protocol.vector.planning import plan_encoding
+from secagg.protocol.wire import encode, pack_indexes, pack_positions
+
+_PHASE_FRACTION = 0.2
+"""Of the upload window: the deadline of each of the two phases."""
+_BUSY_TIMEOUT_FACTOR = 2.0
+"""In units of `silence_seconds`: how long a phase may last while answers keep arriving."""
+
+
+class SetupPlanner(PhasePlanner):
+    def __init__(
+        self, run: RunView, presence: Presence, generator: random.Random, now: float
+    ) -> None:
+        super().__init__(run, presence, now)
+        self._generator = generator
+        self._answer_count = 0
+        self._answered_at = now
+
+    def plan_step(self, view: StateView, now: float) -> Proposal | None:
+        collection, run = self.collection, self.collection.view
+        if len(collection.answers) > self._answer_count:
+            self._answer_count, self._answered_at = len(collection.answers), now
+        is_waiting = self._has_awaited_site(now)
+        if is_waiting:
+            self._reset_stall()
+            if not self._is_overdue(now):
+                return None
+        is_keys = run.run.phase is Phase.KEYS
+        if defect := self._find_defect():
+            is_window_open = now < collection.common_upload_deadline
+            if is_window_open and (is_waiting or not self._has_stalled(now)):
+                return None
+            reason = AbortReason.TOO_FEW_KEYS if is_keys else AbortReason.TOO_FEW_PARTICIPANTS
+            return self._abort(view, reason, defect, now)
+        exclusions = collection.list_exclusions(now)
+        if is_keys:
+            answers = self._select_answers(KeysAnswer)
+            next_sample = self._announce_next_sample(view, now)
+            return transitions.close_keys(view.state, run, answers, exclusions, next_sample, now)
+        bundles = {
+            item: answer.bundle for item, answer in self._select_answers(SharesAnswer).items()
+        }
+        return transitions.close_shares(
+            view.state,
+            run,
+            bundles,
+            exclusions,
+            encode(self._plan_encoding(view)),
+            now,
+            deferred=self._select_deferred_positions(view),
+        )
+
+    def _find_defect(self) -> str | None:
+        run, context = self.collection.view.run, self.collection.view.context
+        answered = context.unpack(pack_positions(self.collection.answers, context.size))
+        if defect := context.find_survivor_defect(answered):
+            return defect
+        member_count, threshold = answered[context.committee].sum(), context.parameters.threshold
+        if run.phase is Phase.KEYS and member_count < threshold:
+            return f"{member_count} committee members posted keys, expected threshold={threshold}"
+        return None
+
+    def _is_overdue(self, now: float) -> bool:
+        """A failover or recent answers extend the phase, if later phases keep their time."""
+        collection, run = self.collection, self.collection.view
+        phase_seconds = _PHASE_FRACTION * run.attempt.settings.upload_window_seconds
+        if now < collection.started_at + phase_seconds:
+            return False
+        later_phase_count = 2 if run.run.phase is Phase.KEYS else 1
+        if now >= run.attempt.upload_deadline - later_phase_count * phase_seconds:
+            return True
+        max_seconds = _BUSY_TIMEOUT_FACTOR * run.attempt.settings.silence_seconds
+        if now < min(self._answered_at + phase_seconds, collection.started_at + max_seconds):
+            return False
+        return not any(
+            self._presence.was_failing_over(run.context.sample[position], now)
+            for position in collection.iterate_awaited(now)
+        )
+
+    def _announce_next_sample(self, view: StateView, now: float) -> bytes | None:
+        state = view.state
+        if state.next_sample or state.head_manifest.version + 1 == state.settings.max_versions:
+            return state.next_sample
+        sample = draw_sample(view, self._generator, self._presence.list_available_sites(now))
+        return pack_indexes(sample) if sample else None
+
+    def _select_deferred_positions(self, view: StateView) -> list[int]:
+        context = self.collection.view.context
+        if context.descriptor.kind is RunKind.CALIBRATION or not view.state.revealed_sets:
+            return []
+        participants = {context.sample[position] for position in self.collection.answers}
+        deferred = RetryRule(view).select_deferred_sites(participants, self._generator)
+        return [context.position_by_index[index] for index in deferred]
+
+    def _plan_encoding(self, view: StateView) -> Encoding:
+        collection, run, scales = self.collection, self.collection.view, view.state.scales
+        settings, context = run.attempt.settings, run.context
+        if context.descriptor.kind is RunKind.CALIBRATION or scales is None:
+            return Encoding(
+                modulus_bits=32, steps=(), dropped_bits=bytes(context.size), metric_names=()
+            )
+        narrow_positions = view.pacing.select_narrow_positions(
+            {item: self._presence.get_report(context.sample[item]) for item in collection.answers}
+        )
+        return plan_encoding(
+            run.base_model,
+            scales,
+            settings,
+            sample_size=context.size,
+            participant_count=len(collection.answers),
+            narrow_positions=narrow_positions,
+            can_split=False,
+        )

@@ -1,0 +1,138 @@
+"""The upload phase, which ends with the choice of the survivor set."""
+
+from collections.abc import Iterable, Set
+
+from secagg.protocol.descriptor import RunKind
+from secagg.protocol.operations import AbortReason, Exclusion
+from secagg.protocol.rounds import transitions
+from secagg.protocol.rounds.phases.planner import PhasePlanner
+from secagg.protocol.rounds.presence import Presence
+from secagg.protocol.rounds.retry_rule import RetryRule
+from secagg.protocol.rounds.transitions import Proposal
+from secagg.protocol.rounds.view import RunView, StateView
+from secagg.protocol.wire import list_positions, pack_positions
+
+_CALIBRATION_GRACE_FRACTION = 0.1
+"""Of the attempt's age: how long a calibration waits for more than the minimum of answers."""
+_MIN_CALIBRATION_GRACE_SECONDS = 1.0
+
+
+class UploadPlanner(PhasePlanner):
+    def __init__(self, run: RunView, presence: Presence, now: float) -> None:
+        super().__init__(run, presence, now)
+        self._sufficient_since: float | None = None
+        self._flushing_since: float | None = None
+
+    def plan_step(self, view: StateView, now: float) -> Proposal | None:
+        collection, run = self.collection, self.collection.view
+        collection.update_estimates(now)
+        seconds_left = run.attempt.upload_deadline - now
+        self.should_flush = seconds_left < run.attempt.settings.heartbeat_seconds or all(
+            map(collection.has_sent_upload, collection.iterate_awaited(now))
+        )
+        self._flushing_since = (self._flushing_since or now) if self.should_flush else None
+        is_waiting = any(self._is_due(item, now) for item in collection.iterate_awaited(now))
+        if is_waiting:
+            self._reset_stall()
+            if not self._is_calibration_ready(now):
+                return None
+        held = {item for item in collection.iterate_awaited(now) if self._is_held(item)}
+        committed = set(list_positions(run.committed))
+        survivors = self._select_survivors(view, committed, held)
+        if survivors is None:
+            return self._abort_without_survivors(view, committed | held, now)
+        exclusions = collection.list_exclusions(now)
+        if run.undecided.any():
+            exclusions |= dict.fromkeys(held, Exclusion.RETRY_RULE)
+            left_out = {
+                item: reason for item, reason in exclusions.items() if item not in survivors
+            }
+            return transitions.release_uploads(view.state, run, left_out)
+        cutoff_at = (self._flushing_since or now) if exclusions else None
+        return transitions.freeze_survivors(view.state, run, exclusions, cutoff_at, now)
+
+    def _is_held(self, position: int) -> bool:
+        """Whether a node holds the whole upload, and adds it only if the leader releases it."""
+        collection = self.collection
+        return bool(collection.view.undecided[position]) and collection.has_sent_upload(position)
+
+    def _is_due(self, position: int, now: float) -> bool:
+        run = self.collection.view
+        if run.run.deferred and not run.undecided.any():
+            return True  # It is released, and the set is permitted only with it.
+        return not self._is_held(position) and now < self.collection.get_upload_deadline(position)
+
+    def _is_calibration_ready(self, now: float) -> bool:
+        run = self.collection.view
+        if run.context.descriptor.kind is not RunKind.CALIBRATION:
+            return False
+        if self._sufficient_since is None:
+            if run.context.find_survivor_defect(run.committed):
+                return False
+            self._sufficient_since = now
+        age_seconds = self._sufficient_since - run.attempt.opened_at
+        grace_seconds = max(
+            _MIN_CALIBRATION_GRACE_SECONDS, _CALIBRATION_GRACE_FRACTION * age_seconds
+        )
+        return now >= self._sufficient_since + grace_seconds
+
+    def _find_defect(self, positions: Iterable[int]) -> str | None:
+        context = self.collection.view.context
+        return context.find_survivor_defect(context.unpack(pack_positions(positions, context.size)))
+
+    def _get_indexes(self, positions: Iterable[int]) -> set[int]:
+        return {self.collection.view.context.sample[position] for position in positions}
+
+    def _select_survivors(
+        self, view: StateView, committed: set[int], held: set[int]
+    ) -> set[int] | None:
+        context = self.collection.view.context
+        if context.descriptor.kind is RunKind.CALIBRATION:
+            return None if self._find_defect(committed) else committed
+
+        def get_positions(indexes: Set[int]) -> set[int]:
+            return {context.position_by_index[index] for index in indexes}
+
+        survivors = RetryRule(view).select_survivors(
+            self._get_indexes(committed),
+            self._get_indexes(held),
+            lambda indexes: self._find_defect(get_positions(indexes)) is None,
+        )
+        return None if survivors is None else get_positions(survivors)
+
+    def _abort_without_survivors(
+        self, view: StateView, available: set[int], now: float
+    ) -> Proposal | None:
+        collection, run = self.collection, self.collection.view
+        exclusions = {
+            position: reason
+            for position, reason in collection.list_exclusions(now).items()
+            if position not in available
+        }
+        outlier_count = list(exclusions.values()).count(Exclusion.OUTLIER)
+        defect = self._find_defect(available)
+        if defect and 2 * outlier_count > run.participants.sum():
+            reason = AbortReason.UPDATE_SCALE_CHANGED
+            message = (
+                f"the results of {outlier_count} sites exceed the limits on sample count and "
+                "update norm. The retry measures the typical size again; if it aborts too, check "
+                "the policy's max_sample_count and max_update_norm"
+            )
+        elif now < collection.common_upload_deadline and not self._has_stalled(now):
+            return None
+        elif defect:
+            reason, message = AbortReason.TOO_FEW_SURVIVORS, self._describe_failure(defect)
+        else:
+            reason = AbortReason.RETRY_RULE
+            site_ids = RetryRule(view).list_exposed_sites(self._get_indexes(available))
+            message = (
+                f"the retry rule permits no survivor set of the {len(available)} sites that "
+                "uploaded: with the sums already revealed on this base version, theirs would "
+                f"expose the updates of site_ids={site_ids}, and too few would remain without more "
+                "sites. Bring back the missing sites, or accept the exposure with "
+                "`secagg retry allow`"
+            )
+        state = view.state
+        if defect and outlier_count:
+            state = transitions.require_calibration(state)
+        return transitions.abort_attempt(state, run, reason, message, now, exclusions=exclusions)
