@@ -72,7 +72,7 @@ async def get_departure(federation, data):
 @pytest.mark.parametrize(
     ("data", "expected"),
     [
-        (REPORT_FRAME + create_close_frame(1000), Departure.LOST),
+        (REPORT_FRAME + create_close_frame(1000), Departure.MOVED),
         (REPORT_FRAME + create_close_frame(1001), Departure.STOPPED),
         (REPORT_FRAME, Departure.CLOSED),
         (b"", Departure.LOST),

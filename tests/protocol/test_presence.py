@@ -41,6 +41,7 @@ def assert_lease_expires_at(presence, expected_time):
         (Phase.UPLOAD, Departure.CLOSED, 8, 0, 2),
         (Phase.UPLOAD, Departure.CLOSED, 500, 0, 15),
         (Phase.KEYS, Departure.CLOSED, 0.1, 0, 3),
+        (Phase.KEYS, Departure.MOVED, 0.1, 0, 30),
         (Phase.UPLOAD, Departure.LOST, 8, 0, 6),
         (Phase.UPLOAD, Departure.LOST, 500, 3, 15),
         (Phase.UPLOAD, Departure.LOST, 500, 15, 7.5),

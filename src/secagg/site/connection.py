@@ -113,7 +113,7 @@ class Connection:
             move_count = self._move_count
             try:
                 return await run_until_first_returns(
-                    operation(self._endpoint), self._raise_on_move()
+                    operation(self._endpoint), self._raise_on_new_session()
                 )
             except (UnavailableError, RequestError) as error:
                 is_lagging = isinstance(error, RequestError) and error.code is ErrorCode.NOT_FOUND
@@ -131,10 +131,13 @@ class Connection:
                 self.move_to_next_node()
             await asyncio.sleep(0.05 * failure_count)
 
-    async def _raise_on_move(self) -> NoReturn:
-        move_count = self._move_count
-        await self.changed.wait_until(lambda: self._move_count != move_count)
-        raise UnavailableError("the site moved to another node")
+    async def _raise_on_new_session(self) -> NoReturn:
+        """A request may be half open after the failure that ended the control connection."""
+        move_count, websocket = self._move_count, self._websocket
+        await self.changed.wait_until(
+            lambda: self._move_count != move_count or self._websocket not in (None, websocket)
+        )
+        raise UnavailableError("the site has a new control connection")
 
     async def run(self) -> NoReturn:
         failure_count, refusal_count = 0, 0

@@ -108,7 +108,7 @@ class SessionHub:
                 self._receive_message(session, decode_message(frame.data, SiteMessage, name))
             if frame.type is WSMsgType.CLOSE:
                 has_stopped = frame.data == WSCloseCode.GOING_AWAY
-                session.departure = Departure.STOPPED if has_stopped else Departure.LOST
+                session.departure = Departure.STOPPED if has_stopped else Departure.MOVED
         except SecaggError as error:
             warn_once(logger, f"closing session of {session.connection.identity.name}: {error}")
             session.departure = Departure.STOPPED

@@ -34,6 +34,8 @@ class Departure(StrEnum):
     """The site has discarded its keys, so it gets no lease."""
     CLOSED = "closed"
     """The site's end sent a FIN without a close frame, as when its process is killed."""
+    MOVED = "moved"
+    """The site is alive and changes nodes, which suspends its lease."""
     LOST = "lost"
 
 
@@ -92,7 +94,9 @@ class Presence:
         if not self._links_by_site[index]:
             del self._links_by_site[index]
             expires_at = now + self._get_lease_seconds(departure, silent_seconds, now)
-            if departure is Departure.LOST:
+            if departure is Departure.MOVED:
+                self._suspended_at_by_site[index] = now
+            if departure in (Departure.MOVED, Departure.LOST):
                 expires_at = max(expires_at, self._get_failover_end(self._get_suspended_at(index)))
             self._leases[index] = _Lease(now, expires_at)
 
