@@ -28,7 +28,7 @@ class Cluster(SiteObserver):
         self.client, self.changed = self, Notifier()
         self.node, self.staged, self.committed_parts = "node-1", {}, set()
         self.is_extension_blocked = False
-        self.events, self.poll_count = [], 0
+        self.events, self.bytes_left_by_chunk, self.poll_count = [], [], 0
         uploads = [
             SimpleNamespace(
                 part=index,
@@ -64,8 +64,13 @@ class Cluster(SiteObserver):
         self.events.append(key)
         if params["part"] and self.is_extension_blocked:
             await wait_until_cancelled()
-        self.staged[key] = b"".join([chunk async for chunk in body])
+        self.staged[key] = b"".join([chunk async for chunk in self.record_progress(body)])
         return b""
+
+    async def record_progress(self, chunks):
+        async for chunk in chunks:
+            self.bytes_left_by_chunk.append(self.transfer.bytes_left)
+            yield chunk
 
     async def send_report(self):
         self.events.append(f"bytes_left={self.transfer.bytes_left}")
@@ -82,6 +87,14 @@ def test_base_part_is_reported_before_the_extension_and_both_stay_on_the_node():
     assert cluster.events[:4] == [("node-1", 0), "bytes_left=0", ("node-1", 1), ("received", b"\0")]
     assert cluster.events[4:] == ["bytes_left=0"]
     assert list(cluster.staged.values()) == PARTS
+
+
+def test_chunk_under_way_does_not_make_the_site_look_late():
+    cluster = Cluster()
+
+    cluster.run_script(lambda: wait_until(lambda: len(cluster.staged) == 2))
+
+    assert cluster.bytes_left_by_chunk == [1, 0]
 
 
 @pytest.mark.parametrize(("committed_parts", "expected_parts"), [(set(), [0, 1]), ({0}, [1])])

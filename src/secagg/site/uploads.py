@@ -166,7 +166,8 @@ class UploadTransfer:
                 offset += len(chunk)
                 part.sent_size = max(part.sent_size, offset)
                 part.has_sent_last_byte |= offset == upload.size
-                yield chunk
+                # A lower bound: the chunk is under way for as long as the next line blocks.
                 part.bytes_left = max(1, upload.size - offset)
+                yield chunk
                 self._uplink.add_bytes(len(chunk))
                 self._observer.on_transferred(uploaded_bytes=len(chunk))
