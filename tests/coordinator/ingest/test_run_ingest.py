@@ -8,7 +8,7 @@ import pytest
 
 from secagg.concurrency import Notifier
 from secagg.coordinator.ingest.bandwidth import BandwidthBudget
-from secagg.coordinator.ingest.messages import MirrorPiece, ReserveUpload, UploadId
+from secagg.coordinator.ingest.messages import MirrorRange, ReserveUpload, UploadId
 from secagg.coordinator.ingest.run_ingest import RunIngest
 from secagg.coordinator.ingest.staging import Staging
 from secagg.coordinator.ingest.state import Stage
@@ -193,11 +193,12 @@ def test_restarted_core_adds_only_the_intact_files(tmp_path):
 def test_mirror_is_never_added_and_lets_its_site_resume(tmp_path):
     async def check():
         async with (node := Node(tmp_path)).start_core():
-            data = memoryview(node.uploads[0])
-            pieces = [(0, 0, data[:-1]), (1, 5, data[5:9]), (2, 0, data), (999, 0, data[:9])]
+            data = bytes(node.uploads[0])
+            ranges = [(0, 0, len(data) - 1), (1, 5, 9), (2, 0, len(data)), (999, 0, 9)]
+            body = memoryview(b"".join(data[start:stop] for _, start, stop in ranges))
 
             sizes = await node.ingest.mirroring.receive_batch(
-                [MirrorPiece(*item) for item in pieces]
+                list(map(MirrorRange._make, ranges)), body
             )
 
             assert sizes == [len(data) - 1, 0, 0, 0]
@@ -225,7 +226,7 @@ def test_full_disk_refuses_mirrors_and_uploads(tmp_path):
         node.services.staging.get_free_size = lambda: 10
         async with node.start_core():
             with pytest.raises(UnavailableError, match="no space for mirrors"):
-                await node.ingest.mirroring.receive_batch([MirrorPiece(0, 0, memoryview(bytes(9)))])
+                await node.ingest.mirroring.receive_batch([MirrorRange(0, 0, 9)], bytes(9))
             with pytest.raises(UnavailableError, match="no space for an upload"):
                 await node.reserve_upload(0)
             assert node.files.list_sizes() == {}

@@ -32,8 +32,12 @@ class Accumulator:
         state: IngestState,
         changed: Notifier,
         needs_disk: Callable[[], bool],
+        on_checked: Callable[[int], None],
+        on_closed: Callable[[list[int]], None],
     ) -> None:
+        """`on_checked` receives each verified or corrupt slot; `on_closed`, the obsolete ones."""
         self._services, self._state = services, state
+        self._on_checked, self._on_closed = on_checked, on_closed
         self._changed, self._needs_disk = changed, needs_disk
         self._get_time = services.follower.clock.get_time
         self._format = state.run.upload_format
@@ -45,12 +49,11 @@ class Accumulator:
         self._committed: Checkpoint | None = None
         self._committing: asyncio.Task[None] | None = None
 
-    async def run(self, on_closed: Callable[[list[int]], None]) -> NoReturn:
-        """`on_closed` receives the slots whose files are obsolete."""
+    async def run(self) -> NoReturn:
         try:
             while True:
                 if closed_slots := self._adopt_view():
-                    on_closed(closed_slots)
+                    self._on_closed(closed_slots)
                 else:
                     await self._run_next_step()
         finally:
@@ -102,7 +105,7 @@ class Accumulator:
                 "the staged upload of slot=%d is corrupt; its site repeats it", upload.slot
             )
             self._state.record_corruption(upload, remaining_size, self._get_time())
-        self._changed.notify()
+        self._on_checked(upload.slot)
 
     def _verify_and_add(self, upload: Upload, can_add: bool) -> int | None:
         """Return None if the upload is intact; otherwise, the size that remains of its file."""

@@ -1,5 +1,7 @@
 """Messages between a worker and the core of its node, and between the cores of two nodes."""
 
+from typing import NamedTuple
+
 from secagg.protocol.wire import Count, Digest, Document
 from secagg.transport.errors import ErrorCode
 
@@ -62,14 +64,17 @@ class Reply(Document, frozen=True):
     error: tuple[ErrorCode, str] | None = None
 
 
-class MirrorPiece(Document, frozen=True, array_like=True):
+class MirrorRange(NamedTuple):
     slot: Count
-    offset: Count
-    data: memoryview
+    start: Count
+    stop: Count
 
 
 class MirrorBatch(Document, frozen=True):
-    """The answer lists the size of the receiver's copy for each piece."""
+    """The body is this header's size in 4 bytes, the header, and the bytes of each range.
+
+    The answer lists the size of the receiver's copy for each range.
+    """
 
     run: Digest
-    pieces: list[MirrorPiece]
+    ranges: list[MirrorRange]

@@ -5,24 +5,47 @@ One request carries the pieces of all uploads, on one persistent connection betw
 
 import asyncio
 import contextlib
+import itertools
 import logging
 from collections.abc import Callable
 from typing import NoReturn
 
 import numpy as np
+from aiohttp import StreamReader
 
+from secagg.concurrency import get_monotonic_time, run_until_first_returns
 from secagg.configuration import NodeAddress
-from secagg.coordinator.ingest.messages import MIRRORS_PATH, MirrorBatch, MirrorPiece
-from secagg.coordinator.ingest.state import IngestState, MirrorRange
+from secagg.coordinator.ingest.messages import MIRRORS_PATH, MirrorBatch, MirrorRange
+from secagg.coordinator.ingest.state import IngestState
 from secagg.coordinator.services import NodeServices
-from secagg.errors import SecaggError, UnavailableError
+from secagg.errors import ProtocolError, SecaggError, UnavailableError
 from secagg.protocol.wire import decode, encode
 from secagg.transport.errors import RequestError
 
 logger = logging.getLogger(__name__)
 
-MAX_BATCH_BYTES = 3 * 2**20
-"""Of the pieces' data. From 4 MiB on, the allocator would map new pages for each batch."""
+_MAX_BATCH_BYTES = 3 * 2**20
+"""From 4 MiB on, the allocator would map new pages for each batch."""
+
+
+async def read_batch(stream: StreamReader) -> tuple[MirrorBatch, memoryview]:
+    """Return the header and the bytes of its ranges."""
+    header_size = int.from_bytes(await stream.readexactly(4))
+    batch = decode(await stream.readexactly(min(header_size, _MAX_BATCH_BYTES)), MirrorBatch)
+    if (size := sum(abs(item.stop - item.start) for item in batch.ranges)) > _MAX_BATCH_BYTES:
+        raise ProtocolError(f"mirror batch has size={size}, expected at most {_MAX_BATCH_BYTES}")
+    data, offset = np.empty(size, np.uint8).data, 0
+    while offset < size:
+        if not (chunk := await stream.read(size - offset)):
+            raise ProtocolError(f"mirror batch ends after {offset} bytes, expected {size}")
+        data[offset : offset + len(chunk)] = chunk
+        offset += len(chunk)
+    return batch, data
+
+
+def _split_data(ranges: list[MirrorRange], data: memoryview) -> list[memoryview]:
+    offsets = itertools.accumulate((item.stop - item.start for item in ranges), initial=0)
+    return [data[start:stop] for start, stop in itertools.pairwise(offsets)]
 
 
 class Mirroring:
@@ -35,22 +58,33 @@ class Mirroring:
         self._expected_end = state.run.attempt.upload_deadline
 
     async def run(self) -> NoReturn:
+        follower, settings = self._services.follower, self._state.run.attempt.settings
+
+        async def wait_for_new_target() -> None:
+            await follower.changed.wait_until(lambda: self._select_target() != self._target)
+
         while True:
-            await asyncio.sleep(self._state.run.attempt.settings.heartbeat_seconds)
-            try:
-                await self._send_ranges(self._plan_ranges(), queries_only=True)
-                await self._send_ranges(self._plan_ranges(), queries_only=False)
-            except (SecaggError, OSError) as error:
-                logger.debug("cannot mirror uploads: %s", error)
+            next_time = get_monotonic_time() + settings.heartbeat_seconds
+            if (target := self._select_target()) != self._target:
+                self._target = target
+                self._state.forget_mirrors()
+            if target is not None and self._plan_ranges():
+                await run_until_first_returns(self._update_mirrors(target), wait_for_new_target())
+            await asyncio.sleep(next_time - get_monotonic_time())
+
+    async def _update_mirrors(self, target: NodeAddress) -> None:
+        try:
+            queries = [item for item in self._plan_ranges() if item.start == item.stop]
+            await self._send_ranges(target, queries)
+            await self._send_ranges(target, self._plan_ranges())
+        except (SecaggError, OSError) as error:
+            logger.debug("cannot mirror uploads to %s: %s", target.name, error)
 
     def _select_target(self) -> NodeAddress | None:
         return next(iter(self._services.peers.list_other_nodes()), None)
 
     def _plan_ranges(self) -> list[MirrorRange]:
         state, follower = self._state, self._services.follower
-        if (target := self._select_target()) != self._target:
-            self._target = target
-            state.forget_mirrors()
         if has_hints := follower.hints.run == state.run.run.digest:
             self._expected_end = follower.hints.expected_upload_end
         return state.plan_mirrors(
@@ -60,13 +94,12 @@ class Mirroring:
             is_congested=self._is_congested(),
         )
 
-    async def _send_ranges(self, ranges: list[MirrorRange], *, queries_only: bool) -> None:
+    async def _send_ranges(self, target: NodeAddress, ranges: list[MirrorRange]) -> None:
         peers, run = self._services.peers, self._state.run
-        ranges = [item for item in ranges if (item.start == item.stop) == queries_only]
-        while ranges and self._target is not None and self._target == self._select_target():
+        while ranges:
             batch, ranges = _split_batch(ranges)
             answer = await peers.client.request(
-                peers.get_core_endpoint(self._target),
+                peers.get_core_endpoint(target),
                 "POST",
                 MIRRORS_PATH,
                 body=await asyncio.to_thread(self._encode_batch, batch),
@@ -80,42 +113,47 @@ class Mirroring:
             }
             ranges = [item for item in ranges if item.slot not in incomplete]
 
-    def _encode_batch(self, ranges: list[MirrorRange]) -> bytes:
-        pieces = [
-            MirrorPiece(
-                slot, start, self._files.read_into(slot, start, np.empty(stop - start, "u1").data)
-            )
-            for slot, start, stop in ranges
-        ]
-        return encode(MirrorBatch(self._state.run.run.digest, pieces))
+    def _encode_batch(self, ranges: list[MirrorRange]) -> memoryview:
+        """The files are read straight into the body, whose copies would cost more than TLS."""
+        run = self._state.run.run.digest
+        data_start = offset = 4 + len(encode(MirrorBatch(run, ranges)))
+        body = np.empty(offset + sum(item.stop - item.start for item in ranges), np.uint8).data
+        read_ranges = []
+        for slot, start, stop in ranges:
+            size = len(self._files.read_into(slot, start, body[offset : offset + stop - start]))
+            read_ranges.append(MirrorRange(slot, start, start + size))
+            offset += size
+        header = encode(MirrorBatch(run, read_ranges))  # It shrinks if a file has.
+        body[data_start - 4 - len(header) : data_start] = len(header).to_bytes(4) + header
+        return body[data_start - 4 - len(header) : offset]
 
-    async def receive_batch(self, pieces: list[MirrorPiece]) -> list[int]:
-        """Return the size of this node's copy for each piece."""
+    async def receive_batch(self, ranges: list[MirrorRange], data: memoryview) -> list[int]:
+        """Return the size of this node's copy for each range."""
         state = self._state
-        if not state.has_mirror_space(sum(len(piece.data) for piece in pieces)):
+        if not state.has_mirror_space(len(data)):
             raise UnavailableError("the staging area has no space for mirrors")
-        accepted = [
-            piece
-            for piece in pieces
-            if piece.offset + len(piece.data) < state.get_upload(piece.slot).size
-        ]
-        sizes = await asyncio.to_thread(self._write_pieces, accepted)
+        pieces = {
+            item: piece
+            for item, piece in zip(ranges, _split_data(ranges, data), strict=True)
+            if item.stop < state.get_upload(item.slot).size
+        }
+        sizes = await asyncio.to_thread(self._write_pieces, pieces)
         for slot, size in sizes.items():
             state.record_file_size(slot, size, self._services.follower.clock.get_time())
-        return [sizes.get(piece.slot, 0) for piece in pieces]
+        return [sizes.get(item.slot, 0) for item in ranges]
 
-    def _write_pieces(self, pieces: list[MirrorPiece]) -> dict[int, int]:
+    def _write_pieces(self, pieces: dict[MirrorRange, memoryview]) -> dict[int, int]:
         sizes = {}
-        for piece in pieces:
-            sizes[piece.slot] = self._files.create_file(piece.slot)
+        for (slot, start, _), piece in pieces.items():
+            sizes[slot] = self._files.create_file(slot)
             with contextlib.suppress(RequestError):  # The sender continues from the returned size.
-                sizes[piece.slot] = self._files.append_bytes(piece.slot, piece.offset, piece.data)
+                sizes[slot] = self._files.append_bytes(slot, start, piece)
         return sizes
 
 
 def _split_batch(ranges: list[MirrorRange]) -> tuple[list[MirrorRange], list[MirrorRange]]:
-    """Return the first `MAX_BATCH_BYTES` of `ranges`, and the rest."""
-    free_size = MAX_BATCH_BYTES
+    """Return the first `_MAX_BATCH_BYTES` of `ranges`, and the rest."""
+    free_size = _MAX_BATCH_BYTES
     for index, item in enumerate(ranges):
         if (split := item.start + free_size) < item.stop:
             return (

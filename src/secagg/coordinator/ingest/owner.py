@@ -15,11 +15,11 @@ from secagg.concurrency import (
     run_until_first_raises,
     run_until_first_returns,
 )
-from secagg.coordinator.http import create_response, read_body
+from secagg.coordinator.http import create_response
 from secagg.coordinator.ingest import messages
 from secagg.coordinator.ingest.bandwidth import SAMPLE_SECONDS, BandwidthBudget
 from secagg.coordinator.ingest.messages import Reply, UploadId
-from secagg.coordinator.ingest.mirroring import MAX_BATCH_BYTES
+from secagg.coordinator.ingest.mirroring import read_batch
 from secagg.coordinator.ingest.run_ingest import RunIngest
 from secagg.coordinator.ingest.transfer_queue import TransferQueue, TransferRequest
 from secagg.coordinator.services import NodeServices
@@ -101,9 +101,9 @@ class IngestOwner:
         return ingest
 
     async def receive_mirrors(self, request: web.Request) -> web.Response:
-        batch = decode(await read_body(request, 2 * MAX_BATCH_BYTES), messages.MirrorBatch)
+        batch, data = await read_batch(request.content)
         ingest = await self._wait_for_ingest(batch.run)
-        return create_response(await ingest.mirroring.receive_batch(batch.pieces))
+        return create_response(await ingest.mirroring.receive_batch(batch.ranges, data))
 
     async def handle_worker(self, request: web.Request) -> web.StreamResponse:
         websocket = web.WebSocketResponse(compress=False)

@@ -36,6 +36,8 @@ class RunIngest:
         )
         self._closed_slots: list[int] = []
         self._has_closed_slots = asyncio.Event()
+        self._checks: dict[int, asyncio.Event] = {}
+        """By slot, for each upload whose site awaits its verification."""
         self._is_closed = False
 
     async def load_files(self) -> None:
@@ -49,10 +51,15 @@ class RunIngest:
 
     async def run(self) -> NoReturn:
         accumulator = Accumulator(
-            self._services, self.state, self.changed, lambda: self.queue.is_waiting_for_disk
+            self._services,
+            self.state,
+            self.changed,
+            needs_disk=lambda: self.queue.is_waiting_for_disk,
+            on_checked=self._end_check,
+            on_closed=self._schedule_deletion,
         )
         await run_until_first_raises(
-            accumulator.run(self._schedule_deletion),
+            accumulator.run(),
             self.mirroring.run(),
             repeat_forever(self._maintain_queue, 0.0),
             self._report_overdue_commits(),
@@ -60,7 +67,12 @@ class RunIngest:
 
     def close(self) -> None:
         self._is_closed = True
-        self.changed.notify()
+        for slot in list(self._checks):
+            self._end_check(slot)
+
+    def _end_check(self, slot: int) -> None:
+        if (check := self._checks.pop(slot, None)) is not None:
+            check.set()
 
     async def delete_files(self) -> None:
         staging = self._services.staging
@@ -69,7 +81,8 @@ class RunIngest:
     def _schedule_deletion(self, slots: list[int]) -> None:
         self._closed_slots += slots
         self._has_closed_slots.set()
-        self.changed.notify()
+        for slot in slots:
+            self._end_check(slot)
 
     async def _maintain_queue(self) -> None:
         await wait_for_event(self._has_closed_slots, SAMPLE_SECONDS)
@@ -135,12 +148,9 @@ class RunIngest:
         """Raise RequestError if the file is corrupt. A slow check leaves that to the next poll."""
         upload = self.state.get_upload(slot)
         self._record_file_size(slot, upload.size)
-        await self.changed.wait_until(
-            lambda: (
-                upload.is_verified or upload.stage is not Stage.COMPLETE or not self._is_open(slot)
-            ),
-            self._settings.silence_seconds,
-        )
+        if self._is_open(slot) and not upload.is_verified:
+            check = self._checks.setdefault(slot, asyncio.Event())
+            await wait_for_event(check, self._settings.silence_seconds)
         if upload.stage in (Stage.COMPLETE, Stage.ADDED) or not self._is_open(slot):
             return
         # After BAD_REQUEST a site starts at offset 0; after WRONG_OFFSET, at the longest copy.

@@ -13,8 +13,8 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from enum import Enum, auto
-from typing import NamedTuple
 
+from secagg.coordinator.ingest.messages import MirrorRange
 from secagg.protocol.rounds.pacing import get_slack_seconds, get_transfer_seconds, is_slow
 from secagg.protocol.rounds.rates import RateEstimator
 from secagg.protocol.rounds.view import RunView
@@ -60,12 +60,6 @@ class Upload:
         if self.stage not in _INCOMING_STAGES:
             return self.staged_size
         return min(self.size, self.staged_size + seconds * (self.link.rate or math.inf))
-
-
-class MirrorRange(NamedTuple):
-    slot: int
-    start: int
-    stop: int
 
 
 class IngestState:

@@ -1,0 +1,103 @@
+"""Two nodes' mirrors of large uploads, connected by a function call."""
+
+import asyncio
+import os
+import random
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+from aiohttp import StreamReader
+
+from secagg.concurrency import Notifier
+from secagg.coordinator.ingest.messages import MirrorBatch, MirrorRange
+from secagg.coordinator.ingest.mirroring import Mirroring, read_batch
+from secagg.coordinator.ingest.staging import StagedRun
+from secagg.coordinator.link_messages import Hints
+from secagg.errors import ProtocolError
+from secagg.protocol.wire import encode
+from tests.coordinator.ingest.views import SLOW_RATE, create_state, receive_prefix
+from tests.support.polling import wait_until
+
+RUN = bytes(32)
+
+
+def create_stream(body):
+    stream = StreamReader(Mock(), 2**30, loop=asyncio.get_running_loop())
+    stream.feed_data(bytes(body))
+    stream.feed_eof()
+    return stream
+
+
+class Node:
+    def __init__(self, path):
+        self.name, self.files, self.state = path.name, StagedRun(path), create_state()
+        self.state.run.run = SimpleNamespace(digest=RUN)
+        self.other_nodes, self.received_size, self.is_reachable = [], 0, True
+        self.changed = Notifier()
+        services = SimpleNamespace(
+            staging=SimpleNamespace(get_run=lambda run: self.files),
+            follower=SimpleNamespace(
+                hints=Hints(run=RUN), clock=SimpleNamespace(get_time=float), changed=self.changed
+            ),
+            peers=SimpleNamespace(
+                client=self,
+                list_other_nodes=lambda: self.other_nodes,
+                get_core_endpoint=lambda node: node,
+            ),
+        )
+        self.mirroring = Mirroring(services, self.state, lambda: False)
+
+    async def request(self, node, method, path, body, timeout_seconds):
+        if not node.is_reachable:
+            await asyncio.Future()
+        batch, data = await read_batch(create_stream(body))
+        node.received_size += len(data)
+        return encode(await node.mirroring.receive_batch(batch.ranges, data))
+
+    def stage_prefixes(self, prefixes):
+        for slot, data in prefixes.items():
+            self.files.create_file(slot)
+            self.files.append_bytes(slot, 0, data)
+            receive_prefix(self.state, slot, SLOW_RATE, len(data))
+
+    def read_files(self):
+        return {
+            slot: bytes(self.files.read_into(slot, 0, memoryview(bytearray(size))))
+            for slot, size in self.files.list_sizes().items()
+        }
+
+
+def test_copies_are_exact_although_a_target_hangs_and_a_file_shrinks(tmp_path):
+    async def check():
+        generator = random.Random(1)
+        prefixes = dict(enumerate(map(generator.randbytes, (1, 7_000_000, 300_000, 2**20, 70_000))))
+        sender, hung, receiver = (Node(tmp_path / name) for name in "abc")
+        sender.stage_prefixes(prefixes)
+        receiver.stage_prefixes({1: prefixes[1][:5_000_000]})
+        os.truncate(tmp_path / "a" / "2.part", 100)
+        prefixes[2] = prefixes[2][:100]
+        sender.other_nodes, hung.is_reachable = [hung, receiver], False
+        task = asyncio.create_task(sender.mirroring.run())
+        await asyncio.sleep(0.05)
+
+        sender.other_nodes = [receiver]
+        sender.changed.notify()
+
+        await wait_until(lambda: receiver.read_files() == prefixes)
+        assert receiver.received_size == sum(map(len, prefixes.values())) - 5_000_000
+        task.cancel()
+
+    asyncio.run(check())
+
+
+@pytest.mark.parametrize(
+    ("stop", "expected_message"), [(10, "ends after 3 bytes"), (2**40, "expected at most")]
+)
+def test_batch_with_a_wrong_size_is_refused(stop, expected_message):
+    async def read_body():
+        header = encode(MirrorBatch(RUN, [MirrorRange(0, 0, stop)]))
+        await read_batch(create_stream(len(header).to_bytes(4) + header + b"abc"))
+
+    with pytest.raises(ProtocolError, match=expected_message):
+        asyncio.run(read_body())

@@ -1,0 +1,40 @@
+"""The alliance's sizes and rates, in a view that has only the fields that ingest reads."""
+
+from types import SimpleNamespace
+
+import numpy as np
+
+from secagg.coordinator.ingest.state import IngestState
+from secagg.protocol.settings import Settings
+
+SETTINGS = Settings()
+SAMPLE_SIZE = 200
+SIZE = 80_000_000
+SLOW_RATE, MEDIUM_RATE, FAST_RATE = 250_000, 625_000, 125_000_000
+EXTENSION = SAMPLE_SIZE
+
+
+def create_view(closed_slots=(), deferred_slots=()):
+    open_slots = np.ones(2 * SAMPLE_SIZE, np.bool_)
+    open_slots[list(closed_slots)] = False
+    addable_slots = open_slots.copy()
+    addable_slots[list(deferred_slots)] = False
+    return SimpleNamespace(
+        attempt=SimpleNamespace(settings=SETTINGS, upload_deadline=570.0),
+        context=SimpleNamespace(size=SAMPLE_SIZE),
+        upload_format=SimpleNamespace(sum_size=SIZE, get_upload_size=lambda slot: SIZE),
+        open_slots=open_slots,
+        addable_slots=addable_slots,
+    )
+
+
+def create_state(free_size=10**12, **options):
+    state = IngestState(create_view(**options))
+    state.set_free_size(free_size)
+    return state
+
+
+def receive_prefix(state, slot, rate, size, now=0.0):
+    assert state.reserve_upload(slot, rate, now)
+    state.record_progress(slot, size, size, now)
+    state.record_file_size(slot, size, now)
