@@ -1,6 +1,7 @@
 """From a frozen survivor set to the proposal that ends the run. Revealed secrets stay in memory."""
 
 import asyncio
+import contextlib
 import itertools
 import logging
 from collections.abc import Callable
@@ -11,6 +12,7 @@ from secagg.coordinator.blob_stream import BlobStream
 from secagg.coordinator.leader.fault_gate import pass_gate
 from secagg.coordinator.leader.masked_sum import MaskedSum
 from secagg.coordinator.services import NodeServices
+from secagg.errors import UnavailableError
 from secagg.protocol.manifest import Statement
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.rounds import transitions
@@ -74,7 +76,8 @@ class Publication:
         self._services, self.statement, self._on_done = services, statement, on_done
         # The sums are gathered while the committee confirms and reveals.
         self._sum = MaskedSum(services, lambda: self.run)
-        self._is_sum_unmasked = False
+        self._decoder: VersionDecoder | None = None
+        self._needs_extensions = False
         self._unmasking: asyncio.Task[Outcome] | None = None
         self._started_at_by_step: dict[str, float] = {}
 
@@ -113,14 +116,12 @@ class Publication:
             trailer = await self._sum.unmask_trailer(
                 derive_trailer_secrets(run.committed, secrets) if opens_vector else secrets
             )
-        if self._is_sum_unmasked:
-            self._sum.gather_again()
-        totals = run.upload_format.trailer.decode_totals(
-            run.upload_format.trailer.to_bytes(trailer)
-        )
-        if totals is None:
+        trailer_format = run.upload_format.trailer
+        if (totals := trailer_format.decode_totals(trailer_format.to_bytes(trailer))) is None:
             return _create_abort(run, CHECKSUM_FAILURE, None)
-        plan = await self._plan_decoding(job, trailer, totals)
+        if self._needs_extensions:
+            self._sum.gather_again()
+        plan = self._decoder or await self._plan_decoding(job, trailer, totals)
         if isinstance(plan, DecodingFailure):
             return _create_abort(run, plan, totals)
         if isinstance(plan, Scales):
@@ -128,6 +129,7 @@ class Publication:
                 transitions.adopt_typical_sizes(leader.view.state, run, totals), run, plan, now
             )
         if not opens_vector:
+            self._decoder = plan
             self._sum.start_pairwise_removal()
             return lambda leader, now: transitions.open_vector(leader.view.state, self.run, now)
         await self._enter_step(run, "decode")
@@ -147,6 +149,11 @@ class Publication:
                 f"the {size_name} of one site may be 10,000 times the typical one, so the sum "
                 "stays masked; no action is needed, the retry leaves such a site out and names it",
             )
+        previous_delta, delta_blob = None, job.view.state.head_manifest.delta
+        if delta_blob and (job.has_slow_downloads or run.upload_format.encoding.base_bits):
+            # The prediction from it only saves bits, so the version does not wait for a repair.
+            with contextlib.suppress(UnavailableError):
+                previous_delta = await self._services.blobs.load_despite_disk_errors(delta_blob)
         _, summed_run = await self._sum.get_total()
         return await asyncio.to_thread(
             plan_decoding,
@@ -156,6 +163,7 @@ class Publication:
             previous_scales=scales,
             survivor_positions=survivor_positions,
             has_slow_downloads=job.has_slow_downloads,
+            previous_delta=previous_delta,
             has_all_extensions=not summed_run.missing_survivor_extensions.any(),
         )
 
@@ -165,7 +173,6 @@ class Publication:
         """Unmask, decode, hash and replicate as one pipeline of blocks."""
         run, replicator = job.run, self._services.blobs
         total, _ = await self._sum.get_total()
-        self._is_sum_unmasked = True
         loop, attempt = asyncio.get_running_loop(), run.attempt.number
         model, delta = (
             BlobStream(attempt, header) for header in (decoder.model_header, decoder.delta_header)
@@ -196,6 +203,7 @@ class Publication:
             if isinstance(version, DecodingFailure):
                 if version.needs_extensions:
                     logger.info("attempt %d: the sum needs the narrow uploads' extensions", attempt)
+                    self._decoder, self._needs_extensions = None, True
                     return _notify_planner(RevealPlanner.wait_for_extensions)
                 return _create_abort(run, version, totals)
             await self._enter_step(run, "replicate")

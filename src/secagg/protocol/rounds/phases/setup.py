@@ -125,5 +125,6 @@ class SetupPlanner(PhasePlanner):
             sample_size=context.size,
             participant_count=len(collection.answers),
             narrow_positions=narrow_positions,
-            can_split=False,
+            # A retry does not risk another abort for a missing extension.
+            can_split=view.state.abort_count == 0,
         )
