@@ -3,8 +3,6 @@
 import json
 import socket
 import subprocess
-import urllib.error
-import urllib.request
 
 import msgspec
 import pytest
@@ -20,6 +18,7 @@ from secagg.protocol.wire import create_blob_ref, pack_indexes
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from tests.support.commands import COMMAND, run_command
 from tests.support.federations import create_small_federation
+from tests.support.monitoring import fetch_page
 from tests.support.replica_group import wait_until
 
 TRAINER = """
@@ -30,18 +29,6 @@ def train(model, context):
         raise ValueError
     return TrainResult({"weight": model["weight"] + 1}, 10, {"loss": 0.25})
 """
-
-
-def fetch_page(node, path):
-    """Return the HTTP status and the body; the status is None while nothing listens."""
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    try:
-        with opener.open(f"http://127.0.0.1:{node.config.monitoring.port}{path}") as response:
-            return response.status, response.read().decode()
-    except urllib.error.HTTPError as error:
-        return error.code, error.read().decode()
-    except OSError:
-        return None, ""
 
 
 def fetch_metrics(node):

@@ -152,6 +152,10 @@ class LocalCluster:
         """Cut two nodes off from each other for good. Both still reach the others."""
         self._get_proxy().cut_route(first_name, second_name)
 
+    def drop_large_packets(self, name: str) -> None:
+        """Only the node's small messages reach its peers from now on, as in an MTU black hole."""
+        self._get_proxy().black_hole_names.add(name)
+
     def throttle_node(self, name: str, mbps: float | None) -> None:
         """Limit each direction of the node's traffic to peers and to proxied sites; None heals."""
         self._get_proxy()

@@ -15,9 +15,9 @@ from typing import Any
 import uvloop
 
 from secagg.administration.ports import LOOPBACK_HOST
-from secagg.concurrency import Notifier
+from secagg.concurrency import Notifier, wait_until_cancelled
 from secagg.simulation.nodes.socket_owner import SocketOwners
-from secagg.simulation.nodes.throttles import Throttles
+from secagg.simulation.nodes.throttles import ETHERNET_SEGMENT_BYTES, Throttles
 
 _BUFFER_BYTES = 256 * 1024
 _POLL_SECONDS = 0.05
@@ -34,6 +34,8 @@ class PartitionProxy:
         self._owners, self._throttles = SocketOwners(get_node_names), throttles
         self._isolated_names: frozenset[str] = frozenset()
         self._cut_routes: set[Route] = set()
+        self.black_hole_names: set[str] = set()
+        """A connection stalls for good once one of these nodes sends more than one segment."""
         self._changed = Notifier()
         self._servers: list[asyncio.Server] = []
         self._connection_tasks: set[asyncio.Task[None]] = set()
@@ -135,6 +137,9 @@ class PartitionProxy:
         try:
             while True:
                 data = await reader.read(throttles.limit_quantum(source, sink, _BUFFER_BYTES))
+                is_oversized = len(data) > ETHERNET_SEGMENT_BYTES
+                if is_oversized and source != sink and source in self.black_hole_names:
+                    await wait_until_cancelled()
                 await throttles.pass_bytes(source, sink, len(data))
                 await wait_for_route()
                 if writer.is_closing():
