@@ -242,6 +242,24 @@ def run_drifting_clocks(world):
     world.wait_for_version(7, world.layout.round_seconds)
 
 
+def run_long_round(world):
+    """One full-length round, in which the leader loses power and a twentieth of the sites crash."""
+    generator, round_seconds = world.generator, world.layout.round_seconds
+    world.workload.max_training_seconds = 0.7 * round_seconds
+    world.run_for(0.2 * round_seconds)
+    for index in generator.sample(range(len(world.sites)), len(world.sites) // 20):
+        world.checker.faulty_sites.add(index)
+        inject_fault(world, faults.crash, world.sites[index], _FOREVER_SECONDS)
+    world.run_for(0.2 * round_seconds)
+    inject_fault(world, faults.lose_power, world.leader, 0.1 * round_seconds)
+    world.wait_for_version(1, 0.6 * round_seconds)
+
+
+def _create_long_round_layout(site_count):
+    sizes = {"site_count": site_count, "sample_size": site_count}
+    return {**sizes, "min_survivors": 2 * site_count // 3, "replica_count": 3, "round_seconds": 600}
+
+
 _LARGE_MODEL = {"parameter_count": _LARGE_PARAMETER_COUNT}
 _EVERY_SITE_SAMPLED = {"site_count": 8, "sample_size": 8, "min_survivors": 5}
 KINDS = {
@@ -252,6 +270,8 @@ KINDS = {
     "faulty_site": (run_faulty_site, {**_EVERY_SITE_SAMPLED, "round_seconds": 16.0}),
     "too_few_trainers": (run_too_few_trainers, {}),
     "changed_scale": (run_changed_scale, _EVERY_SITE_SAMPLED),
+    "long_round": (run_long_round, _create_long_round_layout(21)),
+    "600_sites": (run_long_round, _create_long_round_layout(600)),
     "drift": (run_drifting_clocks, {"round_seconds": 16.0, "back_to_back": False}),
 }
 
