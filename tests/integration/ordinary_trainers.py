@@ -6,6 +6,7 @@
 import argparse
 import ctypes
 import logging
+import multiprocessing
 import os
 import signal
 import subprocess
@@ -20,7 +21,7 @@ import numpy as np
 from secagg import Site
 from tests.integration.base_case import train
 
-executor = ProcessPoolExecutor(1)
+executor = ProcessPoolExecutor(1, multiprocessing.get_context("fork"))
 ranks = []
 
 

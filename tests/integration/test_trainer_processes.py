@@ -104,7 +104,7 @@ def test_forked_worker_does_not_hold_the_lock(create_deployment, entry_point, si
 
         assert process.wait(60) == -signal_number
         for item in descendants:
-            if item != worker or (entry_point, signal_number) == ("command", signal.SIGTERM):
+            if item != worker or entry_point == "command":
                 wait_until(lambda item=item: has_exited(item), "the site's processes have exited")
         with open_guard(deployment.get_site_directory(SITE_D).data_directory):
             assert_version(deployment, 1, SITES_WITHOUT_D, MEAN_WITHOUT_D)

@@ -1,6 +1,7 @@
 """How a site's child process starts and ends."""
 
 import ctypes
+import fcntl
 import os
 import signal
 import sys
@@ -23,6 +24,14 @@ def exit_with_parent(parent_process_id: int) -> None:
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     if os.getppid() != parent_process_id:
         os._exit(1)
+
+
+def end_group_with_pipe(read_descriptor: int) -> None:
+    """Have the kernel kill this whole process group when the pipe's writer closes it or dies."""
+    os.set_inheritable(read_descriptor, False)
+    fcntl.fcntl(read_descriptor, fcntl.F_SETOWN, -os.getpgrp())
+    fcntl.fcntl(read_descriptor, fcntl.F_SETSIG, signal.SIGKILL)
+    fcntl.fcntl(read_descriptor, fcntl.F_SETFL, os.O_ASYNC)
 
 
 def describe_exit(exit_code: int) -> str:

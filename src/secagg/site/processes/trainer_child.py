@@ -92,10 +92,12 @@ class TrainerChild:
         self._ranks = RankServer(directory.path)
         self._process: _Process | None = None
         self._is_idle = False
+        self._lifetime_descriptor = -1
 
     @contextlib.asynccontextmanager
     async def start(self) -> AsyncIterator[TrainerProcess]:
         """Raise ConfigurationError if the trainer cannot be imported."""
+        self._lifetime_descriptor, write_descriptor = os.pipe()
         try:
             try:
                 await self._start_process()
@@ -110,6 +112,8 @@ class TrainerChild:
                 if not self._is_idle:
                     self._process.send_signal(signal.SIGTERM, to_group=True)
                 await self._process.stop()
+            os.close(self._lifetime_descriptor)
+            os.close(write_descriptor)
 
     async def _exchange(self, call: Call, model_data: memoryview) -> Packet:
         process = self._process
@@ -149,6 +153,7 @@ class TrainerChild:
             site_directory=str(self._directory.path),
             agent_process_id=os.getpid(),
             channel_descriptor=child_socket.fileno(),
+            lifetime_descriptor=self._lifetime_descriptor,
         )
         with child_socket:
             process = await asyncio.create_subprocess_exec(
@@ -156,7 +161,7 @@ class TrainerChild:
                 *self._command.arguments,
                 env=os.environ | {OPTIONS_VARIABLE: msgspec.json.encode(options).decode()},
                 stdout=self._command.stdout,
-                pass_fds=[child_socket.fileno()],
+                pass_fds=[child_socket.fileno(), self._lifetime_descriptor],
                 start_new_session=True,
             )
         return _Process(process, channel, self._ranks)

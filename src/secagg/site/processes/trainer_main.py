@@ -19,7 +19,7 @@ import msgspec
 from secagg.errors import ConfigurationError
 from secagg.logs import configure_logging
 from secagg.site.processes.channel import Channel
-from secagg.site.processes.lifetime import STACK_DUMP_SIGNAL, exit_with_parent
+from secagg.site.processes.lifetime import STACK_DUMP_SIGNAL, end_group_with_pipe, exit_with_parent
 from secagg.site.processes.ranks import connect_as_rank
 from secagg.site.processes.trainer_host import announce_and_serve_calls, create_failure
 from secagg.site.processes.trainer_options import OPTIONS_VARIABLE, TrainerOptions
@@ -62,6 +62,7 @@ def load_trainer(reference: str, import_directory: str) -> Trainer:
 def main() -> None:
     options = msgspec.json.decode(os.environ[OPTIONS_VARIABLE], type=TrainerOptions)
     if os.getppid() == options.agent_process_id:
+        end_group_with_pipe(options.lifetime_descriptor)
         exit_with_parent(options.agent_process_id)
         channel: Channel | None = Channel(socket.socket(fileno=options.channel_descriptor))
     else:

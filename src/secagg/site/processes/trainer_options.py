@@ -13,3 +13,5 @@ class TrainerOptions(msgspec.Struct, frozen=True, kw_only=True):
     site_directory: str
     agent_process_id: int
     channel_descriptor: int
+    lifetime_descriptor: int
+    """A pipe that ends with the agent."""
