@@ -68,3 +68,13 @@ def test_denominator_of_mean_accuracy_is_not_total_sample_count():
 
     assert mean == pytest.approx(float(exact_mean))
     assert Fraction(mean).limit_denominator(10**6) != exact_mean
+
+
+@pytest.mark.parametrize(("reporter_count", "expected"), [(1, {}), (2, {}), (3, {"loss": 0.5})])
+def test_metric_of_fewer_than_three_sites_is_not_published(reporter_count, expected):
+    results = [
+        TrainResult({"weight": np.ones(2)}, 100, {"loss": 0.5} if index < reporter_count else {})
+        for index in range(5)
+    ]
+
+    assert Aggregation({"weight": np.zeros(2)}, results).aggregate().metrics == expected

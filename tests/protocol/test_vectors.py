@@ -172,6 +172,7 @@ def create_reference_upload(added_seed, trailer_seed, subtracted_seed, bundle):
     fields = [
         (SAMPLE_COUNT, 10),
         (SAMPLE_COUNT * 1000 * 2**149, 45),
+        (1, 3),
         (SAMPLE_COUNT, 10),
         (SAMPLE_COUNT * (int(LOSS * 2**64) + 2**127), 26),
         *list_reference_size_fields(SAMPLE_COUNT),
@@ -179,16 +180,16 @@ def create_reference_upload(added_seed, trailer_seed, subtracted_seed, bundle):
         *list_reference_size_fields(0),
         (checksum % PRIME + blinding, 26),
     ]
-    factors = struct.unpack("<14Q", blake3(seeds[16:]).digest(112))
+    factors = struct.unpack("<15Q", blake3(seeds[16:]).digest(120))
     own_checksum = sum(factor * value for factor, (value, _) in zip(factors, fields, strict=True))
     fields.append((own_checksum % PRIME + blinding, 26))
     trailer = int.from_bytes(
         b"".join(item.to_bytes(size, "little") for item, size in fields), "little"
     )
     for sign, seed in ((1, trailer_seed), (-1, subtracted_seed)):
-        trailer += sign * int.from_bytes(read_keystream(seed, 2**46, 1068), "little")
+        trailer += sign * int.from_bytes(read_keystream(seed, 2**46, 1072), "little")
     body = vector.to_bytes(math.ceil(4 * width / 8), "little")
-    body += (trailer % 2 ** (8 * 1068)).to_bytes(1068, "little") + bundle
+    body += (trailer % 2 ** (8 * 1072)).to_bytes(1072, "little") + bundle
     return body + xxh3_128(RUN + ENCODING_DIGEST + struct.pack("<I", POSITION) + body).digest()
 
 

@@ -14,6 +14,7 @@ import numpy as np
 from blake3 import blake3
 
 from secagg.protocol.kernel import CHECKSUM_PRIME, sum_wide_masks
+from secagg.protocol.parameters import MIN_SAMPLE_SIZE
 from secagg.protocol.sharing.keys import MaskSeeds
 from secagg.protocol.vector.model import Tensor
 from secagg.protocol.vector.outliers import SizeTotal, compute_noisy_root, measure_sizes
@@ -28,9 +29,11 @@ _BLINDING_BYTES = 16
 _CHECKSUM_BYTES = 8 + _BLINDING_BYTES + 2
 _METRIC_FRACTION_BITS = 64
 _METRIC_LIMIT = 2**63
-_METRIC_BYTES = 16 + _COUNT_BYTES
+_FLAG_BYTES = 3
+_METRIC_WIDTHS = (_FLAG_BYTES, _COUNT_BYTES, 16 + _COUNT_BYTES)
+"""For each metric: whether the site reports it, its weight, and the weighted value."""
 _ROOT_FRACTION_BITS, _SIZE_FRACTION_BITS = 168, 1074
-_SIZE_WIDTHS = (3, 40, 265)
+_SIZE_WIDTHS = (_FLAG_BYTES, 40, 265)
 """For each size of a site: whether it is nonzero, its noisy root, and the size itself."""
 _SIZE_COUNT = 3
 
@@ -42,6 +45,7 @@ class Totals:
     magnitudes: tuple[float, ...]
     """For each tensor, the weighted mean of `max|update|`. Zero only if no site changed it."""
     metrics: dict[str, float]
+    """Without those that so few sites report that their mean would expose one."""
     sizes: tuple[SizeTotal, ...]
 
 
@@ -75,7 +79,7 @@ class TrailerFormat:
         self._widths = [
             _COUNT_BYTES,
             *(width for _, width in formats),
-            *(_COUNT_BYTES, _METRIC_BYTES) * len(metric_names),
+            *_METRIC_WIDTHS * len(metric_names),
             *_SIZE_WIDTHS * _SIZE_COUNT,
             _CHECKSUM_BYTES,
             _CHECKSUM_BYTES,
@@ -88,9 +92,9 @@ class TrailerFormat:
             value = update.metrics.get(name, math.nan)
             if abs(value) < _METRIC_LIMIT:
                 biased = round((Fraction(value) + _METRIC_LIMIT) * 2**_METRIC_FRACTION_BITS)
-                fields += (update.sample_count, update.sample_count * biased)
+                fields += (1, update.sample_count, update.sample_count * biased)
             else:
-                fields += (0, 0)
+                fields += (0, 0, 0)
         fields += self._encode_sizes(update, is_calibration=False)
         return self._join_fields([*fields, _blind_checksum(vector_checksum)])
 
@@ -102,7 +106,7 @@ class TrailerFormat:
         factor = int.from_bytes(os.urandom(8), "little")
         scaled = [value + (value * factor >> 64) for value in self._encode_scales(update)]
         sizes = self._encode_sizes(update, is_calibration=True)
-        return self._join_fields([*scaled, *(0, 0) * len(self._metric_names), *sizes, 0])
+        return self._join_fields([*scaled, *(0, 0, 0) * len(self._metric_names), *sizes, 0])
 
     def mask_trailer(self, trailer: int, seeds: MaskSeeds) -> bytes:
         return self.to_bytes(self.apply_masks(trailer, seeds))
@@ -129,7 +133,7 @@ class TrailerFormat:
             max(_divide(total, sample_count << fraction_bits), math.ulp(0.0)) if total else 0.0
             for total, fraction_bits in zip(fields[1:], self._fraction_bits, strict=False)
         )
-        metric_end = 1 + len(magnitudes) + 2 * len(self._metric_names)
+        metric_end = 1 + len(magnitudes) + len(_METRIC_WIDTHS) * len(self._metric_names)
         metric_fields, size_fields = fields[1 + len(magnitudes) : metric_end], fields[metric_end:-1]
         sizes = tuple(
             SizeTotal(
@@ -141,10 +145,10 @@ class TrailerFormat:
         )
         metrics = {
             name: float(Fraction(total, weight << _METRIC_FRACTION_BITS) - _METRIC_LIMIT)
-            for name, weight, total in zip(
-                self._metric_names, metric_fields[::2], metric_fields[1::2], strict=True
+            for name, site_count, weight, total in zip(
+                self._metric_names, *[iter(metric_fields)] * 3, strict=True
             )
-            if weight
+            if site_count >= MIN_SAMPLE_SIZE and weight
         }
         return Totals(sample_count, fields[-1] % CHECKSUM_PRIME, magnitudes, metrics, sizes)
 
