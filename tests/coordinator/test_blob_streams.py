@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+import safetensors.numpy
 from aiohttp import web
 
 from secagg.coordinator.blob_stream import BlobStream
@@ -15,6 +16,7 @@ from secagg.coordinator.replication import BlobReplicator
 from secagg.coordinator.worker.main import list_blob_routes
 from secagg.identity.tls import create_client_context
 from secagg.protocol.messages import Endpoint
+from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import create_blob_ref
 from secagg.storage.blobs import BlobStore
 from secagg.transport.client import HttpClient
@@ -193,6 +195,22 @@ def test_slow_sender_of_the_same_blob_delays_no_other(tmp_path):
             assert sum(map(is_stored, stores)) >= 2
 
     asyncio.run(check())
+
+
+@pytest.mark.parametrize("tensor_count", [1, 3000], ids=["short_header", "header_of_two_pieces"])
+def test_worker_keeps_only_the_header_of_a_model(tmp_path, tensor_count):
+    arrays = {f"{index:0400}": np.ones(100, np.float32) for index in range(tensor_count)}
+    data = safetensors.numpy.save(arrays)
+
+    async def load_header():
+        async with start_replicas(tmp_path) as (replicator, stores):
+            return await replicator._load_model_header(stores[1].write_blob(0, data))
+
+    model = Model(asyncio.run(load_header()), len(data))
+
+    assert model.tensors == Model(data).tensors
+    with pytest.raises(ValueError, match="buffer"):
+        model.get_values(0)
 
 
 def test_load_for_a_view_does_not_wait_for_a_stalled_disk(tmp_path):

@@ -48,13 +48,15 @@ class LeaderUpdate(Document, frozen=True, kw_only=True):
 
 
 class SiteEvent(Document, frozen=True, array_like=True):
-    """A message or a departure of the site at roster index `index`; with neither, its arrival."""
+    """News of the site at roster index `index`; without any other field, its arrival."""
 
     index: int
     message: SiteMessage | None = None
     departure: Departure | None = None
     silent_seconds: float = 0.0
     """With `departure`: the age of the site's last message."""
+    staged_run: bytes | None = None
+    """From a core: the run of the site's base part that it has verified; empty if that is lost."""
 
 
 class EventBatch(Document, frozen=True):
@@ -64,9 +66,3 @@ class EventBatch(Document, frozen=True):
     events: list[SiteEvent]
     health: HealthReport | None = None
     """Omitted if unchanged."""
-
-
-class CheckpointResult(Document, frozen=True):
-    """The checkpoint is committed unless it has `duplicates`."""
-
-    duplicates: tuple[int, ...] = ()

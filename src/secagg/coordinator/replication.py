@@ -5,7 +5,7 @@ import contextlib
 import functools
 import itertools
 import logging
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator, Sequence
 from typing import Any, TypeVar, cast
 from weakref import WeakValueDictionary
 
@@ -19,6 +19,7 @@ from secagg.coordinator.peers import Peers
 from secagg.errors import ProtocolError, SecaggError, UnavailableError
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.view import StateView, list_required_blobs
+from secagg.protocol.vector.model import get_header_size
 from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, decode, encode
 from secagg.storage.blobs import BlobReader, BlobStore
 from secagg.transport.client import Body, iterate_batches
@@ -40,14 +41,17 @@ def get_blob_path(attempt: int, digest: bytes) -> str:
 
 
 class BlobReplicator:
-    def __init__(self, local: BlobStore, peers: Peers) -> None:
+    def __init__(self, local: BlobStore, peers: Peers, *, should_hold_model: bool = True) -> None:
+        """Without `should_hold_model`, a view has only the header of its head model."""
         self.local, self._peers = local, peers
+        self._should_hold_model = should_hold_model
         self._loads: dict[tuple[object, BlobRef], asyncio.Task[object]] = {}
         # The leader's view and the follower's view in one process share their copies.
         self._view_blobs: WeakValueDictionary[bytes, memoryview] = WeakValueDictionary()
         self._background_tasks: set[asyncio.Task[None]] = set()
 
     async def load_view(self, state: ClusterState, previous: StateView | None) -> StateView:
+        """The view holds private copies, so that no later change of a file affects it."""
         required = list_required_blobs(state)
         blobs = {
             blob.digest: data
@@ -55,7 +59,15 @@ class BlobReplicator:
             if (data := self._view_blobs.get(blob.digest)) is not None
         }
         missing = [blob for blob in required if blob.digest not in blobs]
-        contents = await asyncio.gather(*map(self.load_despite_disk_errors, missing))
+        model = None if self._should_hold_model else state.head_manifest.model
+        contents = await asyncio.gather(
+            *(
+                self._load_model_header(blob)
+                if blob == model
+                else self.load_despite_disk_errors(blob)
+                for blob in missing
+            )
+        )
         for blob, data in zip(missing, contents, strict=True):
             blobs[blob.digest] = self._view_blobs[blob.digest] = data
         return StateView(state, blobs, self._peers.config.authority_key, previous)
@@ -85,10 +97,25 @@ class BlobReplicator:
 
     async def load_despite_disk_errors(self, blob: BlobRef) -> memoryview:
         """Like `load_blob`, but keep the bytes only in memory if the local disk fails or stalls."""
+        return await self._load_or_download(blob, lambda: self.load_blob(blob))
+
+    async def _load_model_header(self, blob: BlobRef) -> memoryview:
+        async def read_prefix() -> memoryview:
+            reader, prefix = await self.open_blob(blob), b""
+            while len(prefix) < min(get_header_size(prefix), reader.size):
+                prefix += await asyncio.to_thread(reader.read_piece, len(prefix))
+            return memoryview(prefix)
+
+        data = await self._load_or_download(blob, read_prefix)
+        return memoryview(bytes(data[: get_header_size(data)]))
+
+    async def _load_or_download(
+        self, blob: BlobRef, load_locally: Callable[[], Awaitable[memoryview]]
+    ) -> memoryview:
         bodies: list[BytesLike] = []
 
         async def load() -> None:
-            bodies.append(await self.load_blob(blob))
+            bodies.append(await load_locally())
 
         async def fetch(node: NodeAddress) -> None:
             body = await self._peers.client.request(

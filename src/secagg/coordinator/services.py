@@ -26,7 +26,9 @@ class NodeServices:
         self.directory, self.config = directory, directory.config
         self.peer_credentials = ServerCredentials(directory, directory.node_ca_path)
         self.peers = Peers(self.config, HttpClient(create_peer_client_context(directory)))
-        self.blobs = BlobReplicator(BlobStore(directory.blob_directory), self.peers)
+        self.blobs = BlobReplicator(
+            BlobStore(directory.blob_directory), self.peers, should_hold_model=not is_worker
+        )
         self.follower = Follower(self.peers, self.blobs, is_worker=is_worker)
         self.health = self.follower.health
         self.catalog = Catalog(self.peers, self.follower)

@@ -59,8 +59,10 @@ class Node:
         return memoryview(self.rounds.blobs[blob.digest])
 
     async def request(self, endpoint, method, path, body):
-        with contextlib.suppress(transitions.CheckpointRejectedError):
+        try:
             self.commit_checkpoint(decode(body, Checkpoint))
+        except transitions.CheckpointRejectedError:
+            raise UnavailableError("the run does not accept this checkpoint") from None
 
     def commit_checkpoint(self, checkpoint):
         self.rounds.commit(transitions.commit_checkpoint(self.rounds.view, checkpoint))
@@ -121,6 +123,12 @@ def test_file_that_is_corrupt_on_completion_is_sent_again(tmp_path, corrupt_file
                 await node.ingest.complete_upload(0)
 
             await node.send_uploads(0, 1)
+            run = node.rounds.run.run.digest
+            assert [(item.index, item.staged_run) for item in node.events] == [
+                (0, b""),
+                (0, run),
+                (1, run),
+            ]
             await node.commit_slots(0, 1)
             node.assert_exact_sum([0, 1])
             await wait_until(lambda: not node.files.list_sizes())

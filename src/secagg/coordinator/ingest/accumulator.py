@@ -32,10 +32,10 @@ class Accumulator:
         state: IngestState,
         changed: Notifier,
         needs_disk: Callable[[], bool],
-        on_checked: Callable[[int], None],
+        on_checked: Callable[[Upload], None],
         on_closed: Callable[[list[int]], None],
     ) -> None:
-        """`on_checked` receives each verified or corrupt slot; `on_closed`, the obsolete ones."""
+        """`on_checked` receives each verified or corrupt upload; `on_closed`, obsolete slots."""
         self._services, self._state = services, state
         self._on_checked, self._on_closed = on_checked, on_closed
         self._changed, self._needs_disk = changed, needs_disk
@@ -105,7 +105,7 @@ class Accumulator:
                 "the staged upload of slot=%d is corrupt; its site repeats it", upload.slot
             )
             self._state.record_corruption(upload, remaining_size, self._get_time())
-        self._on_checked(upload.slot)
+        self._on_checked(upload)
 
     def _verify_and_add(self, upload: Upload, can_add: bool) -> int | None:
         """Return None if the upload is intact; otherwise, the size that remains of its file."""

@@ -40,6 +40,7 @@ class IngestOwner:
         self._link_numbers = itertools.count()
         self._ingest: RunIngest | None = None
         self._ingest_changed = Notifier()
+        self._follower.on_attached = self._report_uploads
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -49,6 +50,10 @@ class IngestOwner:
 
     async def run(self) -> NoReturn:
         await run_until_first_raises(self._follow_runs(), self._advance_budgets())
+
+    def _report_uploads(self) -> None:
+        if self._ingest is not None:
+            self._ingest.report_uploads()
 
     def _get_upload_run(self) -> RunView | None:
         run = view.run if (view := self._follower.view) else None

@@ -14,8 +14,9 @@ from secagg.coordinator.ingest.accumulator import Accumulator
 from secagg.coordinator.ingest.bandwidth import SAMPLE_SECONDS, BandwidthBudget
 from secagg.coordinator.ingest.messages import Reservation, ReserveUpload
 from secagg.coordinator.ingest.mirroring import Mirroring
-from secagg.coordinator.ingest.state import IngestState, Stage
+from secagg.coordinator.ingest.state import IngestState, Stage, Upload
 from secagg.coordinator.ingest.transfer_queue import TransferQueue, TransferRequest
+from secagg.coordinator.link_messages import SiteEvent
 from secagg.coordinator.services import NodeServices
 from secagg.errors import UnavailableError
 from secagg.protocol.rounds.view import RunView
@@ -55,7 +56,7 @@ class RunIngest:
             self.state,
             self.changed,
             needs_disk=lambda: self.queue.is_waiting_for_disk,
-            on_checked=self._end_check,
+            on_checked=self._publish_check,
             on_closed=self._schedule_deletion,
         )
         await run_until_first_raises(
@@ -69,6 +70,23 @@ class RunIngest:
         self._is_closed = True
         for slot in list(self._checks):
             self._end_check(slot)
+
+    def report_uploads(self) -> None:
+        """A new leader knows nothing of this node's uploads."""
+        for upload in self.state.uploads.values():
+            if upload.is_verified:
+                self._report_upload(upload)
+
+    def _report_upload(self, upload: Upload) -> None:
+        """The leader asks for the last checkpoints once every awaited base part is on a node."""
+        if self.state.is_base(upload):
+            index = self.state.run.context.sample[upload.slot]
+            staged_run = self.digest if upload.is_verified else b""
+            self._services.follower.send_event(SiteEvent(index, staged_run=staged_run))
+
+    def _publish_check(self, upload: Upload) -> None:
+        self._report_upload(upload)
+        self._end_check(upload.slot)
 
     def _end_check(self, slot: int) -> None:
         if (check := self._checks.pop(slot, None)) is not None:

@@ -104,7 +104,7 @@ class IngestState:
             self._uploads_by_stage[stage][upload.slot] = upload
             upload.stage, upload.updated_at = stage, now
 
-    def _is_base(self, upload: Upload) -> bool:
+    def is_base(self, upload: Upload) -> bool:
         return upload.slot < self.run.context.size
 
     # Admission
@@ -146,7 +146,7 @@ class IngestState:
         return sorted(
             upload.updated_at
             for upload in self.iterate_uploads(*_WHOLE_STAGES)
-            if self._is_base(upload) and self.run.addable_slots[upload.slot]
+            if self.is_base(upload) and self.run.addable_slots[upload.slot]
         )
 
     def has_backlog(self, now: float) -> bool:
@@ -209,7 +209,7 @@ class IngestState:
         added = list(self.iterate_uploads(Stage.ADDED))
         if not added or self.pending_slots or not self.is_sum_valid:
             return math.inf
-        bases = list(filter(self._is_base, added))
+        bases = list(filter(self.is_base, added))
         if len(bases) >= self._max_uncommitted_count:
             return 0.0
         if any(map(self.can_add, self.iterate_uploads(Stage.COMPLETE))):
@@ -274,7 +274,7 @@ class IngestState:
             repeat = (upload.size, upload.link.rate)
             if (
                 get_transfer_seconds(repeat) < settings.silence_seconds
-                or not (should_flush or self._is_base(upload))
+                or not (should_flush or self.is_base(upload))
                 or (is_congested and not is_slow(deadline - now, repeat))
             ):
                 continue

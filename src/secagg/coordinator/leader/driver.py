@@ -12,7 +12,7 @@ from secagg.coordinator.leader.fault_gate import pass_gate
 from secagg.coordinator.leader.links import LinkHub
 from secagg.coordinator.leader.publication import Publication
 from secagg.coordinator.leader.state_store import StateRecord, commit_proposal
-from secagg.coordinator.link_messages import CheckpointResult, Hints
+from secagg.coordinator.link_messages import Hints
 from secagg.coordinator.services import NodeServices
 from secagg.errors import SecaggError, UnavailableError
 from secagg.protocol.operations import OperatorCommand
@@ -55,15 +55,13 @@ class Driver:
         await self._submit(lambda view: apply_command(view, command))
         logger.info("executed operator command %s", type(command).__name__)
 
-    async def commit_checkpoint(self, checkpoint: Checkpoint) -> CheckpointResult:
+    async def commit_checkpoint(self, checkpoint: Checkpoint) -> None:
+        """The sender learns from the committed state whether the checkpoint was refused."""
         try:
             await self._submit(lambda view: commit_checkpoint(view, checkpoint))
         except CheckpointRejectedError as error:
-            if not error.duplicates:
-                # A deposed leader may not know the run. Its refusal must not stop the sender.
-                raise UnavailableError("the run does not accept checkpoints") from None
-            return CheckpointResult(tuple(error.duplicates))
-        return CheckpointResult()
+            # A deposed leader's refusal may be out of date, and must not stop the sender.
+            raise UnavailableError(str(error)) from None
 
     async def _submit(self, change: Change) -> None:
         if self._has_stopped:
@@ -98,6 +96,8 @@ class Driver:
             for event in events:
                 if event.message is not None:
                     self.leader.receive_message(event.index, event.message)
+                elif event.staged_run is not None:
+                    self.leader.set_staged(link.name, event.index, event.staged_run)
                 elif event.departure is not None:
                     logger.debug("site index=%d departed: %s", event.index, event.departure)
                     presence.disconnect_site(
@@ -109,7 +109,7 @@ class Driver:
             if is_suspected or now - link.last_received_at > max_silent_seconds:
                 presence.suspend_link(link.name, link.last_received_at)
         while hub.closed_links:
-            presence.disconnect_link(hub.closed_links.pop().name, now)
+            self.leader.disconnect_link(hub.closed_links.pop().name, now)
         if not self._services.follower.reaches_majority:  # The workers then refuse all sites.
             presence.suspend_all_links(now)
 

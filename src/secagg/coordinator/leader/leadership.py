@@ -79,7 +79,8 @@ class Leadership:
 
     async def commit_checkpoint(self, request: web.Request) -> web.Response:
         checkpoint = decode(await read_body(request, MAX_COMMAND_BYTES), Checkpoint)
-        return create_response(await self._get_driver().commit_checkpoint(checkpoint))
+        await self._get_driver().commit_checkpoint(checkpoint)
+        return create_response(None)
 
     async def run(self) -> NoReturn:
         await run_until_first_raises(

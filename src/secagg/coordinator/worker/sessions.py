@@ -127,7 +127,7 @@ class SessionHub:
             previous, session.report = session.report, message
             if session.is_active and message != previous:
                 event = SiteEvent(session.index, message)
-                self._follower.send_event(event, is_urgent=message.upload_bytes_left == 0)
+                self._follower.send_event(event, is_urgent=False)
             self._schedule_reply(session)
             return
         run = self._follower.view.run if self._follower.view else None

@@ -37,6 +37,7 @@ class PhaseCollection:
         self.cut_off: set[int] = set()
         self.pending = set(self._list_expected_positions())
         self._withdrawals: dict[int, Exclusion] = {}
+        self._staged_by_link: dict[str, set[int]] = {}
         self._late_since: dict[int, float] = {}
         self._paced_at = float("-inf")
         self._extended_deadline = (view.attempt.upload_deadline + view.attempt.deadline) / 2
@@ -180,9 +181,16 @@ class PhaseCollection:
             upload_size = view.upload_format.get_upload_size(position)
         return get_download_bytes_left(report, view.context.descriptor.base_version), upload_size
 
+    def set_staged(self, link_name: str, position: int, is_staged: bool) -> None:
+        positions = self._staged_by_link.setdefault(link_name, set())
+        (positions.add if is_staged else positions.discard)(position)
+
+    def forget_staged(self, link_name: str) -> None:
+        self._staged_by_link.pop(link_name, None)
+
     def has_sent_upload(self, position: int) -> bool:
-        report = self._presence.get_report(self.view.context.sample[position])
-        return report.run == self.view.run.digest and report.upload_bytes_left == 0
+        """Whether a connected node has verified the whole base part."""
+        return any(position in positions for positions in self._staged_by_link.values())
 
     def count_site_states(self, now: float) -> dict[str, int]:
         return dict(Counter(self._get_state(item, now) for item in range(self.view.context.size)))

@@ -66,6 +66,18 @@ class Leader:
             if position is not None:
                 self.collection.add_answer(position, message)
 
+    def set_staged(self, link_name: str, site_index: int, run: bytes) -> None:
+        """The node of `link_name` holds the site's base part of `run`, or none if that is empty."""
+        if (collection := self.collection) is not None:
+            position = collection.view.context.position_by_index.get(site_index)
+            if position is not None:
+                collection.set_staged(link_name, position, run == collection.view.run.digest)
+
+    def disconnect_link(self, link_name: str, now: float) -> None:
+        self.presence.disconnect_link(link_name, now)
+        if self.collection is not None:
+            self.collection.forget_staged(link_name)
+
     def plan_step(self, now: float) -> Proposal | UnmaskJob | None:
         state = self.view.state
         if now - self._planned_at > state.current_settings.silence_seconds / 2:

@@ -159,7 +159,10 @@ class RunView:
 
 
 class StateView:
-    """`blobs` holds at least `list_required_blobs(state)`. `previous` only saves parsing."""
+    """`blobs` holds at least `list_required_blobs(state)`. `previous` only saves parsing.
+
+    Of the head model, `blobs` may hold only the header, unless the view is the leader's.
+    """
 
     def __init__(
         self, state: ClusterState, blobs: Blobs, authority_key: bytes, previous: "StateView | None"
@@ -171,7 +174,7 @@ class StateView:
         self.head_model: Model = (
             previous.head_model
             if previous and previous.state.head == state.head
-            else Model(blobs[state.head_manifest.model.digest])
+            else Model(blobs[state.head_manifest.model.digest], state.head_manifest.model.size)
         )
         self.next_sample = frozenset(unpack_indexes(state.next_sample or b""))
         self.run: RunView | None = None

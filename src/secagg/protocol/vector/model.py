@@ -96,10 +96,11 @@ class Segment:
 class Model:
     """Views into `data`, which are writable if `data` is."""
 
-    def __init__(self, data: BytesLike) -> None:
+    def __init__(self, data: BytesLike, file_size: int | None = None) -> None:
+        """With `file_size`, `data` may end after the header; reading a value then fails."""
         self.data = memoryview(data)
-        self.header_bytes = 8 + int.from_bytes(self.data[:8], "little")
-        self.tensors = _parse_header(self.data, self.header_bytes)
+        self.header_bytes = get_header_size(self.data)
+        self.tensors = _parse_header(self.data, self.header_bytes, file_size or len(self.data))
         self.parameter_count = sum(tensor.size for tensor in self.tensors)
         self._vector_ends = np.cumsum([tensor.size for tensor in self.tensors])
 
@@ -157,6 +158,11 @@ class Model:
             start = end
 
 
+def get_header_size(prefix: BytesLike) -> int:
+    """Return the offset of the first value of the safetensors file that begins with `prefix`."""
+    return 8 + int.from_bytes(prefix[:8], "little")
+
+
 def split_range(size: int, block_size: int) -> list[tuple[int, int]]:
     return [(start, min(start + block_size, size)) for start in range(0, size, block_size)]
 
@@ -183,7 +189,7 @@ def _is_valid_shape(shape: tuple[Any, ...]) -> bool:
     )
 
 
-def _parse_header(data: memoryview, header_bytes: int) -> list[Tensor]:
+def _parse_header(data: memoryview, header_bytes: int, file_size: int) -> list[Tensor]:
     if header_bytes > min(len(data), MAX_HEADER_BYTES):
         raise ProtocolError(f"invalid safetensors file: the header claims {header_bytes} bytes")
     tensors = []
@@ -212,6 +218,6 @@ def _parse_header(data: memoryview, header_bytes: int) -> list[Tensor]:
             vector_offset += size
     except (ValueError, KeyError, TypeError, AttributeError, RecursionError) as error:
         raise ProtocolError(f"invalid safetensors file: {error}") from None
-    if byte_offset != len(data):
-        raise ProtocolError(f"invalid safetensors file: {len(data)} bytes, expected {byte_offset}")
+    if byte_offset != file_size:
+        raise ProtocolError(f"invalid safetensors file: {file_size} bytes, expected {byte_offset}")
     return tensors
