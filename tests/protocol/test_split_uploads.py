@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from secagg.errors import ProtocolError
 from secagg.protocol.operations import AbortReason
+from secagg.protocol.vector.decoding import DecodingFailure
 from secagg.protocol.vector.encoding import Encoding, UploadFormat
 from secagg.protocol.vector.model import BLOCK_VALUES
 from secagg.protocol.vector.quantization import UpdateChangedError
@@ -128,7 +129,6 @@ def test_jump_needs_the_extensions_and_publishes_with_them(factor):
 
     assert failure.needs_extensions
     aggregation.assert_accurate(aggregation.aggregate(scales), 1e-4)
-    assert aggregation.create_format(failure.scales).list_slots(0) == [0]
 
 
 def test_jump_beyond_the_headroom_of_a_rotated_tensor_is_no_corruption():
@@ -145,6 +145,52 @@ def test_jump_beyond_the_headroom_of_a_rotated_tensor_is_no_corruption():
 
     assert (failure.reason, failure.needs_extensions) == (AbortReason.UPDATE_SCALE_CHANGED, False)
     aggregation.assert_accurate(aggregation.aggregate(failure.scales), 1e-4)
+    assert aggregation.create_format(failure.scales).list_slots(0) == [0]
+
+
+def test_jump_of_one_small_tensor_needs_no_extensions():
+    base = create_base(dense=4 * BLOCK_VALUES, bias=2000)
+    scales = record_history(base, site_count=3, narrow_count=1)
+    results = create_round(base, 1, site_count=3).results
+    for result in results:
+        result.model["bias"] += 0.5
+    aggregation = Aggregation(base, results, narrow_positions=[0])
+
+    aggregation.assert_accurate(aggregation.aggregate(scales, missing_extensions=[0]), 1e-4)
+
+
+@settings(derandomize=True, deadline=None, max_examples=30)
+@given(
+    dtype=st.sampled_from([np.float64, np.float32, ml_dtypes.bfloat16]),
+    exponent=st.integers(-25, 25),
+    sizes=st.tuples(st.integers(1001, 5000), st.integers(1001, 5000)),
+    factors=st.lists(st.sampled_from([1e-3, 0.5, 1, 1, 3, 50]), min_size=3, max_size=3),
+    site_count=st.integers(3, 12),
+    data=st.data(),
+)
+def test_base_parts_give_the_version_of_the_whole_uploads_or_none(
+    dtype, exponent, sizes, factors, site_count, data
+):
+    base = create_base(np.float64, dense=sizes[0], sparse=sizes[1])
+    base = {name: (values * 10.0**exponent).astype(dtype) for name, values in base.items()}
+    options = {"site_count": site_count, "narrow_count": data.draw(st.integers(1, site_count))}
+    scales, delta = None, None
+    for seed, factor in enumerate([1, *factors]):
+        scale = 0.01 * factor * 10.0**exponent
+        aggregation = create_round(base, seed, scale=scale, previous_delta=delta, **options)
+        version = aggregation.aggregate(scales)
+        if isinstance(version, DecodingFailure):
+            assert version.reason is AbortReason.UPDATE_SCALE_CHANGED
+            scales, version = version.scales, aggregation.aggregate(version.scales)
+
+        early = aggregation.aggregate(scales, missing_extensions=[0])
+
+        assert getattr(early, "needs_extensions", False) or early.delta == version.delta
+        magnitudes = zip(
+            (scales or version.scales).magnitudes, version.scales.magnitudes, strict=True
+        )
+        aggregation.assert_accurate(version, 1e-4, max([1, *(a / b for a, b in magnitudes if b)]))
+        base, scales, delta = version.model.copy_arrays(), version.scales, version.delta
 
 
 def test_run_whose_narrow_sites_all_drop_is_published():

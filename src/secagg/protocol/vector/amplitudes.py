@@ -23,8 +23,7 @@ _MAX_AMPLITUDE = 2000.0
 """Stands in for infinity, and its negative for the logarithm of zero."""
 _MAX_FALL = 2.0
 _MAX_FIRST_GROWTH, _MAX_GROWTH = 0.6, 16.0
-_GROWTH_DECAY, _MAX_GROWTH_FALL = 0.85, 0.25
-_JUMP_DECAY = 0.95
+_GROWTH_DECAY, _MAX_GROWTH_FALL = 0.95, 0.25
 _GROWTH_MARGIN = 2.0
 _UNKNOWN_GROWTH = 0.75
 _BASE_MARGIN, _COUNT_MARGIN = 0.05, 4.0
@@ -128,7 +127,7 @@ def update_history(
         max_rises = np.clip(_GROWTH_MARGIN * jumps, _MAX_FIRST_GROWTH, _MAX_GROWTH)
         growths = np.maximum(growths * _GROWTH_DECAY, growths - _MAX_GROWTH_FALL)
         records["growth"] = np.fmax(rises.clip(0, max_rises), growths)
-        records["jump"] = np.maximum(np.minimum(rises, _MAX_GROWTH), jumps * _JUMP_DECAY)
+        records["jump"] = np.maximum(np.minimum(rises, _MAX_GROWTH), jumps * _GROWTH_DECAY)
     return AmplitudeHistory(records.tobytes())
 
 

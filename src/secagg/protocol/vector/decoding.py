@@ -1,7 +1,7 @@
 """From the unmasked sum to the next version, or to the reason why there is none."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -77,10 +77,7 @@ CHECKSUM_FAILURE = DecodingFailure(
 )
 
 _EXTENSION_FAILURE = DecodingFailure(
-    AbortReason.UPDATE_SCALE_CHANGED,
-    "the sum exceeded its base bits, and the extension of a slow survivor is missing; "
-    "no action is needed, the retry has no extensions",
-    needs_extensions=True,
+    AbortReason.EXTENSION_MISSING, "the sum exceeds its base bits", needs_extensions=True
 )
 
 
@@ -258,11 +255,9 @@ class VersionDecoder:
     def _explain_mismatch(self) -> DecodingFailure:
         totals, survivor_count = self._totals, len(self._dropped_bits)
         if not self._has_all_extensions:
-            scales = derive_scales(totals, survivor_count)
-            return replace(_EXTENSION_FAILURE, scales=scales)
-        limit = 2.0 ** (self._format.encoding.modulus_bits - 1) - get_worst_noise(
-            self._dropped_bits
-        )
+            return _EXTENSION_FAILURE
+        modulus_bits = self._format.encoding.modulus_bits
+        limit = 2.0 ** (modulus_bits - 1) - get_worst_noise(self._dropped_bits)
         if names := _list_tensors_above(self._base, self._format, totals, limit, _ROTATED_PEAK):
             return _create_scale_failure("large", names, totals, survivor_count)
         return CHECKSUM_FAILURE

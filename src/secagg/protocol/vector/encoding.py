@@ -20,8 +20,8 @@ from secagg.protocol.wire import Document, compute_digest, decode, unpack_flags
 MIN_STEP, MAX_STEP = 2.0**-960, 2.0**1000
 MIN_WIDTH_BITS = 8
 UPLOAD_DIGEST_BYTES = 16
-_TYPICAL_OMITTED_BITS = 6
-"""A retry omits only the dropped bits. A base part usually omits 12 or more."""
+_TYPICAL_BASE_WIDTH = 21
+"""For dense updates. A retry has no extension, and sends about 26 bits."""
 
 
 class Encoding(Document, frozen=True, kw_only=True):
@@ -38,8 +38,8 @@ class Encoding(Document, frozen=True, kw_only=True):
 
 
 def estimate_upload_size(parameter_count: int, modulus_bits: int, *, is_narrow: bool) -> int:
-    """Return the typical bytes of an upload's vector, for use before the encoding is known."""
-    width = modulus_bits - _TYPICAL_OMITTED_BITS if is_narrow else modulus_bits
+    """Return the typical bytes of a base part's vector, for use before the encoding is known."""
+    width = min(modulus_bits, _TYPICAL_BASE_WIDTH) if is_narrow else modulus_bits
     return get_packed_size(parameter_count, width)
 
 

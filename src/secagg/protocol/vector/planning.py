@@ -24,6 +24,8 @@ _RANGE_DEVIATIONS = 5.6
 _DENSE_NOISE_BUDGET = 0.58 * precision.NARROW_TOLERANCE
 _SPARSE_NOISE_BUDGET = 0.47 * precision.NARROW_TOLERANCE
 """Half a delta step then exceeds the noise, so untouched values keep their bytes."""
+_FULL_WIDTH_FRACTION = 1 / 512
+"""The smallest tensors, up to this share of the model, are not worth the risk of a prediction."""
 _STEP_CANDIDATE_COUNT = 9
 """Consecutive steps of 4 significant bits: from the finest with full headroom to twice that."""
 _DROPPED_BITS_CANDIDATE_COUNT = 3
@@ -115,7 +117,7 @@ def _predict_ranges(base: Model, scales: Scales, participant_count: int) -> _Ran
     peaks = np.full(len(base.tensors), -np.inf)
     np.maximum.at(peaks, tensor_indexes[is_predicted], expected.peaks + count_growth)
     is_integer = np.array([tensor.is_integer for tensor in base.tensors])
-    is_known = is_predicted & ~is_integer[tensor_indexes]
+    is_known = is_predicted & ~(is_integer | _select_smallest_tensors(base))[tensor_indexes]
     rotated, whole = np.full((2, len(sizes)), np.inf)
     whole[is_predicted] = expected.whole_deviations + np.log2(_RANGE_DEVIATIONS)
     rotated[is_predicted] = expected.rotated_deviations + count_growth + np.log2(_RANGE_DEVIATIONS)
@@ -132,6 +134,14 @@ def _predict_ranges(base: Model, scales: Scales, participant_count: int) -> _Ran
         is_integer=is_integer,
         is_sparse=is_sparse,
     )
+
+
+def _select_smallest_tensors(base: Model) -> NDArray[np.bool_]:
+    sizes = np.array([tensor.size for tensor in base.tensors])
+    order = np.argsort(sizes, kind="stable")
+    is_selected = np.empty(len(sizes), dtype=np.bool_)
+    is_selected[order] = np.cumsum(sizes[order]) <= _FULL_WIDTH_FRACTION * base.parameter_count
+    return is_selected
 
 
 def _split_encoding(encoding: Encoding, ranges: _Ranges, dropped_bits: list[int]) -> _Plan:
