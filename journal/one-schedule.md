@@ -71,5 +71,5 @@ On a real 2 Mbps link, headers take another 5%, or 19 s.
 ## Size
 
 The goal was a third of the tuning constants, and it was missed: 34 named ones became 23. The thresholds for "slow" went from three to one, and
-the site's estimators from three to one. Five constants describe the probes, and each has a failure in [failover.md](failover.md) or the earlier entry behind it.
+the site's estimators from three to one. Five of the rest describe the probes, whose series the failures in [failover.md](failover.md) require.
 The modules grew from 1,031 to about 1,400 lines, which includes the announcement, download probes, two-part uploads and the request for a catch-up.
