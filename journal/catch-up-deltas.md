@@ -23,7 +23,7 @@ because a site's first download is always the whole model.
 - **Slow sites still prefetch.** The guess was that catch-ups replace prefetching. But a catch-up is 1 to 2 bits larger than the last delta, which is 10 to 20 s
   on the critical path, and a site without a model would miss the round. They prefetch with a catch-up instead of the model.
 - **On demand, on each node.** Computing at publication would add nine pairs to the publish time, and replicating them would add to the traffic between
-  nodes. A pair takes about 1 s of CPU at 20M parameters, once for each node.
+  nodes. At 20M parameters a pair took 0.36 to 0.47 s of CPU, and delayed the worker's event loop by at most 41 ms. Gaps of 2 and 8 gave 4% and 13% more bytes than the stored delta.
 - **Not in the manifest.** A site learns the digest and size from its node, and verifies the rebuilt model against the manifest. The bytes depend on the
   zstd build, so the download names the digest, and a node with other bytes refuses instead of corrupting a resumed file.
 - **A gap of at most 10.** By calculation, limits of 8, 10 and 12 give 24.8, 23.7 and 23.1 GB. Each further version costs a whole model on every replica's disk,

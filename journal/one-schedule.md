@@ -51,6 +51,9 @@ The factor therefore applies only until the link has been observed for a third o
 
 With 20M parameters and 20 sites, the first attempt opened 198 s after its announcement, and counted all six sites at 2 Mbps.
 
+The wait for the rates was first limited to 5% of the round. A 512 kB model on a link of 17 kB/s then lost its site, because three probes of the minimum size
+took longer. A site that has planned its download is known to be probing, and now gets a third of the window.
+
 ## Dead time on the critical path
 
 The guess was 25 s a round. A trace of that 20M run (2 Mbps, 120 ms, 59.5 s of training) gave 457.0 s between versions 1 and 2:

@@ -34,9 +34,10 @@ def wait_until_counted(world, max_version_count):
         world.wait_for_version(world.checker.head_version + 1, 2 * LAYOUT.round_seconds)
 
 
-def test_first_version_counts_a_site_that_needs_a_prefetch():
-    with open_slow_world() as (world, site):
-        site.set_link_rate(SLOW_RATE)
+@pytest.mark.parametrize("divisor", [1, 4], ids=["large_model", "probes_take_seconds"])
+def test_first_version_counts_a_site_that_needs_a_prefetch(divisor):
+    with open_slow_world(parameter_count=LAYOUT.parameter_count // divisor) as (world, site):
+        site.set_link_rate(SLOW_RATE / divisor)
 
         world.wait_for_version(2, 3 * LAYOUT.round_seconds)
 

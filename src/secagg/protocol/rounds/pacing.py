@@ -101,13 +101,18 @@ class Pacing:
     def is_measurable(self) -> bool:
         return min(self.model_size, self.upload_size) >= MIN_MEASURED_BYTES
 
-    def is_known(self, report: Report) -> bool:
-        """Whether the site has planned its download, and measured each link that it needs."""
-        return not self.is_measurable or (
-            report.target_version == self.base_version
-            and report.upload_rate > 0
-            and (report.download_rate > 0 or report.download_bytes_left == 0)
-        )
+    def get_report_timeout(self, report: Report, probe_seconds: float) -> float:
+        """Return how long after its announcement a site may take to report its plan and its rates.
+
+        A site with a plan is probing, and the smallest probes of a small model take long on a
+        slow link. The result is 0 once the report is complete.
+        """
+        if not self.is_measurable:
+            return 0.0
+        if report.target_version != self.base_version:
+            return probe_seconds
+        has_rates = report.upload_rate and (report.download_rate or not report.download_bytes_left)
+        return 0.0 if has_rates else SLOW_FRACTION * self.window_seconds
 
     def is_slow_link(self, report: Report) -> bool:
         """Whether the link would lengthen the round, and a round could count it nevertheless."""

@@ -137,9 +137,11 @@ class Scheduler:
         # After a pause, sites may have restarted or have let their rates expire.
         if self._has_announced or due_at > started_at + 2 * round_seconds:
             started_at = due_at
-            if now < due_at + state.settings.probe_seconds and not all(
-                map(pacing.is_known, reports)
-            ):
+            timeouts = (
+                pacing.get_report_timeout(report, state.settings.probe_seconds)
+                for report in reports
+            )
+            if now < due_at + max(timeouts, default=0.0):
                 return "announced sites are measuring their links"
         max_delay = started_at + round_seconds - now
         if any(0 < pacing.get_opening_delay(report) < max_delay for report in reports):
