@@ -23,8 +23,9 @@ from pathlib import Path
 from typing import Any
 
 from secagg.protocol.settings import Settings
-from secagg.simulation.workload.scenario import DROPOUT_PHASES, FAULT_PHASES
+from secagg.simulation.workload.scenario import DROPOUT_PHASES
 
+FAULT_PHASES = ("keys", "shares", "upload", "confirm", "reveal", "publish")
 ACTIONS = ("kill", "pause", "partition", "wipe", "rollback")
 OUTAGE_ACTIONS = ACTIONS[:3]
 DEGRADATIONS = {
@@ -97,6 +98,13 @@ def iterate_minority_cases(seed: int, replica_count: int, round_seconds: int) ->
             replica_count=replica_count,
             round_seconds=round_seconds,
         )
+
+
+def iterate_vector_reveal_cases(seed: int) -> Iterator[Case]:
+    """A new leader has no share of the first reveal."""
+    for action, target in itertools.product(ACTIONS, ("leader", "follower")):
+        fault = {"action": action, "target": target, "phase": "vector_reveal"}
+        yield _create_case("second_reveal", seed, fault, round_seconds=120)
 
 
 def iterate_degraded_cases(seed: int, replica_count: int) -> Iterator[Case]:
@@ -180,6 +188,7 @@ def list_cases(seed: int) -> list[Case]:
             for case in iterate_outage_cases(seed, replica_count, is_long=is_long)
         ),
         *(case for replica_count in (3, 5) for case in iterate_degraded_cases(seed, replica_count)),
+        *iterate_vector_reveal_cases(seed),
         *iterate_dropout_cases(seed),
         *iterate_slow_link_cases(seed),
     ]

@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from secagg.protocol.manifest import Manifest
-from secagg.protocol.operations import AbortReason, AttemptRecord
-from secagg.protocol.wire import BlobRef
+from secagg.protocol.operations import AbortReason, AttemptRecord, Exclusion
+from secagg.protocol.wire import BlobRef, pack_indexes
 from secagg.simulation.records import history as events
 from secagg.simulation.records.checker import Limits, check_history
 
@@ -74,6 +74,27 @@ def create_fault(replicas, start, stop, index=0, is_degradation=False):
     ]
 
 
+def create_abort(attempt, reason):
+    return events.AttemptEnded(replace(create_record(attempt, abort_reason=reason), base_version=2))
+
+
+NAMED_OUTLIER = [
+    *change_last(
+        events.AttemptEnded,
+        record=replace(
+            create_record(2, version=2), exclusions={Exclusion.OUTLIER: pack_indexes([3])}
+        ),
+    ),
+    events.BuggyUpdateProduced(2, 3),
+]
+OUTLIER_ABORT = [
+    *CORRECT,
+    events.BuggyUpdateProduced(3, 0),
+    events.UploadStarted(b"run-3", 0, is_buggy=True),
+    events.SurvivorsProposed(b"run-3", 2, frozenset({0, 1, 2})),
+    events.SharesRevealed(b"run-3", 1, b"\x0f", b"\x07"),
+    create_abort(3, AbortReason.POSSIBLE_OUTLIER),
+]
 PLANTED = {
     "double_count": (
         change_last(events.AccuracyMeasured, max_abs_error=0.1, max_excess_error=0.1),
@@ -141,6 +162,26 @@ PLANTED = {
         [*CORRECT, *create_fault("a", 302, 304, is_degradation=True), ABORT],
         "P6: attempt 3 aborted with too_few_survivors",
     ),
+    "retry_abort_with_a_permitted_set": (
+        [*CORRECT, create_abort(3, AbortReason.RETRY_RULE), events.PermittedSetFound(3, {0, 1, 2})],
+        "P6: attempt 3 aborted with retry_rule",
+    ),
+    "published_outlier": (
+        [*CORRECT, events.UploadStarted(b"run-2", 1, is_buggy=True)],
+        "P7: version 2 includes the buggy update of site 1",
+    ),
+    "revealed_outlier": (
+        [*OUTLIER_ABORT, events.SharesRevealed(b"run-3", 1, b"\x0f", b"\x07", opens_vector=True)],
+        "P7: the vector of run",
+    ),
+    "unnamed_outlier": (
+        [*CORRECT, events.BuggyUpdateProduced(2, 3)],
+        "P7: attempt 2 does not name the buggy site 3",
+    ),
+    "outlier_costs_two_attempts": (
+        [*OUTLIER_ABORT, create_abort(4, AbortReason.RETRY_RULE)],
+        "P7: buggy sites cost version 3 attempts=[3, 4]",
+    ),
     "fault_not_injected": ([*CORRECT, events.RunFailed("faults[0]")], "run: faults[0]"),
 }
 ALLOWED = {
@@ -148,6 +189,18 @@ ALLOWED = {
     "lagging_reader": [*CORRECT, events.VersionRead(1, 1, get_digest(1))],
     "minority_fault": [*CORRECT, *create_fault("a", 205, 220)],
     "degraded_majority": [*CORRECT, *create_fault("ab", 205, 220, is_degradation=True)],
+    "named_outlier": NAMED_OUTLIER,
+    "outlier_costs_one_attempt": OUTLIER_ABORT,
+    "outlier_and_scale_change": [
+        *OUTLIER_ABORT,
+        events.AttemptPlanned(3, (0, 1, 2, 3), is_feasible=True, has_scale_change=True),
+        create_abort(4, AbortReason.UPDATE_SCALE_CHANGED),
+    ],
+    "retry_abort_without_a_permitted_set": [
+        *CORRECT,
+        *create_fault("a", 302, 304),
+        create_abort(3, AbortReason.RETRY_RULE),
+    ],
     "abort_without_majority": [
         *CORRECT,
         *create_fault("a", 302, 306),

@@ -72,6 +72,11 @@ def test_defaults():
         (MINIMAL + format_fault("hang", "leader"), "requires process"),
         (MINIMAL + format_fault("kill", "leader") + "mbps = 1", "faults[0].mbps applies"),
         (MINIMAL + format_fault("corrupt_upload", "leader"), "expected 'upload'"),
+        (MINIMAL + "bugs = [{count = 1}]", "requires update_factor or sample_count"),
+        (MINIMAL + "bugs = [{update_factor = 100}]", "bugs[0].update_factor"),
+        (MINIMAL + "bugs = [{sample_count = 5_000_000}]", "expected at least 447213596"),
+        (MINIMAL + "bugs = [{update_factor = 1e6, count = 11}]", "bugs[0].count=11"),
+        (MINIMAL.replace("10}", "9}") + "bugs = [{update_factor = 1e6}]", "sample_size=9"),
         ("versions = ", "Invalid value"),
     ],
 )

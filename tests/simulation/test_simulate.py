@@ -16,7 +16,7 @@ DROPOUT_PHASES = [
     "after_upload",
     "before_reveal",
 ]
-FAULT_PHASES = ["keys", "shares", "upload", "confirm", "reveal", "publish"]
+FAULT_PHASES = ["keys", "shares", "upload", "confirm", "reveal", "vector_reveal", "publish"]
 
 
 def format_tables(name, tables):
@@ -140,7 +140,7 @@ def test_single_replica_resumes_after_a_kill_in_every_phase(tmp_path):
     report = simulate(tmp_path, format_scenario(1, 1, faults=faults))
 
     assert list_field(report, "version") == [1]
-    assert [fault["index"] for fault in report["faults"]] == list(range(6))
+    assert [fault["index"] for fault in report["faults"]] == list(range(7))
 
 
 def test_too_many_dropouts_abort_and_the_round_is_retried(tmp_path):
@@ -150,6 +150,16 @@ def test_too_many_dropouts_abort_and_the_round_is_retried(tmp_path):
     assert list_field(report, "outcome") == ["aborted", "published"]
     assert list_field(report, "abort_reason") == ["too_few_survivors", None]
     assert list_field(report, "cut_off_count") == [None, 0]
+
+
+def test_buggy_sites_are_left_out_and_named(tmp_path):
+    bugs = "bugs = [{update_factor = 1e6}, {sample_count = 1_800_000_000, versions = [1, 3]}]"
+    report = simulate(tmp_path, format_scenario(3, 1, extra=bugs))
+    published = [attempt for attempt in report["attempts"] if attempt["version"]]
+
+    assert [attempt["exclusions"]["outlier"] for attempt in published] == [2, 1, 2]
+    assert [attempt["buggy_count"] for attempt in published] == [2, 1, 2]
+    assert [attempt["survivor_count"] for attempt in published[1:]] == [19, 18]
 
 
 def test_fault_that_is_never_injected_fails_the_run(tmp_path):

@@ -1,10 +1,15 @@
-"""What the scenario's dropouts and links imply for one main run."""
+"""What the scenario's dropouts, bugs and links imply for one main run."""
+
+from collections.abc import Sequence
 
 import numpy as np
 
 from secagg.protocol.descriptor import RunContext
+from secagg.protocol.operations import AttemptRecord, Exclusion
 from secagg.protocol.settings import Settings
+from secagg.protocol.wire import unpack_indexes
 from secagg.simulation.phase_progress import PhaseProgress
+from secagg.simulation.records.retry_search import SiteSet, find_permitted_set
 from secagg.simulation.workload.population import Population
 from secagg.simulation.workload.scenario import DROPOUT_PHASES, DropoutPhase, FaultPhase
 
@@ -14,6 +19,7 @@ _LAST_EARLIER_DROPOUT: dict[FaultPhase, DropoutPhase] = {
     "upload": "before_reveal",
     "confirm": "after_upload",
     "reveal": "before_reveal",
+    "vector_reveal": "before_reveal",
 }
 
 
@@ -24,15 +30,18 @@ class AttemptPlan:
         self._context, self._population, self._settings = context, population, settings
         self._parameter_count = parameter_count
         self._dropouts = population.draw_dropouts(context.descriptor.attempt, context.sample)
+        self._bugs = population.draw_bugs(context.descriptor.base_version, context.sample)
+        self.base_version = context.descriptor.base_version
         self._members = [context.sample[position] for position in context.committee]
 
     @property
     def is_feasible(self) -> bool:
         """Whether enough sites stay, with links that carry full-width transfers in time."""
-        down_bits = 16 if self._context.descriptor.base_version else 32
+        down_bits = 16 if self.base_version else 32
         survivors = np.array(
             [
                 self._is_present(site, "mid_upload")
+                and site not in self._bugs
                 and self._can_finish(site, down_bits, self._settings.modulus_bits)
                 for site in self._context.sample
             ]
@@ -43,8 +52,30 @@ class AttemptPlan:
             and member_count >= self._context.parameters.threshold
         )
 
+    def find_permitted_set(
+        self, record: AttemptRecord, revealed_sets: Sequence[SiteSet]
+    ) -> SiteSet | None:
+        """Search among the sites that were available when `record`'s attempt aborted."""
+        context = self._context
+        excluded = {
+            site
+            for reason, indexes in record.exclusions.items()
+            if reason is not Exclusion.RETRY_RULE
+            for site in unpack_indexes(indexes)
+        }
+        available = frozenset(
+            site for site in context.sample if self._is_present(site, "mid_upload")
+        ).difference(excluded, self._bugs)
+        return find_permitted_set(
+            available,
+            revealed_sets,
+            self._population.organizations.tolist(),
+            context.policy.min_organizations,
+            lambda sites: not context.find_survivor_defect(np.isin(context.sample, list(sites))),
+        )
+
     def create_progress(self, phase: FaultPhase) -> PhaseProgress:
-        is_committee_phase = phase in ("confirm", "reveal")
+        is_committee_phase = phase in ("confirm", "reveal", "vector_reveal")
         sites = [
             site
             for site in (self._members if is_committee_phase else self._context.sample)

@@ -17,7 +17,7 @@ from secagg.errors import ProtocolError, SecaggError, UnavailableError
 from secagg.protocol.descriptor import RunContext, RunKind
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_roster
-from secagg.protocol.operations import AttemptRecord, ChangeSettings
+from secagg.protocol.operations import AbortReason, AttemptRecord, ChangeSettings
 from secagg.protocol.wire import compute_digest, decode
 from secagg.simulation.attempt_plan import AttemptPlan
 from secagg.simulation.fault_gates import PendingFaults, SiteGate
@@ -79,7 +79,7 @@ class Director:
         self._injector = FaultInjector(
             scenario, cluster, self._tasks, self._record_event, self._find_leader
         )
-        self._base_versions: dict[int, int] = {}
+        self._plans: dict[int, AttemptPlan] = {}
         self._gates: dict[tuple[int, FaultPhase], SiteGate] = {}
         self._publish_faults: dict[int, PendingFaults] = {}
         self._published_attempts: set[int] = set()
@@ -268,14 +268,21 @@ class Director:
     def _plan_attempt(self, event: events.RunStarted) -> None:
         context = RunContext(event.descriptor, self._federation.policy, self._roster)
         attempt, is_main = context.descriptor.attempt, context.descriptor.kind is RunKind.MAIN
-        if attempt in self._base_versions:
+        if attempt in self._plans:
             return
         parameter_count = self._scenario.model.parameters
         plan = AttemptPlan(context, self._population, self._federation.settings, parameter_count)
-        self._record_event(events.AttemptPlanned(attempt, tuple(context.sample), plan.is_feasible))
+        has_scale_change = self._scenario.model.has_scale_change(plan.base_version) and all(
+            item.base_version != plan.base_version for item in self._plans.values()
+        )
+        self._record_event(
+            events.AttemptPlanned(
+                attempt, tuple(context.sample), plan.is_feasible, has_scale_change
+            )
+        )
         if not is_main:
             return
-        self._base_versions[attempt] = context.descriptor.base_version
+        self._plans[attempt] = plan
         for phase in {fault.phase for fault in self._scenario.faults if fault.attempt == attempt}:
             faults = PendingFaults(
                 {
@@ -293,7 +300,7 @@ class Director:
 
     async def _run_gate(self, attempt: int, phase: FaultPhase, gate: SiteGate) -> None:
         async def inject(indexes: list[int], progress: float) -> None:
-            await self._injector.inject_faults(indexes, progress, self._base_versions[attempt])
+            await self._injector.inject_faults(indexes, progress, self._plans[attempt].base_version)
 
         await gate.inject_faults(inject)
         self._fleet.broadcast_message(DisarmPhase(attempt, phase))
@@ -319,18 +326,22 @@ class Director:
                 if step_index < math.floor(progress * step_count + 1e-9):
                     break
                 await self._injector.inject_faults(
-                    faults.pop_next_indexes(), step_index / step_count, self._base_versions[attempt]
+                    faults.pop_next_indexes(),
+                    step_index / step_count,
+                    self._plans[attempt].base_version,
                 )
 
     def _observe_publication(self, attempt: int) -> None:
-        if attempt in self._published_attempts or attempt not in self._base_versions:
+        if attempt in self._published_attempts or attempt not in self._plans:
             return
         self._published_attempts.add(attempt)
         self._injector.record_blobs(attempt)
         self._record_event(events.PublicationObserved(attempt))
         self._fleet.broadcast_message(EndAttempt(attempt))
         self._tasks.create_task(self._record_usage())
-        self._tasks.create_task(self._injector.take_snapshots(self._base_versions[attempt] + 1))
+        self._tasks.create_task(
+            self._injector.take_snapshots(self._plans[attempt].base_version + 1)
+        )
 
     def _end_attempt(self, record: AttemptRecord) -> None:
         if not self._last_attempt < record.attempt <= self._scenario.attempt_limit:
@@ -341,3 +352,15 @@ class Director:
             self._observe_publication(record.attempt)
         self._fleet.broadcast_message(EndAttempt(record.attempt))
         self._record_event(events.AttemptEnded(record))
+        if record.abort_reason is AbortReason.RETRY_RULE and record.attempt in self._plans:
+            self._check_retry_abort(record)
+
+    def _check_retry_abort(self, record: AttemptRecord) -> None:
+        """A proposed set counts as revealed, which can only make fewer sets permitted."""
+        revealed_sets = {
+            proposal.survivors
+            for proposal in self._history.list_events(events.SurvivorsProposed)
+            if proposal.base_version == record.base_version
+        }
+        if survivors := self._plans[record.attempt].find_permitted_set(record, list(revealed_sets)):
+            self._record_event(events.PermittedSetFound(record.attempt, survivors))

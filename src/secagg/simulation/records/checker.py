@@ -1,4 +1,4 @@
-"""Checks of the promises P1 to P6 over a recorded history. Each violation is one line of text."""
+"""Checks of the promises P1 to P7 over a recorded history. Each violation is one line of text."""
 
 import itertools
 import math
@@ -9,11 +9,12 @@ from dataclasses import dataclass
 from secagg.protocol.operations import AbortReason
 from secagg.simulation.records import history as events
 from secagg.simulation.records.history import History
+from secagg.simulation.records.outlier_checks import check_outliers
 
 ACCURACY_FLOOR = 1e-4
 RECOVERY_SECONDS = 10.0
 """Time after the end of a fault in which its replicas may not be able to vote yet."""
-_ABORTS_INDEPENDENT_OF_FAULTS = (AbortReason.RETRY_RULE, AbortReason.UPDATE_SCALE_CHANGED)
+_ABORTS_INDEPENDENT_OF_FAULTS = (AbortReason.UPDATE_SCALE_CHANGED, AbortReason.POSSIBLE_OUTLIER)
 
 Interval = tuple[float, float]
 
@@ -38,6 +39,7 @@ def check_history(history: History, limits: Limits) -> list[str]:
         ("P4", _check_outcomes(history, limits)),
         ("P5", _check_read_order(history)),
         ("P6", _check_fault_tolerance(history, limits)),
+        ("P7", check_outliers(history, _list_excused_attempts(history, limits))),
         ("run", (event.message for event in history.list_events(events.RunFailed))),
     )
     return list(dict.fromkeys(f"{name}: {text}" for name, texts in checks for text in texts))
@@ -180,22 +182,42 @@ def _check_fault_tolerance(history: History, limits: Limits) -> Iterator[str]:
         if upload.run in audits and upload.site not in survivor_sets[upload.run]:
             version = audits[upload.run].version
             yield f"version {version} lost the committed upload of site {upload.site}"
-    plans = history.list_events(events.AttemptPlanned)
-    infeasible_attempts = {plan.attempt for plan in plans if not plan.is_feasible}
+    excused_attempts = _list_excused_attempts(history, limits)
     fault_intervals = _list_fault_intervals(history, 1, 0.0)
-    outages = _list_fault_intervals(history, limits.majority_size, RECOVERY_SECONDS)
     for record in history.list_records():
-        interval = (record.opened_at, record.ended_at)
         if (
-            record.abort_reason not in (None, *_ABORTS_INDEPENDENT_OF_FAULTS)
-            and record.attempt not in infeasible_attempts
-            and _overlaps_any(interval, fault_intervals)
-            and not _overlaps_any(interval, outages)
+            record.abort_reason
+            not in (None, AbortReason.RETRY_RULE, *_ABORTS_INDEPENDENT_OF_FAULTS)
+            and record.attempt not in excused_attempts
+            and _overlaps_any((record.opened_at, record.ended_at), fault_intervals)
         ):
             yield (
                 f"attempt {record.attempt} aborted with {record.abort_reason} "
                 "although only a minority of replicas had failed"
             )
+    for found in history.list_events(events.PermittedSetFound):
+        yield (
+            f"attempt {found.attempt} aborted with retry_rule although it permitted a set of "
+            f"survivor_count={len(found.survivors)}"
+        )
+
+
+def _list_excused_attempts(history: History, limits: Limits) -> set[int]:
+    """Return the attempts whose abort dropouts, links, a scale change or an outage explain."""
+    plans = {plan.attempt: plan for plan in history.list_events(events.AttemptPlanned)}
+    outages = _list_fault_intervals(history, limits.majority_size, RECOVERY_SECONDS)
+    return {
+        record.attempt
+        for record in history.list_records()
+        if _overlaps_any((record.opened_at, record.ended_at), outages)
+        or (
+            (plan := plans.get(record.attempt))
+            and (
+                not plan.is_feasible
+                or (plan.has_scale_change and record.abort_reason in _ABORTS_INDEPENDENT_OF_FAULTS)
+            )
+        )
+    }
 
 
 def _list_fault_intervals(

@@ -36,9 +36,15 @@ class SiteVanished(Event, frozen=True):
     site: int
 
 
+class BuggyUpdateProduced(Event, frozen=True):
+    attempt: int
+    site: int
+
+
 class UploadStarted(Event, frozen=True):
     run: bytes
     site: int
+    is_buggy: bool = False
 
 
 class UploadEnding(Event, frozen=True):
@@ -61,6 +67,14 @@ class UploadCommitted(Event, frozen=True):
     site: int
 
 
+class SurvivorsProposed(Event, frozen=True):
+    """The first member of a process got a request that names `survivors`, in a main run."""
+
+    run: bytes
+    base_version: int
+    survivors: frozenset[int]
+
+
 class SharesRevealed(Event, frozen=True):
     """`site` sent self-mask shares of `survivors`, and mask key shares of other `participants`."""
 
@@ -68,6 +82,7 @@ class SharesRevealed(Event, frozen=True):
     site: int
     participants: bytes
     survivors: bytes
+    opens_vector: bool = False
 
 
 class VersionRead(Event, frozen=True):
@@ -97,11 +112,20 @@ class RunFailed(Event, frozen=True):
 
 
 class AttemptPlanned(Event, frozen=True):
-    """`is_feasible` says whether the dropouts and links alone allow the attempt to publish."""
+    """`is_feasible` says whether dropouts, links and bugs allow the attempt to publish."""
 
     attempt: int
     sample: tuple[int, ...]
     is_feasible: bool
+    has_scale_change: bool = False
+    """Whether this is the first attempt after a step in `scale_by_version`."""
+
+
+class PermittedSetFound(Event, frozen=True):
+    """`attempt` aborted under the retry rule, although it could have published `survivors`."""
+
+    attempt: int
+    survivors: frozenset[int]
 
 
 class AttemptEnded(Event, frozen=True):

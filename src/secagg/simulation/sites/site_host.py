@@ -128,10 +128,11 @@ class SiteHost:
             self._channel.send_message(TrafficCounted(self._downloaded_bytes, self._uploaded_bytes))
 
     def _create_plan(self, run: bytes, descriptor: Descriptor) -> RunPlan:
-        attempt = descriptor.attempt
-        plan = RunPlan(run, attempt, descriptor.base_version, descriptor.kind is RunKind.MAIN)
+        attempt, base_version = descriptor.attempt, descriptor.base_version
+        sample = unpack_indexes(descriptor.sample)
+        bugs = self._population.draw_bugs(base_version, sample)
+        plan = RunPlan(run, attempt, base_version, descriptor.kind is RunKind.MAIN, sample, bugs)
         if plan.is_main:
-            sample = unpack_indexes(descriptor.sample)
             positions = Topology(run, self._task.parameters).committee
             plan.committee = frozenset(sample[position] for position in positions)
             plan.pending_dropouts = self._population.draw_dropouts(attempt, sample)
@@ -195,4 +196,4 @@ class SiteHost:
             asyncio.get_running_loop().run_in_executor(self._training_pool, create_update),
             asyncio.sleep(self._population.get_train_seconds(site)),
         )
-        return update
+        return self._probes[site].apply_bug(update)

@@ -7,27 +7,34 @@ from typing import Protocol
 from secagg.concurrency import wait_until_cancelled
 from secagg.protocol import messages
 from secagg.protocol.manifest import Manifest, Statement
+from secagg.protocol.vector.update import Update
+from secagg.protocol.wire import list_positions, unpack_flags
 from secagg.simulation.records import history as events
 from secagg.simulation.records.channel import Progress
 from secagg.simulation.sites.site_sockets import SiteSockets
-from secagg.simulation.workload.scenario import Dropout, DropoutPhase, FaultPhase, Link
+from secagg.simulation.workload.buggy_updates import BuggyUpdate
+from secagg.simulation.workload.scenario import Bug, Dropout, DropoutPhase, FaultPhase, Link
 from secagg.site.observer import SiteObserver
 from secagg.transport.client import CHUNK_BYTES
 
 _PERMITS_PER_UPLOAD = 100
-_PHASE_BY_REQUEST: dict[type, FaultPhase] = {
+_PHASE_BY_MESSAGE: dict[type, FaultPhase] = {
     messages.KeysRequest: "keys",
     messages.SharesRequest: "shares",
     messages.UploadRequest: "upload",
     messages.ConfirmRequest: "confirm",
     messages.RevealRequest: "reveal",
-}
-_PHASE_BY_ANSWER: dict[type, FaultPhase] = {
     messages.KeysAnswer: "keys",
     messages.SharesAnswer: "shares",
     messages.Confirmation: "confirm",
     messages.RevealAnswer: "reveal",
 }
+
+
+def _get_phase(message: messages.Message) -> FaultPhase | None:
+    if getattr(message, "opens_vector", False):
+        return "vector_reveal"
+    return _PHASE_BY_MESSAGE.get(type(message))
 
 
 @dataclass
@@ -38,6 +45,8 @@ class RunPlan:
     attempt: int
     base_version: int
     is_main: bool
+    sample: list[int]
+    bugs: dict[int, Bug]
     committee: frozenset[int] = frozenset()
     pending_dropouts: dict[int, Dropout] = field(default_factory=dict)
     armed_phases: set[FaultPhase] = field(default_factory=set)
@@ -67,6 +76,7 @@ class SiteProbe(SiteObserver):
         self._upload_state = messages.UploadState.PENDING
         self._upload_size = self._upload_offset = 0
         self._permitted_range = range(0)
+        self._is_buggy = False
         self._charged_attempt: int | None = None
         self._downloaded_bytes = self._uploaded_bytes = 0
 
@@ -80,18 +90,24 @@ class SiteProbe(SiteObserver):
             self._enter_run(self._host.get_plan(message.descriptor))
         elif isinstance(message, messages.Status):
             self._observe_status(message)
-        plan, phase = self._plan, _PHASE_BY_REQUEST.get(type(message))
+        plan, phase = self._plan, _get_phase(message)
         if not (plan and phase and getattr(message, "run", plan.run) == plan.run):
             return
         if plan.is_main and phase not in plan.started_phases:
             plan.started_phases.add(phase)
             self._host.record_event(events.PhaseStarted(plan.attempt, phase))
+            if isinstance(message, messages.ConfirmRequest | messages.RevealRequest):
+                flags = unpack_flags(message.statement.survivors, len(plan.sample))
+                survivors = frozenset(plan.sample[item] for item in list_positions(flags))
+                self._host.record_event(
+                    events.SurvivorsProposed(plan.run, plan.base_version, survivors)
+                )
         if isinstance(message, messages.RevealRequest):
             self._statement = message.statement
             self._vanish_at("before_reveal")
 
     async def before_send(self, message: messages.SiteMessage) -> None:
-        phase = _PHASE_BY_ANSWER.get(type(message)) if self._is_current(message.run) else None
+        phase = _get_phase(message) if self._is_current(message.run) else None
         if phase in ("keys", "shares"):
             self._vanish_at("before_keys" if phase == "keys" else "before_shares")
         await self._block_if_vanished()
@@ -101,14 +117,18 @@ class SiteProbe(SiteObserver):
     def on_sent(self, message: messages.SiteMessage) -> None:
         if not self._is_current(message.run):
             return
-        if phase := _PHASE_BY_ANSWER.get(type(message)):
+        if phase := _get_phase(message):
             self._report_progress(phase, size=1, done=1)
         if isinstance(message, messages.Withdrawal):
             self._report_progress("upload", size=self._upload_offset, done=self._upload_offset)
         if isinstance(message, messages.RevealAnswer) and (statement := self._statement):
             self._host.record_event(
                 events.SharesRevealed(
-                    message.run, self._site, statement.participants, statement.survivors
+                    message.run,
+                    self._site,
+                    statement.participants,
+                    statement.survivors,
+                    message.opens_vector,
                 )
             )
 
@@ -120,7 +140,7 @@ class SiteProbe(SiteObserver):
             self._vanish_at("mid_upload")
         await self._block_if_vanished()
         if not self._upload_size:
-            self._host.record_event(events.UploadStarted(run, self._site))
+            self._host.record_event(events.UploadStarted(run, self._site, self._is_buggy))
         if offset + CHUNK_BYTES >= size:
             self._host.record_event(events.UploadEnding(run, self._site))
         self._upload_size, self._upload_offset = size, offset
@@ -144,6 +164,16 @@ class SiteProbe(SiteObserver):
     def on_version_verified(self, manifest: Manifest, manifest_digest: bytes) -> None:
         self._host.record_event(events.VersionRead(self._site, manifest.version, manifest_digest))
         self._host.record_manifest(manifest, manifest_digest)
+
+    def apply_bug(self, update: Update) -> Update:
+        """Return what the site's trainer returns in the current run instead of `update`."""
+        plan = self._plan
+        bug = plan.bugs.get(self._site) if plan else None
+        self._is_buggy = bug is not None
+        if plan is None or bug is None:
+            return update
+        self._host.record_event(events.BuggyUpdateProduced(plan.attempt, self._site))
+        return BuggyUpdate(update, bug)
 
     def flush_transfers(self) -> None:
         """Charge the counted bytes to their attempt. Later bytes count towards the next one."""

@@ -10,7 +10,7 @@ from statistics import fmean
 import numpy as np
 from numpy.typing import NDArray
 
-from secagg.simulation.workload.scenario import Dropout, RecordsTable, Scenario, round_to_count
+from secagg.simulation.workload.scenario import Bug, Dropout, RecordsTable, Scenario, round_to_count
 
 _ZIPF_EXPONENT = 0.6
 _PARETO_SHAPE = 1.1
@@ -31,6 +31,7 @@ class Stream(IntEnum):
     FAULT_TARGETS = 10
     UPDATE_SCALES = 11
     RATES = 12
+    BUGS = 13
 
 
 def create_generator(seed: int, stream: Stream, *keys: int) -> np.random.Generator:
@@ -95,6 +96,17 @@ class Population:
                 dropouts.update(dict.fromkeys(candidates[:count].tolist(), dropout))
                 remaining = np.sort(candidates[count:])
         return dropouts
+
+    def draw_bugs(self, base_version: int, sample: Sequence[int]) -> dict[int, Bug]:
+        """Return the bug of each buggy site. A retry with the same sample gets the same sites."""
+        generator = create_generator(self._scenario.seed, Stream.BUGS, base_version)
+        bugs = [
+            bug
+            for bug in self._scenario.bugs
+            if bug.versions is None or base_version + 1 in bug.versions
+            for _ in range(bug.count)
+        ]
+        return dict(zip(generator.permutation(sorted(sample)).tolist(), bugs, strict=False))
 
     def _get_priorities(
         self, dropout: Dropout, generator: np.random.Generator

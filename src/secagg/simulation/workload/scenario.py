@@ -23,9 +23,11 @@ RecordCount = Annotated[int, msgspec.Meta(ge=1, le=MAX_SAMPLE_COUNT)]
 DropoutPhase = Literal[
     "before_keys", "before_shares", "before_upload", "mid_upload", "after_upload", "before_reveal"
 ]
-FaultPhase = Literal["keys", "shares", "upload", "confirm", "reveal", "publish"]
+FaultPhase = Literal["keys", "shares", "upload", "confirm", "reveal", "vector_reveal", "publish"]
 DROPOUT_PHASES: tuple[DropoutPhase, ...] = get_args(DropoutPhase)
 FAULT_PHASES: tuple[FaultPhase, ...] = get_args(FaultPhase)
+_OUTLIER_RATIO, _MIN_OUTLIER_SAMPLE_SIZE = 10_000, 10
+"""P7 promises nothing about a smaller error or a smaller sample."""
 _PARAMETER_BY_ACTION = {"throttle": "mbps", "slow_disk": "fsync_seconds", "hang": "process"}
 
 
@@ -55,6 +57,9 @@ class ModelTable(_Table, frozen=True):
     def get_multiplier(self, base_version: int) -> float:
         is_listed = base_version < len(self.scale_by_version)
         return self.scale_by_version[base_version] if is_listed else 1.0
+
+    def has_scale_change(self, base_version: int) -> bool:
+        return self.get_multiplier(base_version) != self.get_multiplier(max(base_version - 1, 0))
 
 
 class RecordsTable(_Table, frozen=True):
@@ -92,6 +97,13 @@ class Dropout(_Table, frozen=True):
 
     def applies_to(self, attempt: int) -> bool:
         return self.attempts is None or attempt in self.attempts
+
+
+class Bug(_Table, frozen=True):
+    count: PositiveInt = 1
+    update_factor: Annotated[float, msgspec.Meta(ge=_OUTLIER_RATIO, le=1e100)] | None = None
+    sample_count: RecordCount | None = None
+    versions: tuple[PositiveInt, ...] | None = None
 
 
 class Fault(_Table, frozen=True):
@@ -136,6 +148,7 @@ class Scenario(_Table, frozen=True):
     timing: TimingTable = TimingTable()
     links: tuple[Link, ...] = ()
     dropouts: tuple[Dropout, ...] = ()
+    bugs: tuple[Bug, ...] = ()
     faults: tuple[Fault, ...] = ()
 
     @property
@@ -197,6 +210,7 @@ def parse_scenario(text: str) -> Scenario:
     _validate_sizes(scenario)
     _validate_links(scenario)
     _validate_dropouts(scenario)
+    _validate_bugs(scenario)
     _validate_faults(scenario)
     return scenario
 
@@ -250,6 +264,24 @@ def _validate_dropouts(scenario: Scenario) -> None:
                 f"dropouts.fraction values of attempt {attempt} sum to {total:g}, "
                 "expected at most 1"
             )
+
+
+def _validate_bugs(scenario: Scenario) -> None:
+    records, sample_size = scenario.records, scenario.merge_settings()["sample_size"]
+    lower_bound = records.max if records.distribution == "constant" else records.lower_bound
+    min_sample_count = math.ceil(_OUTLIER_RATIO * math.sqrt(lower_bound * records.max))
+    for index, bug in enumerate(scenario.bugs):
+        if bug.update_factor is None and bug.sample_count is None:
+            raise ConfigurationError(f"bugs[{index}] requires update_factor or sample_count")
+        _require_at_most(f"bugs[{index}].count", bug.count, "sample_size", sample_size)
+        for name, value, minimum in (
+            (f"bugs[{index}].sample_count", bug.sample_count, min_sample_count),
+            ("federation.sample_size", sample_size, _MIN_OUTLIER_SAMPLE_SIZE),
+        ):
+            if value is not None and value < minimum:
+                raise ConfigurationError(
+                    f"{name}={value}, expected at least {minimum}, or P7 does not cover the bug"
+                )
 
 
 def _validate_action_parameters(prefix: str, fault: Fault) -> None:
