@@ -22,6 +22,7 @@ import psutil
 
 from benchmarks.cluster_control import PROCESS_ROLES, ClusterControl, run_script
 from benchmarks.fault_matrix import DROPOUT_MODES, list_report_failures
+from secagg.simulation.nodes.socket_diagnostics import iterate_connections
 from secagg.simulation.workload.scenario import DROPOUT_PHASES
 from secagg.storage.blobs import PUBLISHED_SUFFIX
 
@@ -211,6 +212,12 @@ def _count_open_files(control: ClusterControl) -> int:
             )
 
 
+def _count_other_site_connections(control: ClusterControl) -> int:
+    """Sites move to the replica that is never killed, which leaves the sum over all unchanged."""
+    ports = [control.cluster.nodes[name].config.listen_ports.site for name in control.names[1:]]
+    return sum(1 for _ in iterate_connections(ports))
+
+
 def _measure_replica(control: ClusterControl) -> dict[str, float]:
     def sum_rss_mib(processes: list[psutil.Process]) -> float:
         return sum(process.memory_info().rss for process in processes) / 2**20
@@ -224,7 +231,8 @@ def _measure_replica(control: ClusterControl) -> dict[str, float]:
     return {
         "python_rss_mib": sum_rss_mib(python_processes),
         "etcd_rss_mib": sum_rss_mib(etcd_processes),
-        "open_files": sum(process.num_fds() for process in python_processes + etcd_processes),
+        "open_files": sum(process.num_fds() for process in python_processes + etcd_processes)
+        + _count_other_site_connections(control),
         "store_disk_mib": block_count * 512 / 2**20,
     }
 

@@ -14,6 +14,9 @@ STRIDE_BY_PATTERN = {
     "short_outage_3": 5,
     "short_outage_5": 17,
     "long_outage_3": 11,
+    "degraded_3": 13,
+    "degraded_3-corrupt_upload": 2,
+    "second_reveal": 5,
     "dropouts": 4,
     "slow_links": 3,
 }

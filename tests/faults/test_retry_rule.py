@@ -1,15 +1,17 @@
-"""The one case in which training needs the operator after a loss of the majority."""
+"""A retry after a loss of the majority, which needs the operator only if no set is permitted."""
 
 import asyncio
 
 from benchmarks.cluster_control import run_script
+from secagg.simulation.runner import run_simulation
+from secagg.simulation.workload.scenario import parse_scenario
 from tests.support.commands import run_command
 
 # Attempt 2 reveals the sum of all 9 sites and misses its deadline. Then one site stays away.
 SCENARIO = f"""
 versions = 2
 max_attempts = 40
-federation = {{sites = 9, replicas = 3}}
+federation = {{sites = 9, replicas = 3, min_survivors = 8}}
 model = {{parameters = 1000}}
 timing = {{round_seconds = 20}}
 
@@ -27,6 +29,16 @@ select = "largest"
 mode = "restart"
 attempts = {list(range(3, 41))}
 """
+
+
+def test_retry_leaves_out_further_organizations_if_enough_sites_remain():
+    scenario = parse_scenario(SCENARIO.replace("min_survivors = 8", "min_survivors = 6"))
+
+    report = asyncio.run(run_simulation(scenario))
+
+    assert report["violations"] == []
+    assert [item["abort_reason"] for item in report["attempts"]] == [None, "deadline_passed", None]
+    assert report["attempts"][-1]["exclusions"]["retry_rule"] == 2
 
 
 def test_status_names_the_command_that_resumes_training(tmp_path):

@@ -56,6 +56,8 @@ class AttemptRecord(Document, frozen=True, kw_only=True):
     """Roster indexes, packed by `pack_indexes`."""
     modulus_bits: int
     mask_degree: int
+    waited_for_extensions: bool = False
+    """Whether the published sum did not fit the base parts, with an extension still missing."""
 
 
 class Command(Document, frozen=True, tag=True):

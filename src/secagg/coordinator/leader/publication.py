@@ -223,6 +223,7 @@ class Publication:
             metrics=version.metrics,
             scales=version.scales,
             now=now,
+            waited_for_extensions=self._needs_extensions,
         )
 
     def _log_step_durations(self, attempt: int) -> None:

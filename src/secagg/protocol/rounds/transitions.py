@@ -302,6 +302,7 @@ def publish_version(
     metrics: dict[str, float],
     scales: Scales,
     now: float,
+    waited_for_extensions: bool = False,
 ) -> Proposal:
     """`blobs` are the model, the delta and the evidence, already stored on a majority."""
     if now >= view.attempt.deadline:
@@ -327,7 +328,11 @@ def publish_version(
         revealed_sets=(),
         abort_count=0,
     )
-    record = replace(_create_record(view, {}, now), version=manifest.version)
+    record = replace(
+        _create_record(view, {}, now),
+        version=manifest.version,
+        waited_for_extensions=waited_for_extensions,
+    )
     return _end_attempt(state, record, {get_version_key(manifest.version): head})
 
 
