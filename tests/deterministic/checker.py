@@ -13,9 +13,17 @@ from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.manifest import Evidence, Manifest
 from secagg.protocol.messages import KeysAnswer
 from secagg.protocol.operations import AbortReason
-from secagg.protocol.rounds.state import STATE_KEY, ClusterState, get_attempt_key, get_version_key
+from secagg.protocol.rounds.state import (
+    STATE_KEY,
+    ClusterState,
+    Phase,
+    get_attempt_key,
+    get_version_key,
+)
 from secagg.protocol.sharing.shamir import SHARE_BYTES
 from secagg.protocol.wire import decode
+
+_MIN_ORGANIZATIONS = 3
 
 
 class ViolationError(AssertionError):
@@ -78,7 +86,7 @@ class Checker:
         self._replicas, self._workload, self._min_survivors = replicas, workload, min_survivors
         self._started_at_by_run, self._committed_by_run, self._survivors_by_run = {}, {}, {}
         self._versions_by_reader, self._versions_by_digest = {}, {}
-        self._stored_blobs, self._values = set(), None
+        self._stored_blobs, self._revealed_sets_by_version, self._values = set(), {}, None
 
     @property
     def head_version(self):
@@ -103,6 +111,8 @@ class Checker:
             is_recorded = get_attempt_key(previous.attempt.number) in puts
             require(is_recorded, "P4: an attempt ended without a record")
             self._check_outcome(state.last_attempt)
+        if state.attempt and state.attempt.run.phase is Phase.PUBLISH:
+            self._check_retry_rule(state.attempt.run)
         if state.attempt:
             self._started_at_by_run.setdefault(state.attempt.run.descriptor, state.updated_at)
             self._check_run(state.attempt.run)
@@ -143,6 +153,19 @@ class Checker:
             require(survivors == senders, "P2: survivors differ from the committed uploads")
             frozen = self._survivors_by_run.setdefault(run.descriptor, survivors)
             require(frozen == survivors, "P2: a frozen survivor set changed")
+
+    def _check_retry_rule(self, run):
+        """Every site is its own organization."""
+        descriptor = decode(run.descriptor, Descriptor)
+        sample = parse_indexes(descriptor.sample)
+        survivors = frozenset(sample[item] for item in parse_bitmap(run.statement.survivors))
+        revealed_sets = self._revealed_sets_by_version.setdefault(descriptor.base_version, set())
+        for revealed in revealed_sets:
+            require(
+                not 0 < len(revealed ^ survivors) < _MIN_ORGANIZATIONS,
+                f"retry rule: two revealed sums expose the sites {set(revealed ^ survivors)}",
+            )
+        revealed_sets.add(survivors)
 
     def _check_version(self, previous, state, puts):
         manifest = decode(state.head, Manifest)

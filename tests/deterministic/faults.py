@@ -28,6 +28,13 @@ def kill_process(world, machine, seconds):
     machine.kill_process(world.generator.choice(list(machine.programs)))
 
 
+def kill_workers_during_election(world, machine, seconds):
+    """The machine's sites repeat their uploads elsewhere while its core cannot commit them."""
+    world.store.start_election()
+    for name in sorted(machine.programs.keys() - {"core"}):
+        machine.kill_process(name)
+
+
 def pause(world, machine, seconds):
     machine.pause(seconds)
 

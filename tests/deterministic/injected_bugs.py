@@ -10,6 +10,7 @@ from secagg.coordinator.leader import leadership
 from secagg.protocol.descriptor import RunContext
 from secagg.protocol.participant import Participant
 from secagg.protocol.rounds import transitions
+from secagg.protocol.rounds.retry_rule import RetryRule
 from secagg.protocol.sharing import shares
 from secagg.protocol.wire import encode
 from tests.deterministic.store import StoreCluster
@@ -124,6 +125,27 @@ def disable_failover(monkeypatch):
         await (wait_until_cancelled() if record.state.epoch else lead(replica, record))
 
     monkeypatch.setattr(leadership.Leadership, "_lead", lead_first_epoch)
+
+
+def defer_no_upload(monkeypatch):
+    """A retry then commits every upload, and cannot return to a revealed set."""
+    monkeypatch.setattr(RetryRule, "select_deferred_sites", lambda *_: set())
+
+
+def ignore_retry_rule(monkeypatch):
+    defer_no_upload(monkeypatch)
+    monkeypatch.setattr(RetryRule, "_find_conflicting_set", lambda *_: None)
+
+
+def accept_outliers(monkeypatch):
+    monkeypatch.setattr("secagg.protocol.participant.validate_sizes", lambda *_: None)
+
+
+def omit_exclusions(monkeypatch):
+    create_record = transitions._create_record
+    monkeypatch.setattr(
+        transitions, "_create_record", lambda *items: replace(create_record(*items), exclusions={})
+    )
 
 
 def ignore_slow_replicas(monkeypatch):

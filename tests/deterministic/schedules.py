@@ -13,6 +13,7 @@ NODE_FAULTS = (
     faults.lose_power,
     faults.replace_disk,
     faults.kill_process,
+    faults.kill_workers_during_election,
     faults.pause,
     faults.pause_process,
     faults.isolate,
@@ -217,7 +218,7 @@ def run_too_few_trainers(world):
 
 
 def run_changed_scale(world):
-    """An attempt aborts after its reveal while a site is away. The retry rule must not block."""
+    """The updates' scale jumps while one site restarts. Training must go on."""
     generator, checker = world.generator, world.checker
     checker.is_abort_allowed = checker.is_exclusion_allowed = True
     world.workload.scales_by_version[1] = generator.choice([1e-4, 1e4])
@@ -228,6 +229,23 @@ def run_changed_scale(world):
     world.run_for(world.layout.round_seconds, lambda: len(checker.attempts) >= 2)
     site.boot()
     world.wait_for_version(2, 2 * world.layout.round_seconds)
+
+
+def run_revealed_abort(world):
+    """An attempt without one site aborts after its reveal. The site's return must not block."""
+    generator, checker, round_seconds = world.generator, world.checker, world.layout.round_seconds
+    checker.is_abort_allowed = checker.is_exclusion_allowed = True
+    absent_site, *other_sites = generator.sample(world.sites, len(world.sites))
+    world.wait_for_version(1, round_seconds)
+    world.run_for(0.2 * generator.random())
+    absent_site.crash()
+    world.run_for(round_seconds, lambda: world.phase == "publish")
+    attempt_count = len(checker.attempts)
+    for site in other_sites:
+        inject_fault(world, faults.crash, site, 1.0)
+    world.run_for(round_seconds, lambda: len(checker.attempts) > attempt_count)
+    absent_site.boot()
+    world.wait_for_version(checker.head_version + 1, round_seconds)
 
 
 def run_drifting_clocks(world):
@@ -270,6 +288,7 @@ KINDS = {
     "faulty_site": (run_faulty_site, {**_EVERY_SITE_SAMPLED, "round_seconds": 16.0}),
     "too_few_trainers": (run_too_few_trainers, {}),
     "changed_scale": (run_changed_scale, _EVERY_SITE_SAMPLED),
+    "revealed_abort": (run_revealed_abort, _EVERY_SITE_SAMPLED),
     "long_round": (run_long_round, _create_long_round_layout(21)),
     "600_sites": (run_long_round, _create_long_round_layout(600)),
     "drift": (run_drifting_clocks, {"round_seconds": 16.0, "back_to_back": False}),

@@ -40,8 +40,12 @@ class StoreCluster:
             if not (candidates := list(filter(self._list_voters, self._machines))):
                 return False
             self._leader = generator.choice(candidates)
-            self._elected_at = now + _MIN_ELECTION_SECONDS * (1 + generator.random())
+            self.start_election()
         return self._elected_at <= now and self._is_connected(machine, self._leader)
+
+    def start_election(self):
+        seconds = _MIN_ELECTION_SECONDS * (1 + self._scheduler.generator.random())
+        self._elected_at = self._scheduler.now + seconds
 
     def get_local_records(self, machine):
         if self.has_quorum(machine):

@@ -12,6 +12,7 @@ from tests.deterministic.schedules import run_schedule
 MAX_SEED_COUNT = 200
 CRASHES = {"node_faults": [faults.crash]}
 PAUSES = {"node_faults": [faults.pause]}
+REPEATED_UPLOADS = {"node_faults": [faults.kill_workers_during_election]}
 SLOW_LEADER = {"fault": faults.slow_down_link, "is_leader": True}
 SLOW_FOLLOWER = {"fault": faults.slow_down_link, "is_leader": False}
 
@@ -22,6 +23,7 @@ SLOW_FOLLOWER = {"fault": faults.slow_down_link, "is_leader": False}
         (bugs.skip_version, "minority", {}, "P1: a version is skipped"),
         (bugs.publish_unstored_model, "minority", {}, "P1: a version was published before"),
         (bugs.ignore_store_revision, "minority", PAUSES, "P1|P6: a committed upload was lost"),
+        (bugs.accept_duplicate_upload, "minority", REPEATED_UPLOADS, "P2: an upload is counted"),
         (bugs.ignore_sample_counts, "minority", {}, "P2: the mean is wrong"),
         (bugs.reveal_mask_key_of_survivor, "minority", {}, "P3: both kinds"),
         (bugs.ignore_min_survivors, "too_few_trainers", {}, "P4: too few survivors"),
@@ -32,6 +34,10 @@ SLOW_FOLLOWER = {"fault": faults.slow_down_link, "is_leader": False}
         (bugs.ignore_slow_replicas, "degraded", SLOW_LEADER, "P6: a minority fault aborted"),
         (bugs.ignore_slow_replicas, "degraded", SLOW_FOLLOWER, "P6: .* left out the healthy"),
         (bugs.keep_clock_offsets_forever, "drift", {}, "P6: a minority fault aborted"),
+        (bugs.accept_outliers, "faulty_site", {}, "P2: the mean is wrong|liveness"),
+        (bugs.omit_exclusions, "faulty_site", {}, "P7: no record names"),
+        (bugs.ignore_retry_rule, "revealed_abort", {}, "retry rule"),
+        (bugs.defer_no_upload, "revealed_abort", {}, "liveness"),
         (bugs.disable_failover, "minority", CRASHES, "liveness"),
     ],
     ids=lambda value: getattr(value, "__name__", value if isinstance(value, str) else ""),

@@ -6,8 +6,6 @@ import numpy as np
 
 from secagg.site.training import TrainedUpdate, TrainResult
 
-MAX_CHANGE = 2.0
-
 
 class Workload:
     def __init__(self, generator):
