@@ -12,7 +12,7 @@ from pathlib import Path
 from blake3 import blake3
 
 from secagg.administration.client import ClusterClient
-from secagg.concurrency import run_until_first_returns, wait_until_cancelled
+from secagg.concurrency import run_until_first_returns
 from secagg.coordinator.core.main import run_core
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.worker.main import run_worker
@@ -82,7 +82,7 @@ class World:
         self.network = Network(self.scheduler)
         self.workload, self.event_counts, self.nodes_by_site = Workload(generator), Counter(), {}
         self.on_progress = lambda node: None
-        """Called with the node that has just committed a state or received an upload."""
+        """Called with the node that has just received an upload, decoded a version or committed."""
         self.tolerated_errors = ()
         """Types of exception with which a process may exit."""
         self._verification_cache = VerificationCache()
@@ -141,9 +141,18 @@ class World:
         return machine
 
     async def _run_node_process(self, node, is_worker):
-        services = NodeServices(node.directory, is_worker=is_worker)
+        async def report_step(run, step):
+            if step == "replicate":
+                self.on_progress(node)
+
+        services = NodeServices(
+            node.directory, is_worker=is_worker, on_publication_step=report_step
+        )
         await run_until_first_returns(
-            (run_worker if is_worker else run_core)(services), self._watch_state(services.follower)
+            run_worker(services)
+            if is_worker
+            else run_core(services, MemberStore(self.store, node)),
+            self._watch_state(services.follower),
         )
 
     async def _watch_state(self, follower):
@@ -234,11 +243,6 @@ def open_world(seed, layout, *, log_level=None):
 
         split_secret = shares.split_secret
         patch.setattr(shares, "split_secret", record_shares)
-        patch.setattr(
-            "secagg.coordinator.core.main.open_local_store",
-            lambda directory: MemberStore(world.store, get_process_loop().machine),
-        )
-        patch.setattr("secagg.coordinator.services.collect_garbage_forever", wait_until_cancelled)
         try:
             yield world
             world.checker.check_retention()

@@ -12,10 +12,12 @@ from pathlib import Path
 import uvloop
 
 from secagg.cluster.heartbeats import send_heartbeats_forever
+from secagg.cluster.local_store import open_local_store
 from secagg.concurrency import run_until_first_returns
 from secagg.configuration import NodeDirectory
 from secagg.coordinator.core.main import run_core
-from secagg.coordinator.services import NodeServices
+from secagg.coordinator.garbage_collection import collect_garbage_forever
+from secagg.coordinator.services import NodeServices, PublicationCallback, ignore_publication_step
 from secagg.coordinator.worker.main import run_worker
 from secagg.core_dumps import disable_core_dumps
 from secagg.errors import SecaggError
@@ -24,17 +26,25 @@ from secagg.logs import configure_logging
 logger = logging.getLogger("secagg.coordinator")
 
 
-async def run_process(role: str, directory: NodeDirectory) -> None:
+async def _run_role(
+    role: str, directory: NodeDirectory, on_publication_step: PublicationCallback
+) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(32))
-    services = NodeServices(directory, is_worker=role == "worker")
+    is_worker = role == "worker"
+    services = NodeServices(directory, is_worker=is_worker, on_publication_step=on_publication_step)
+    store = open_local_store(directory) if directory.config.is_replica and not is_worker else None
     await run_until_first_returns(
-        (run_worker if role == "worker" else run_core)(services),
+        run_worker(services) if is_worker else run_core(services, store),
+        collect_garbage_forever(),
         send_heartbeats_forever(lambda: services.peers.degradations, services.follower.changed),
     )
 
 
-def main() -> None:
-    role, directory = sys.argv[1], NodeDirectory(Path(sys.argv[2]))
+def run_child_process(
+    role: str,
+    directory: NodeDirectory,
+    on_publication_step: PublicationCallback = ignore_publication_step,
+) -> None:
     # The design is crash-only: a signal ends the process at once, like any other failure.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     configure_logging(f"{directory.config.name} {role}")
@@ -44,11 +54,11 @@ def main() -> None:
     gc.freeze()
     gc.set_threshold(20_000)
     try:
-        uvloop.run(run_process(role, directory))
+        uvloop.run(_run_role(role, directory, on_publication_step))
     except SecaggError as error:
         logger.error("%s", error)
         sys.exit(1)
 
 
 if __name__ == "__main__":
-    main()
+    run_child_process(sys.argv[1], NodeDirectory(Path(sys.argv[2])))

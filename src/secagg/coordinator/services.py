@@ -1,6 +1,6 @@
 """What every process of a node has: its view of the leader, its blobs and its peers."""
 
-from collections.abc import Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -8,7 +8,6 @@ from secagg.concurrency import get_core_count
 from secagg.configuration import NodeDirectory
 from secagg.coordinator.catalog import Catalog
 from secagg.coordinator.follower import Follower
-from secagg.coordinator.garbage_collection import collect_garbage_forever
 from secagg.coordinator.ingest.staging import Staging
 from secagg.coordinator.peers import Peers
 from secagg.coordinator.replication import BlobReplicator
@@ -17,12 +16,27 @@ from secagg.identity.tls import (
     create_peer_client_context,
     reload_certificates_forever,
 )
+from secagg.protocol.rounds.view import RunView
 from secagg.storage.blobs import BlobStore
 from secagg.transport.client import HttpClient
 
+PublicationCallback = Callable[[RunView, str], Awaitable[None]]
+"""The leader awaits it with the name of each step of a publication."""
+
+
+async def ignore_publication_step(run: RunView, step: str) -> None:
+    pass
+
 
 class NodeServices:
-    def __init__(self, directory: NodeDirectory, *, is_worker: bool) -> None:
+    def __init__(
+        self,
+        directory: NodeDirectory,
+        *,
+        is_worker: bool,
+        on_publication_step: PublicationCallback = ignore_publication_step,
+    ) -> None:
+        self.on_publication_step = on_publication_step
         self.directory, self.config = directory, directory.config
         self.peer_credentials = ServerCredentials(directory, directory.node_ca_path)
         self.peers = Peers(self.config, HttpClient(create_peer_client_context(directory)))
@@ -40,6 +54,5 @@ class NodeServices:
         contexts = [self.peers.client.ssl_context]
         return [
             self.follower.run(),
-            collect_garbage_forever(),
             reload_certificates_forever(self.directory, contexts),
         ]

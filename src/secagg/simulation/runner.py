@@ -49,7 +49,7 @@ async def run_simulation(
             federation.path,
             is_partitionable=script is not None or scenario.has_action("partition", "throttle"),
             has_fsync_filter=script is not None or scenario.has_action("slow_disk"),
-            environment={"SECAGG_PUBLISH_GATE": str(gate_path)},
+            gate_path=gate_path,
             process_groups=groups,
         ) as cluster:
             director = Director(scenario, federation, cluster, groups, history, observe_event)

@@ -2,7 +2,6 @@
 
 from aiohttp import web
 
-from secagg.cluster.local_store import open_local_store
 from secagg.concurrency import run_until_first_returns
 from secagg.coordinator.core.metrics import CoreMetrics
 from secagg.coordinator.core.pruning import BlobPruner
@@ -12,14 +11,15 @@ from secagg.coordinator.ingest.owner import IngestOwner
 from secagg.coordinator.leader.leadership import Leadership
 from secagg.coordinator.probes import Probes
 from secagg.coordinator.services import NodeServices
+from secagg.storage.store import Store
 
 
-async def run_core(services: NodeServices) -> None:
+async def run_core(services: NodeServices, store: Store | None) -> None:
+    """`store` is None on an aggregator."""
     config, ingest = services.config, IngestOwner(services)
     routes = ingest.list_routes()
     metrics = CoreMetrics(services)
     routes.append(web.get("/v1/metrics", metrics.send_metrics))
-    store = open_local_store(services.directory) if config.is_replica else None
     leadership = Leadership(services, store) if store else None
     server = serve_forever(
         routes + (leadership.list_routes() if leadership else []),

@@ -8,7 +8,6 @@ from collections.abc import Callable
 from typing import NoReturn
 
 from secagg.concurrency import retry_until_available, wait_for_event
-from secagg.coordinator.leader.fault_gate import pass_gate
 from secagg.coordinator.leader.links import LinkHub
 from secagg.coordinator.leader.publication import Publication
 from secagg.coordinator.leader.state_store import StateRecord, commit_proposal
@@ -148,7 +147,7 @@ class Driver:
         await self._commit(step)
         _log_transition(previous.state, self.leader.view)
         if previous.run is not None and step.state.head != previous.state.head:
-            await pass_gate(previous.run, "published")
+            await self._services.on_publication_step(previous.run, "published")
         return True
 
     async def _run_planner(self) -> Proposal | UnmaskJob | None:

@@ -9,7 +9,6 @@ from typing import cast
 
 from secagg.concurrency import get_monotonic_time
 from secagg.coordinator.blob_stream import BlobStream
-from secagg.coordinator.leader.fault_gate import pass_gate
 from secagg.coordinator.leader.masked_sum import MaskedSum
 from secagg.coordinator.services import NodeServices
 from secagg.errors import UnavailableError
@@ -98,7 +97,7 @@ class Publication:
 
     async def _enter_step(self, run: RunView, step: str) -> None:
         if step not in self._started_at_by_step:
-            await pass_gate(run, step)
+            await self._services.on_publication_step(run, step)
             self._started_at_by_step[step] = get_monotonic_time()
 
     async def _unmask(self, job: UnmaskJob) -> Outcome:

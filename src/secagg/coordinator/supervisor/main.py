@@ -8,6 +8,7 @@ import gc
 import math
 import os
 import sys
+from collections.abc import Sequence
 
 from secagg.cluster.supervisor import run_supervisor
 from secagg.concurrency import get_core_count, run_until_first_returns
@@ -18,6 +19,7 @@ from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_policy
 from secagg.protocol.wire import decode
 
+_CHILD_PROGRAM = ("secagg.coordinator.process",)
 _ROUND_BYTES_PER_WORKER = 256 * 2**20
 _SAMPLED_SITES_PER_WORKER = 200
 
@@ -42,13 +44,13 @@ def select_worker_count(directory: NodeDirectory) -> int:
     return min(available_count, math.ceil(load))
 
 
-def run_node(directory: NodeDirectory) -> None:
-    """Run until SIGINT or SIGTERM."""
-    command = [sys.executable, "-P", "-m", "secagg.coordinator.process"]
+def run_node(directory: NodeDirectory, core_program: Sequence[str] = _CHILD_PROGRAM) -> None:
+    """Run until SIGINT or SIGTERM. `core_program` is a module and its first arguments."""
+    command = [sys.executable, "-P", "-m"]
     path = str(directory.path.resolve())
-    child_commands = {"core": [*command, "core", path]}
+    child_commands = {"core": [*command, *core_program, "core", path]}
     for index in range(select_worker_count(directory)):
-        child_commands[f"worker-{index}"] = [*command, "worker", path]
+        child_commands[f"worker-{index}"] = [*command, *_CHILD_PROGRAM, "worker", path]
     # Neither process uses BLAS, whose idle threads would cost start-up time and memory.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     # By default glibc returns each freed transfer buffer to the kernel, and faults it in again.

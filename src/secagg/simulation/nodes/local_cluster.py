@@ -14,7 +14,7 @@ import sys
 import tempfile
 import threading
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Self
 
@@ -47,6 +47,7 @@ class LocalCluster:
     `is_partitionable` rewrites the node configurations so that all traffic between nodes passes a
     proxy. It requires a federation that has never run, and binds the federation to this instance.
     `has_fsync_filter` starts the nodes under the filter that `set_fsync_delay` needs.
+    With `gate_path`, the leader waits at that Unix socket before each step of a publication.
     """
 
     def __init__(
@@ -55,7 +56,7 @@ class LocalCluster:
         *,
         is_partitionable: bool = False,
         has_fsync_filter: bool = False,
-        environment: Mapping[str, str] | None = None,
+        gate_path: Path | None = None,
         process_groups: ProcessGroups | None = None,
     ) -> None:
         self.federation_directory = federation_directory
@@ -63,7 +64,7 @@ class LocalCluster:
             node.config.name: node
             for node in FederationDirectory(federation_directory).node_directories
         }
-        self._environment, self._has_fsync_filter = environment, has_fsync_filter
+        self._gate_path, self._has_fsync_filter = gate_path, has_fsync_filter
         self._owns_groups = process_groups is None
         self._groups = process_groups or ProcessGroups()
         self._lock = threading.RLock()
@@ -99,9 +100,7 @@ class LocalCluster:
             for name in names:
                 if name not in self._processes:
                     self._processes[name] = self._groups.start_process(
-                        self._get_command(name),
-                        self.get_log_path(name),
-                        environment=self._environment,
+                        self._get_command(name), self.get_log_path(name)
                     )
 
     def stop_nodes(self, *names: str) -> None:
@@ -282,7 +281,10 @@ class LocalCluster:
             )
 
     def _get_command(self, name: str) -> list[str]:
-        command = [sys.executable, "-m", "secagg", "coordinator", "run", str(self.nodes[name].path)]
+        program = ["secagg", "coordinator", "run"]
+        if self._gate_path is not None:
+            program = ["secagg.simulation.nodes.gated_node", str(self._gate_path)]
+        command = [sys.executable, "-m", *program, str(self.nodes[name].path)]
         if not self._has_fsync_filter:
             return command
         delay_path = self._get_fsync_delay_path(name)

@@ -1,0 +1,36 @@
+"""A core that waits for the simulator at each step of a publication, so that a fault can hit it.
+
+Usage: `python -m secagg.simulation.nodes.gated_core GATE_SOCKET core DIRECTORY`.
+"""
+
+import asyncio
+import contextlib
+import functools
+import sys
+from pathlib import Path
+
+from secagg.configuration import NodeDirectory
+from secagg.coordinator.process import run_child_process
+from secagg.protocol.rounds.view import RunView
+
+_STEPS = ("restore", "unmask", "decode", "replicate", "commit", "published")
+
+
+async def wait_at_gate(gate_path: str, run: RunView, step: str) -> None:
+    """Return when the simulator closes the connection."""
+    if not run.upload_format.is_calibration:
+        with contextlib.suppress(OSError):
+            reader, writer = await asyncio.open_unix_connection(gate_path)
+            with contextlib.closing(writer):
+                line = f"{run.attempt.number} {_STEPS.index(step)} {len(_STEPS) - 1}\n"
+                writer.write(line.encode())
+                await reader.read()
+
+
+def main() -> None:
+    gate_path, role, path = sys.argv[1:]
+    run_child_process(role, NodeDirectory(Path(path)), functools.partial(wait_at_gate, gate_path))
+
+
+if __name__ == "__main__":
+    main()
