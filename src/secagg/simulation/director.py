@@ -42,6 +42,8 @@ from secagg.simulation.workload.scenario import FaultPhase, Scenario
 _POLL_SECONDS = 0.2
 _MAX_POLLED_SITES_PER_SECOND = 3000
 """A status request makes the leader classify every sampled site."""
+_DECODE_STEP_INDEX = 2
+"""The leader's earlier steps unmask the trailer, before the vector's reveal."""
 _START_TIMEOUT_SECONDS = 120.0
 _RECOVERY_TIMEOUT_SECONDS = 60.0
 _OUTAGE_OBSERVATION_SECONDS = 5.0
@@ -317,7 +319,7 @@ class Director:
             if not (line := await reader.readline()):
                 return
             attempt, step_index, step_count = map(int, line.split())
-            if step_index == 0:
+            if step_index == _DECODE_STEP_INDEX:
                 self._record_event(events.PhaseStarted(attempt, "publish"))
             if step_index == step_count:
                 self._observe_publication(attempt)

@@ -106,7 +106,7 @@ class BytesTransferred(Event, frozen=True):
 
 
 class RunFailed(Event, frozen=True):
-    """A failure outside P1 to P6, such as a crashed process or a fault that was not injected."""
+    """A failure outside P1 to P7, such as a crashed process or a fault that was not injected."""
 
     message: str
 
