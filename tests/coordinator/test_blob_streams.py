@@ -193,6 +193,9 @@ def test_slow_sender_of_the_same_blob_delays_no_other(tmp_path):
             async with stores[1].lock_blob(EXPECTED_BLOB), stores[2].lock_blob(EXPECTED_BLOB):
                 await replicator.store_on_majority(EXPECTED_BLOB, HEADER + BODY, copy_to_all=False)
             assert sum(map(is_stored, stores)) >= 2
+            stores[0].delete_blob(EXPECTED_BLOB)
+            async with stores[0].lock_blob(EXPECTED_BLOB):
+                assert await replicator.load_blob(EXPECTED_BLOB) == HEADER + BODY
 
     asyncio.run(check())
 
@@ -217,8 +220,12 @@ def test_load_for_a_view_does_not_wait_for_a_stalled_disk(tmp_path):
     async def check():
         async with start_replicas(tmp_path) as (replicator, stores):
             blob = stores[1].write_blob(ATTEMPT, HEADER)
-            async with stores[0].lock_blob(blob):  # Another process waits for its fsync.
+            is_disk_healed, create_writer = threading.Event(), stores[0].create_writer
+            stores[0].create_writer = lambda *args: is_disk_healed.wait() and create_writer(*args)
+            try:
                 assert await replicator.load_despite_disk_errors(blob) == HEADER
+            finally:
+                is_disk_healed.set()
             await wait_until(lambda: stores[0].has_blob(blob))
 
     asyncio.run(check())

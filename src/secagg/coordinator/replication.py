@@ -28,6 +28,8 @@ logger = logging.getLogger(__name__)
 
 _HEDGE_SECONDS = 0.5
 _HEDGE_BYTES_PER_SECOND = 100e6
+_SHARED_TRANSFER_COUNT = 4
+"""A transfer that serves all processes of a node is hedged later, because each one repeats it."""
 _STALL_SECONDS = 30.0
 _MAX_PARALLEL_BYTES = 2**20
 _WRITE_BATCH_BYTES = 2 * 2**20
@@ -38,6 +40,10 @@ ContentT = TypeVar("ContentT")
 
 def get_blob_path(attempt: int, digest: bytes) -> str:
     return f"/v1/blobs/{attempt}/{digest.hex()}"
+
+
+def _get_hedge_seconds(blob: BlobRef, transfer_count: int) -> float:
+    return _HEDGE_SECONDS + transfer_count * blob.size / _HEDGE_BYTES_PER_SECOND
 
 
 class BlobReplicator:
@@ -129,8 +135,7 @@ class BlobReplicator:
             bodies.append(body)
 
         loads = itertools.chain([load()], map(fetch, self._list_other_replicas()))
-        # `load` may include a hedged fetch, whereas each process of the node would repeat `fetch`.
-        await self._run_hedged(blob, loads, 1, transfer_count=4)
+        await self._run_hedged(blob, loads, 1, transfer_count=_SHARED_TRANSFER_COUNT)
         return memoryview(bodies[0])
 
     async def fetch_batch(self, blobs: list[BlobRef]) -> list[BlobRef]:
@@ -157,7 +162,7 @@ class BlobReplicator:
         data = await asyncio.to_thread(read, blob.attempt, blob.digest)
         if data is None:
             # One process fetches while the others, which need the same blob, wait for the file.
-            async with self.local.lock_blob(blob):
+            async with self.local.lock_blob(blob, _get_hedge_seconds(blob, _SHARED_TRANSFER_COUNT)):
                 if not await asyncio.to_thread(self.local.has_blob, blob):
                     sources = self._list_other_replicas()
                     await self._run_hedged(blob, (self._fetch(node, blob) for node in sources), 1)
@@ -293,7 +298,7 @@ class BlobReplicator:
         """Start the next operation whenever one fails, or `transfer_count` transfers would end."""
         running: set[asyncio.Task[None]] = set()
         errors: list[str] = []
-        hedge_seconds = _HEDGE_SECONDS + transfer_count * blob.size / _HEDGE_BYTES_PER_SECOND
+        hedge_seconds = _get_hedge_seconds(blob, transfer_count)
 
         # Large copies share this process's core, so those that a commit waits for go first.
         is_parallel = run_all and blob.size <= _MAX_PARALLEL_BYTES

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import fcntl
 import logging
+import math
 import mmap
 import os
 import shutil
@@ -22,7 +23,7 @@ import numpy as np
 from blake3 import blake3
 from xxhash import xxh3_64_intdigest
 
-from secagg.concurrency import run_in_thread_to_completion
+from secagg.concurrency import get_monotonic_time, run_in_thread_to_completion
 from secagg.errors import ProtocolError, UnavailableError
 from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, create_blob_ref
 from secagg.storage.files import TEMPORARY_SUFFIX, start_writeback, sync_directory, write_durably
@@ -179,15 +180,20 @@ class BlobStore:
         return [blob for blob in contents if blob not in valid]
 
     @contextlib.asynccontextmanager
-    async def lock_blob(self, blob: BlobRef, *, should_wait: bool = True) -> AsyncIterator[None]:
+    async def lock_blob(
+        self, blob: BlobRef, timeout_seconds: float = math.inf
+    ) -> AsyncIterator[None]:
         """Exclude the other processes of this node. The lock ends with its holder.
 
-        It only saves transfers. Without `should_wait`, the body runs even if another has it.
+        It only saves transfers. After `timeout_seconds`, the body runs without it.
         """
         path = self.get_path(blob.attempt, blob.digest).with_suffix(".lock")
         await asyncio.to_thread(path.parent.mkdir, parents=True, exist_ok=True)
         with await asyncio.to_thread(path.open, "wb") as file:
-            while not (is_held := _try_lock(file.fileno(), fcntl.LOCK_EX)) and should_wait:
+            deadline = get_monotonic_time() + timeout_seconds
+            while not (is_held := _try_lock(file.fileno(), fcntl.LOCK_EX)):
+                if get_monotonic_time() >= deadline:
+                    break
                 await asyncio.sleep(0.005)
             try:
                 yield

@@ -55,6 +55,8 @@ def test_least_slack_starts_first():
     [
         pytest.param({}, False, id="fast"),
         pytest.param({"rate": 250_000}, True, id="slow_link"),
+        pytest.param({"rate": 625_000}, True, id="medium_link"),
+        pytest.param({"rate": 2_500_000}, False, id="20_mbps"),
         pytest.param({"seconds_left": 1}, True, id="near_the_deadline"),
         pytest.param({"is_resumed": True}, True, id="resumed"),
         pytest.param({"size": 100_000}, True, id="small"),

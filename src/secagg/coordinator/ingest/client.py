@@ -95,6 +95,8 @@ class IngestClient:
             raise UnavailableError("the core of this node does not answer") from None
         finally:
             del self._calls[call.number]
+            if future.cancelled():
+                self._send_message(messages.CancelCall(call.number))
         if reply.error is None:
             return reply
         code, message = reply.error

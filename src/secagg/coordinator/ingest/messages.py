@@ -35,6 +35,12 @@ class ReserveDownload(_Call, frozen=True):
     rate: int
 
 
+class CancelCall(Document, frozen=True, tag=True):
+    """The site has stopped waiting."""
+
+    number: int
+
+
 class TransferProgress(Document, frozen=True, array_like=True):
     transfer: UploadId | int
     """A download is identified by the `number` of its reservation."""
@@ -49,7 +55,7 @@ class ProgressReport(Document, frozen=True, tag=True):
 
 
 Call = ReserveUpload | CompleteUpload | ReserveDownload
-WorkerMessage = Call | ProgressReport
+WorkerMessage = Call | CancelCall | ProgressReport
 
 
 class Reservation(Document, frozen=True):

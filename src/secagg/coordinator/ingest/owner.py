@@ -117,12 +117,10 @@ class IngestOwner:
         tasks: dict[int, asyncio.Task[None]] = {}
 
         async def send_reply(call: messages.Call) -> None:
-            try:
-                reply = await self._answer_call(link_number, call)
-                with contextlib.suppress(ConnectionError):
-                    await websocket.send_bytes(encode(reply))
-            finally:
-                del tasks[call.number]
+            reply = await self._answer_call(link_number, call)
+            with contextlib.suppress(ConnectionError):
+                await websocket.send_bytes(encode(reply))
+            del tasks[call.number]
 
         self._count_workers(1)
         try:
@@ -130,6 +128,9 @@ class IngestOwner:
                 message = decode(frame.data, messages.WorkerMessage)
                 if isinstance(message, messages.ProgressReport):
                     self._record_progress(link_number, message.transfers)
+                elif isinstance(message, messages.CancelCall):
+                    if (task := tasks.pop(message.number, None)) is not None:
+                        task.cancel()
                 else:
                     tasks[message.number] = asyncio.create_task(send_reply(message))
         finally:

@@ -9,8 +9,19 @@ from dataclasses import dataclass, field
 
 from secagg.concurrency import get_monotonic_time
 from secagg.coordinator.ingest.bandwidth import BandwidthBudget
-from secagg.protocol.rounds.pacing import MIN_QUEUED_BYTES, get_slack_seconds, is_slow
+from secagg.protocol.rounds.pacing import (
+    MIN_QUEUED_BYTES,
+    SLOW_FRACTION,
+    Transfer,
+    get_slack_seconds,
+    is_slow,
+)
 from secagg.transport.errors import ErrorCode, RequestError
+
+
+def is_critical(seconds_left: float, transfer: Transfer) -> bool:
+    """Whether a wait may delay the round, which lasts about as long as a slow link needs."""
+    return is_slow(SLOW_FRACTION * seconds_left, transfer)
 
 
 @dataclass(eq=False, kw_only=True)
@@ -28,7 +39,7 @@ class TransferRequest:
     def is_urgent(self) -> bool:
         """An urgent transfer waits only for disk space."""
         is_small = self.size < MIN_QUEUED_BYTES
-        return self.is_resumed or is_small or is_slow(self.seconds_left, (self.size, self.rate))
+        return self.is_resumed or is_small or is_critical(self.seconds_left, (self.size, self.rate))
 
     @property
     def priority(self) -> tuple[bool, float]:

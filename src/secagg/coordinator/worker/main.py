@@ -42,7 +42,7 @@ def list_blob_routes(blobs: BlobReplicator) -> list[web.RouteDef]:
         blob = BlobRef(attempt, digest, get_content_length(request, 2**62))
         # Holding the lock keeps the other processes from fetching what is already arriving.
         # Its holder may be receiving the same blob from a slow node, which must delay no other.
-        async with blobs.local.lock_blob(blob, should_wait=False):
+        async with blobs.local.lock_blob(blob, timeout_seconds=0):
             await blobs.receive_blob(attempt, digest, request.content)
         return web.Response()
 

@@ -123,7 +123,8 @@ class QueryHandlers:
         if "rate" not in request.query:  # Only a client that states its rate is prepared to wait.
             return await send_file(request, reader.size, reader.read_piece)
         rate = parse_integer(request, "rate")
-        async with self._ingest.reserve_download(reader.size, rate) as transfer:
+        # The size of the model also stands for the upload that follows a small delta.
+        async with self._ingest.reserve_download(manifest.model.size, rate) as transfer:
             return await send_file(request, reader.size, reader.read_piece, transfer.add_bytes)
 
     async def send_evidence_page(self, request: web.Request) -> web.Response:

@@ -1,0 +1,92 @@
+"""A worker's downloads against its core's budget, over a real TLS connection."""
+
+import asyncio
+import contextlib
+from types import SimpleNamespace
+
+from aiohttp import web
+
+from secagg.coordinator.ingest.client import IngestClient
+from secagg.coordinator.ingest.owner import IngestOwner
+from secagg.identity.tls import create_client_context
+from secagg.protocol.messages import Endpoint
+from secagg.protocol.settings import Settings
+from secagg.transport.client import HttpClient
+from tests.support.federations import create_small_federation
+from tests.support.polling import wait_until
+from tests.support.tls_servers import serve_tls
+
+SIZE = 80_000_000
+FAST_RATE = 125_000_000
+
+
+def create_services(peers=None):
+    state = SimpleNamespace(current_settings=Settings(), attempt=None)
+    follower = SimpleNamespace(get_loaded_state=lambda: state)
+    return SimpleNamespace(follower=follower, peers=peers)
+
+
+@contextlib.asynccontextmanager
+async def connect_worker(path):
+    """The core's timers do not run, so only a worker's messages start a waiting transfer."""
+    federation, owner = create_small_federation(path), IngestOwner(create_services())
+    application = web.Application()
+    application.add_routes(owner.list_routes())
+    await (runner := web.AppRunner(application)).setup()
+    context = create_client_context(federation.get_site_directory("site-1"))
+    async with (
+        serve_tls(federation.node_directories[0], runner.server) as port,
+        HttpClient(context) as http_client,
+    ):
+        peers = SimpleNamespace(
+            config=SimpleNamespace(address=None),
+            client=http_client,
+            get_core_endpoint=lambda address: Endpoint("core", "127.0.0.1", port),
+        )
+        client = IngestClient(create_services(peers))
+        task = asyncio.create_task(client.run())
+        await wait_until(lambda: client._outbox is not None)
+        yield client, owner._download_queue
+        task.cancel()
+
+
+async def download_until_cancelled(client, started_transfers):
+    async with client.reserve_download(SIZE, FAST_RATE) as transfer:
+        started_transfers.append(transfer)
+        while True:
+            transfer.add_bytes(10**10)
+            await asyncio.sleep(0.01)
+
+
+def test_download_waits_for_a_running_one_and_a_cancelled_one_leaves_the_queue(tmp_path):
+    async def check():
+        async with connect_worker(tmp_path / "federation") as (client, queue):
+            started = []
+
+            def start_download():
+                return asyncio.create_task(download_until_cancelled(client, started))
+
+            running = [start_download() for _ in range(3)]
+            await wait_until(lambda: len(started) == 3)
+            abandoned = start_download()
+            await wait_until(lambda: queue.is_waiting_for_bandwidth)
+            abandoned.cancel()
+            await wait_until(lambda: not queue.is_waiting_for_bandwidth)
+            running.append(start_download())
+            await wait_until(lambda: queue.is_waiting_for_bandwidth)
+            assert len(started) == 3
+
+            running[0].cancel()
+
+            await wait_until(lambda: len(started) == 4)
+
+    asyncio.run(check())
+
+
+def test_worker_without_a_core_serves_downloads():
+    async def download():
+        async with IngestClient(create_services()).reserve_download(SIZE, FAST_RATE) as transfer:
+            transfer.add_bytes(SIZE)
+        return transfer.offset
+
+    assert asyncio.run(download()) == SIZE
