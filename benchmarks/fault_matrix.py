@@ -108,7 +108,8 @@ def iterate_vector_reveal_cases(seed: int) -> Iterator[Case]:
 
 
 def iterate_degraded_cases(seed: int, replica_count: int) -> Iterator[Case]:
-    """The target stays degraded for the rest of the run."""
+    """The target stays degraded for the rest of the run. No site is silent, which would add time."""
+    dropouts = [{"phase": "mid_upload", "fraction": 0.15, "mode": "close"}]
     for target in ("leader", "follower"):
         faults = {
             f"{name}-{target}-{phase}": {**fault, "phase": phase}
@@ -126,6 +127,7 @@ def iterate_degraded_cases(seed: int, replica_count: int) -> Iterator[Case]:
                 {**fault, "target": target},
                 replica_count=replica_count,
                 round_seconds=600,
+                dropouts=dropouts,
                 label=label,
             )
 

@@ -40,6 +40,8 @@ from secagg.simulation.workload.population import Population
 from secagg.simulation.workload.scenario import FaultPhase, Scenario
 
 _POLL_SECONDS = 0.2
+_SAMPLE_INTERVAL_FRACTION, _MAX_SAMPLE_INTERVAL_SECONDS = 0.02, 1.0
+"""Of the attempt's age. A usage sample scans all processes and sockets of the machine."""
 _MAX_POLLED_SITES_PER_SECOND = 3000
 """A status request makes the leader classify every sampled site."""
 _DECODE_STEP_INDEX = 2
@@ -246,7 +248,8 @@ class Director:
             await self._record_usage()
             if names := self._cluster.list_exited_nodes():
                 raise SecaggError(f"replicas={names} exited although no fault stopped them")
-            await asyncio.sleep(_POLL_SECONDS)
+            seconds = _SAMPLE_INTERVAL_FRACTION * (time.time() - self._last_change_time)
+            await asyncio.sleep(min(max(seconds, _POLL_SECONDS), _MAX_SAMPLE_INTERVAL_SECONDS))
 
     async def _record_usage(self) -> None:
         self._record_event(await self._usage_monitor.take_sample())
