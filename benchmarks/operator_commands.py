@@ -72,7 +72,7 @@ CASES = {
     "small": Case(40, 1000, 10),
     "medium": Case(2400, 1000, 5000),
     "long": Case(24_000, 1000, 50_000),
-    "large-model": Case(40, 20_000_000, 44),
+    "large-model": Case(40, 20_000_000, 28),
 }
 
 

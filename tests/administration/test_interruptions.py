@@ -21,7 +21,7 @@ from secagg.cluster.etcd_process import runs_etcd_member
 from secagg.cluster.guarded_disk import GuardedDisk
 from secagg.coordinator.leader.state_store import read_state
 from secagg.errors import ConfigurationError
-from secagg.protocol.rounds.state import STATE_KEY
+from secagg.protocol.rounds.state import STATE_KEY, get_version_key
 from secagg.protocol.wire import compute_digest, encode
 from secagg.site.guard import read_guard_state
 from secagg.storage.blobs import BlobStore
@@ -130,17 +130,32 @@ def test_refused_recover_changes_nothing(tmp_path, cause):
     assert hash_files(node.path) == files
 
 
+def write_record(node, key, value):
+    async def commit():
+        store = SqliteStore(node.sqlite_path)
+        await store.commit({}, {key: value})
+        await store.close()
+
+    asyncio.run(commit())
+
+
+def test_recover_refuses_a_store_with_a_changed_manifest(tmp_path):
+    federation = extract_archive(tmp_path, 1)
+    [node], manifest = federation.node_directories, read_backup_manifests(federation)[5]
+    write_record(node, get_version_key(5), encode(replace(manifest, survivor_count=3)))
+    files = hash_files(node.path)
+
+    error = read_error_output("coordinator", "recover", node.path, "--yes")
+
+    assert "version 6 does not follow version 5" in error
+    assert hash_files(node.path) == files
+
+
 def test_recover_ignores_the_time_that_a_wrong_clock_has_stored(tmp_path):
     [node] = extract_archive(tmp_path, 1).node_directories
     future = time.time() + 30 * DAY_SECONDS
     state = replace(read_stored_state(node), updated_at=future, slot_at=future)
-
-    async def write_state():
-        store = SqliteStore(node.sqlite_path)
-        await store.commit({}, {STATE_KEY: encode(state)})
-        await store.close()
-
-    asyncio.run(write_state())
+    write_record(node, STATE_KEY, encode(state))
 
     run_command("coordinator", "recover", node.path, "--yes")
 

@@ -6,6 +6,7 @@ Sites refuse an attempt number that they have seen and nodes refuse an older sta
 jump past every value that the lost history can have used.
 """
 
+import itertools
 import shutil
 import time
 from collections.abc import Mapping, Sequence
@@ -31,7 +32,7 @@ from secagg.configuration import Genesis, NodeDirectory
 from secagg.coordinator.leader.state_store import read_state
 from secagg.errors import ConfigurationError
 from secagg.protocol import wire
-from secagg.protocol.chain import get_survivor_indexes
+from secagg.protocol.chain import get_survivor_indexes, verify_link
 from secagg.protocol.descriptor import Descriptor, RunKind
 from secagg.protocol.manifest import Evidence, Manifest, Statement
 from secagg.protocol.operations import AttemptRecord
@@ -182,6 +183,10 @@ async def _rewrite_state(
     version = select_version(version, head_version, node.data_directory)
     versions = await _list_records(store, get_version_key(0), get_version_key(head_version + 1))
     items = [EncodedManifest(item.value) for item in versions]
+    for number, (previous, item) in enumerate(itertools.pairwise(items)):
+        verify_link(number, previous.digest, item.manifest)
+    if not items or items[-1].data != state.head:
+        raise ConfigurationError(f"the store in {node.data_directory} lacks version {head_version}")
     deleted_keys = [item.key for item in versions[version + 1 :]]
     if version < head_version:
         attempts = await _list_records(

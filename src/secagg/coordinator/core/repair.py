@@ -85,7 +85,7 @@ class BlobRepairer:
         await self._follower.changed.wait_until(lambda: self._follower.state)
         await run_until_first_raises(
             self._repair_forever(),
-            self._compactor.run(),
+            *([self._compactor.run()] if len(self._services.config.replicas) > 1 else []),
             repeat_forever(self._retry_incomplete_versions, _RETRY_INTERVAL_SECONDS),
             repeat_forever(self._scrub_versions, 5.0),
         )
