@@ -108,7 +108,7 @@ def iterate_vector_reveal_cases(seed: int) -> Iterator[Case]:
 
 
 def iterate_degraded_cases(seed: int, replica_count: int) -> Iterator[Case]:
-    """The target stays degraded for the rest of the run. No site is silent, which would add time."""
+    """The target stays degraded until the end. No site is silent, which would add time."""
     dropouts = [{"phase": "mid_upload", "fraction": 0.15, "mode": "close"}]
     for target in ("leader", "follower"):
         faults = {

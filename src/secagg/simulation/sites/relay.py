@@ -96,12 +96,11 @@ class Relay:
         self._sequence_numbers = itertools.count()
 
     async def run_forever(self) -> NoReturn:
-        with self._epoll:
-            while True:
-                await asyncio.sleep(_TICK_SECONDS)
-                for stream in self._collect_ready_streams():
-                    if not stream.finished.done():
-                        self._advance_stream(stream)
+        while True:
+            await asyncio.sleep(_TICK_SECONDS)
+            for stream in self._collect_ready_streams():
+                if not stream.finished.done():
+                    self._advance_stream(stream)
 
     async def copy_connection(
         self,
@@ -124,7 +123,8 @@ class Relay:
         finally:
             for descriptor, (stream, _) in streams.items():
                 stream.finished.cancel()
-                del self._streams[descriptor]  # Closing the socket unregisters it.
+                self._epoll.unregister(descriptor)
+                del self._streams[descriptor]
 
     def _collect_ready_streams(self) -> set[_Stream]:
         ready = set()
