@@ -9,15 +9,22 @@ from secagg.coordinator.garbage_collection import collect_garbage_forever, is_co
 @pytest.mark.parametrize(
     ("idle_seconds", "cost_seconds", "growth_ratio", "expected"),
     [
-        pytest.param(4, 0.01, 1.0, True, id="cheap"),
+        pytest.param(4, 0.01, 1.02, True, id="cheap"),
+        pytest.param(4, 0.01, 1.0, False, id="cheap_but_unchanged"),
+        pytest.param(40, 0.01, 1.0, True, id="unchanged_and_amortized"),
         pytest.param(60, 0.4, 1.1, False, id="expensive_without_growth"),
         pytest.param(21, 0.4, 1.3, True, id="expensive_with_growth"),
         pytest.param(5, 0.4, 3.0, False, id="growth_just_after_a_collection"),
-        pytest.param(140, 0.4, 1.0, True, id="expensive_and_amortized"),
+        pytest.param(140, 0.4, 1.02, True, id="expensive_and_amortized"),
     ],
 )
 def test_collection_depends_on_cost_and_growth(idle_seconds, cost_seconds, growth_ratio, expected):
     assert is_collection_due(idle_seconds, cost_seconds, growth_ratio) is expected
+
+
+@pytest.mark.parametrize(("idle_seconds", "expected"), [(100, False), (200, True)])
+def test_transfers_postpone_a_collection_for_a_bounded_time(idle_seconds, expected):
+    assert is_collection_due(idle_seconds, 0.05, 2.0, is_busy=True) is expected
 
 
 def test_collection_continues_after_descriptor_exhaustion():

@@ -18,6 +18,7 @@ from secagg.identity.server_tls import ServerCredentials
 from secagg.identity.tls import create_client_context
 from secagg.transport.client import CHUNK_BYTES, HttpClient, iterate_chunks
 from secagg.transport.errors import ErrorCode, RequestError
+from secagg.transport.tls_server import TlsTransport
 from tests.support.federations import create_small_federation
 from tests.support.polling import wait_until
 from tests.support.tls_servers import reset_socket, wait_until_acknowledged
@@ -211,6 +212,35 @@ class BodyRecorder:
 
     async def wait_for_size(self, size):
         await wait_until(lambda: len(self.received) >= size)
+
+
+def test_consumer_that_suspends_keeps_the_bypass_and_leaves_the_loop_idle(
+    run_scenario, monkeypatch
+):
+    body, wake_counts, parsed_sizes = bytes(16 * 2**20), [0], []
+    wake_receiver = TlsTransport._wake_receiver
+
+    def count_wake_up(transport):
+        wake_counts[0] += 1
+        wake_receiver(transport)
+
+    async def receive_slowly(request):
+        await asyncio.sleep(0.05)
+        async with contextlib.aclosing(iterate_body(request, 0, 60)) as chunks:
+            async for _ in chunks:
+                count = wake_counts[0]
+                await asyncio.sleep(0.01)
+                assert wake_counts[0] == count
+        parsed_sizes.append(request.content.total_bytes)
+        return web.Response()
+
+    async def scenario(client, endpoint):
+        await client.request(endpoint, "POST", "/", body=body)
+
+    monkeypatch.setattr(TlsTransport, "_wake_receiver", count_wake_up)
+    run_scenario(receive_slowly, scenario)
+
+    assert parsed_sizes[0] < len(body) / 4
 
 
 def send_body_prefix(context, endpoint, size):

@@ -9,17 +9,27 @@ from typing import NoReturn
 
 import psutil
 
+from secagg.transport.traffic import server_traffic
+
 _TRIM_INTERVAL_SECONDS = 1.0
 _COLLECTION_TIME_FRACTION = 0.003
 _GROWTH_INTERVAL_SECONDS = 20.0
 _GROWTH_RATIO = 1.25
+_MIN_GROWTH_RATIO = 1.01
+_BUSY_BYTES_PER_SECOND = 2**20
+_LOW_TIME_FRACTION = _COLLECTION_TIME_FRACTION / 10
 
 
-def is_collection_due(idle_seconds: float, cost_seconds: float, growth_ratio: float) -> bool:
+def is_collection_due(
+    idle_seconds: float, cost_seconds: float, growth_ratio: float, *, is_busy: bool = False
+) -> bool:
     """The arguments describe the last collection, and the resident memory since then.
 
     A collection costs in proportion to the open connections, so only growth justifies an early one.
+    The growth of a process that `is_busy` with transfers is mostly their buffers.
     """
+    if is_busy or growth_ratio < _MIN_GROWTH_RATIO:
+        return idle_seconds * _LOW_TIME_FRACTION >= cost_seconds
     has_grown = growth_ratio >= _GROWTH_RATIO and idle_seconds >= _GROWTH_INTERVAL_SECONDS
     return has_grown or idle_seconds * _COLLECTION_TIME_FRACTION >= cost_seconds
 
@@ -28,20 +38,27 @@ async def collect_garbage_forever() -> NoReturn:
     """Python schedules collections by object count, so cycles would keep large buffers.
 
     Free pages are released often, before a long-lived and mostly unused TLS buffer takes them.
+    During transfers, the next buffer would only fault them in again.
     """
     trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", None)  # Only glibc has and needs it.
     process = psutil.Process()
     collected_at, cost_seconds = time.monotonic(), 0.0
     size = min_size = process.memory_info().rss
     while True:
+        byte_count = server_traffic.byte_count
         await asyncio.sleep(_TRIM_INTERVAL_SECONDS)
+        rate = (server_traffic.byte_count - byte_count) / _TRIM_INTERVAL_SECONDS
+        is_busy = rate > _BUSY_BYTES_PER_SECOND
         with contextlib.suppress(OSError):  # Reading /proc needs a free descriptor.
             size = process.memory_info().rss
         min_size = min(min_size, size)
-        if is_collection_due(time.monotonic() - collected_at, cost_seconds, size / min_size):
+        idle_seconds = time.monotonic() - collected_at
+        if is_due := is_collection_due(
+            idle_seconds, cost_seconds, size / min_size, is_busy=is_busy
+        ):
             started_at = time.thread_time()
             gc.collect()
             cost_seconds = time.thread_time() - started_at
             collected_at, min_size = time.monotonic(), size
-        if trim_heap is not None:
+        if trim_heap is not None and (is_due or not is_busy):
             trim_heap(0)

@@ -39,14 +39,17 @@ async def iterate_body(
             yield chunk
         return
     stop = offset + remaining_size
-    while chunk := request.content.read_nowait():
-        offset += len(chunk)
-        yield chunk
-    if offset == stop:
+    # Nothing is yielded before the bypass, or the parser would keep receiving meanwhile.
+    parsed = b"".join(iter(request.content.read_nowait, b""))
+    if (offset := offset + len(parsed)) == stop:
+        yield parsed
         return
     request[_IS_PARSER_BYPASSED] = True
     buffer = allocate_buffer(_BODY_CHUNK_BYTES)
     with transport.bypass_protocol():
+        if parsed:
+            yield parsed
+        del parsed
         while offset < stop:
             size = min(stop - offset, _BODY_CHUNK_BYTES - offset % _BODY_CHUNK_BYTES)
             if size := await transport.receive_into(buffer[:size], max_delay_seconds):

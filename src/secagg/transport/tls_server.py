@@ -145,13 +145,10 @@ class TlsTransport(asyncio.Transport):
     def bypass_protocol(self) -> Iterator[None]:
         """Bytes go to `receive_into` instead. The protocol must not resume reading meanwhile."""
         self.pause_reading()
-        if not self._is_closing:
-            self._loop.add_reader(self._descriptor, self._wake_receiver)
         try:
             yield
         finally:
             if not self._is_closed:
-                self._loop.remove_reader(self._descriptor)
                 self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
                 self.resume_reading()
 
@@ -178,13 +175,17 @@ class TlsTransport(asyncio.Transport):
         return size
 
     async def _wait_for_bytes(self, byte_count: int, deadline: float) -> None:
+        """The socket is polled only here, or the loop would spin while the caller uses a chunk."""
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, max(1, byte_count))
+        self._loop.add_reader(self._descriptor, self._wake_receiver)
         self._readable = self._loop.create_future()
         timer = self._loop.call_at(deadline + _TIMER_RESOLUTION_SECONDS, self._wake_receiver)
         try:
             await self._readable
         finally:
             timer.cancel()
+            if not self._is_closed:
+                self._loop.remove_reader(self._descriptor)
 
     def _wake_receiver(self) -> None:
         if self._readable is not None and not self._readable.done():

@@ -8,5 +8,9 @@ class TrafficCounter:
     received_bytes: int = 0
     sent_bytes: int = 0
 
+    @property
+    def byte_count(self) -> int:
+        return self.received_bytes + self.sent_bytes
+
 
 server_traffic = TrafficCounter()
