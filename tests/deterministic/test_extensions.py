@@ -36,6 +36,7 @@ def test_steady_round_is_published_without_the_extension():
 
         world.wait_for_version(2, 1)
 
+        assert not world.checker.attempts[1].waited_for_extensions
         assert world.checker.survivor_sets == [ALL_SITES] * 2
 
 
@@ -50,6 +51,7 @@ def test_jump_waits_for_the_extension_while_any_replica_crashes(jump, crashed_in
         world.wait_for_version(3, 2 * LAYOUT.round_seconds)
 
         assert world.checker.survivor_sets == [ALL_SITES] * 3
+        assert world.checker.attempts[1].waited_for_extensions or crashed_index is not None
 
 
 def test_jump_aborts_once_if_the_slow_site_leaves_before_its_extension():
