@@ -133,6 +133,26 @@ def test_quorum_loss_with_an_old_disk_keeps_files_and_needs_consent(create_deplo
     train_until(deployment, 6)
 
 
+def test_refused_recover_on_a_stale_replica_leaves_the_running_ones_alone(create_deployment):
+    deployment = create_deployment(replica_count=3)
+    cluster, (stale, *others) = deployment.cluster, deployment.cluster.nodes
+    deployment.start_training()
+    deployment.wait_for_version(1)
+    deployment.wait_until_complete(stale)
+    cluster.stop_nodes(stale)
+    expected = train_until(deployment, 2)
+
+    arguments = ("coordinator", "recover", cluster.nodes[stale].path, "--version", 2, "--yes")
+    assert "expected 0 to 1" in read_error_output(*arguments)
+    cluster.start_nodes(stale)
+
+    deployment.wait_until_complete(stale)
+    train_until(deployment, 3)
+    assert deployment.list_versions(2)[0] == expected
+    for name in (stale, *others):
+        assert "rejoining as a learner" not in cluster.get_log_path(name).read_text()
+
+
 def test_recovery_during_reveal_keeps_the_retry_rule(create_deployment):
     deployment = create_deployment()
     gates = [Gate("reveal") for _ in ALL_SITES]
