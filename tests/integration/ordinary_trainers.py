@@ -93,6 +93,13 @@ def hang_on_version_0(model, context):
     return train(model, context)
 
 
+def hang_in_first_call(model, context):
+    is_first_call = not (context.data_directory / "calls").exists()
+    record_call(context)
+    time.sleep(3600 * is_first_call)
+    return train(model, context)
+
+
 def crash_in_turn(model, context):
     executor.submit(abs, -1).result()
     if context.version == 0:

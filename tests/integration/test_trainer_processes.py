@@ -149,6 +149,15 @@ def test_hung_call_is_named_and_its_process_is_replaced(create_deployment):
     assert "in hang_on_version_0" in take_log(deployment)
 
 
+def test_hung_call_of_an_indispensable_site_costs_one_attempt(create_deployment):
+    deployment = create_deployment(round_seconds=20, min_survivors=4)
+    start_site(deployment, "command", "hang_in_first_call")
+    deployment.start_training()
+
+    assert_version(deployment, 1, ALL_SITES, MEAN_OF_ALL)
+    assert list_exclusions(deployment) == [{SITE_D: Exclusion.TRAINING_TIMED_OUT}, {}]
+
+
 def test_hung_closure_delays_no_later_round_and_its_result_is_discarded(create_deployment):
     deployment = create_deployment(round_seconds=20)
     start_site(deployment, "script", "hang_on_version_0")

@@ -24,7 +24,7 @@ from secagg.errors import SecaggError, UnavailableError
 from secagg.identity.certificates import get_expiry
 from secagg.protocol.membership import Roster, verify_policy
 from secagg.protocol.messages import Endpoint
-from secagg.protocol.operations import AttemptRecord, AttemptStatus, ClusterStatus
+from secagg.protocol.operations import AttemptRecord, AttemptStatus, ClusterStatus, Exclusion
 from secagg.protocol.storage_status import StorageStatus
 from secagg.protocol.wire import unpack_indexes
 from secagg.storage.history import format_versions
@@ -33,6 +33,14 @@ EXPIRY_WARNING_PERIOD = timedelta(days=30)
 DISK_WARNING_PERIOD = timedelta(days=14)
 PROBE_GRACE_SECONDS = 1.0
 """How long a replica may take to answer after the leader's status has arrived."""
+_DROPOUT_REASONS = (
+    Exclusion.NOT_CONNECTED,
+    Exclusion.DISCONNECTED,
+    Exclusion.LINK_TOO_SLOW,
+    Exclusion.MISSED_DEADLINE,
+    Exclusion.RESTARTED,
+    Exclusion.RETRY_RULE,
+)
 
 
 @dataclass
@@ -94,26 +102,33 @@ def collect_settings(status: ClusterStatus, authority_key: bytes) -> dict[str, A
 
 
 def count_exclusions(records: Iterable[AttemptRecord], roster: Roster) -> list[ExcludedSite]:
-    """Return the sampled sites that were left out, the most frequent first."""
+    """Return the sampled sites that were left out, the most recent first.
+
+    Among those of one attempt, a site with a bug precedes the dropouts, which every round has.
+    """
     reasons_by_index: dict[int, Counter[str]] = defaultdict(Counter)
-    last_attempt_by_index: dict[int, int] = defaultdict(int)
+    latest_by_index: dict[int, tuple[int, bool]] = defaultdict(lambda: (0, False))
     for record in records:
         for reason, packed_indexes in record.exclusions.items():
             for index in unpack_indexes(packed_indexes):
                 reasons_by_index[index][reason.value] += 1
-                last_attempt_by_index[index] = max(last_attempt_by_index[index], record.attempt)
-    sites = [
+                latest = (record.attempt, reason not in _DROPOUT_REASONS)
+                latest_by_index[index] = max(latest_by_index[index], latest)
+    indexes = sorted(
+        (index for index in range(len(roster.sites)) if index in reasons_by_index),
+        key=lambda index: (latest_by_index[index], reasons_by_index[index].total()),
+        reverse=True,
+    )
+    return [
         ExcludedSite(
-            entry.site_id,
-            entry.organization,
+            roster.sites[index].site_id,
+            roster.sites[index].organization,
             reasons_by_index[index].total(),
-            last_attempt_by_index[index],
+            latest_by_index[index][0],
             dict(reasons_by_index[index].most_common()),
         )
-        for index, entry in enumerate(roster.sites)
-        if index in reasons_by_index
+        for index in indexes
     ]
-    return sorted(sites, key=lambda site: (-site.count, -site.last_attempt))
 
 
 async def collect_report(client: ClusterClient, path: Path) -> StatusReport:
