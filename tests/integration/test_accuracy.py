@@ -1,10 +1,13 @@
 """Published models against a float64 reference, for every dtype and for changing update sizes."""
 
+import io
+
 import numpy as np
 import pytest
 
 from secagg import TrainResult
 from secagg.protocol.operations import AbortReason
+from secagg.protocol.vector.delta import create_delta
 from tests.integration.base_case import get_update
 from tests.protocol.membership_fixtures import create_model
 
@@ -113,6 +116,22 @@ def test_model_with_every_kind_of_tensor(create_deployment, site_count, replica_
 
     for version in (1, 2, 3):
         assert_weighted_mean(deployment, trainer, version)
+
+
+def test_float16_delta_follows_from_the_two_models(create_deployment):
+    def change_model(model, context):
+        model["weight"] += create_generator(context).normal(0, 4e-5, 500).astype(np.float16)
+
+    model = {"weight": np.random.default_rng(0).normal(0, 0.02, 500).astype(np.float16)}
+    deployment = create_deployment(model=model, max_versions=1)
+    deployment.start_training(trainer := RecordingTrainer(change_model))
+    assert_weighted_mean(deployment, trainer, 1)
+    blob, file = deployment.wait_for_version(1).manifest.delta, io.BytesIO()
+
+    deployment.call_client(lambda client: client.download_blob(1, "delta", blob, file))
+
+    base, result = (create_model(deployment.read_model(version)) for version in (0, 1))
+    assert file.getvalue() == create_delta(base, result, [file.getvalue()])
 
 
 def train_with_scales(create_deployment, model, scales_by_name):

@@ -50,6 +50,20 @@ def test_dither_preserves_values_that_no_site_changed(previous_factor):
     assert not version.model.get_values(0)[:2048].any()
 
 
+def test_delta_steps_of_narrow_uploads_do_not_resolve_the_total_sample_count():
+    base = {str(index): np.zeros(4) for index in range(16)}
+    trained = {name: np.full(4, 2 ** (int(name) / 16)) for name in base}
+
+    def create_round(sample_count):
+        results = [TrainResult(trained, sample_count)] * 4
+        return Aggregation(base, results, dropped_bits=bytes([3, 0, 0, 0]))
+
+    scales = create_round(1024).compute_scales()
+    deltas = [create_round(count).aggregate(scales).delta for count in (1030, 1080, 1140)]
+
+    assert len({decode(delta, Delta).grids for delta in deltas}) == 1
+
+
 def test_repeated_decoding_gives_identical_delta():
     aggregation = create_aggregation(3, 4096)
 

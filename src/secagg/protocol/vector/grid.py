@@ -4,7 +4,7 @@ With m mantissa bits, index k stands for `k * step`, rounded to the dtype, up to
 that the dtype is at least half as coarse as the step, and each index is the next value of the
 dtype. Distinct indexes therefore have distinct values: an index discloses nothing but its value.
 
-A step has at most six significant bits, and one for float64, so `k * step` is exact in float64.
+A step has at most four significant bits, and one for float64, so `k * step` is exact in float64.
 Every other operation is correctly rounded on each IEEE 754 processor.
 """
 
@@ -28,7 +28,7 @@ def fit_grid_step(tensor: Tensor, step: float) -> float:
     limits = tensor.float_limits
     step = max(step, float(limits.smallest_subnormal))
     step = min(step, math.ldexp(float(limits.max), -int(limits.nmant)))
-    return round_mantissa(step, 1 if tensor.dtype.itemsize == 8 else 6, upward=False)
+    return round_mantissa(step, 1 if tensor.dtype.itemsize == 8 else 4, upward=False)
 
 
 def view_bits(values: NDArray[Any]) -> NDArray[np.signedinteger[Any]]:

@@ -229,6 +229,8 @@ def plan_rounding(
         NARROW_TOLERANCE if is_narrow else min(FULL_TOLERANCE * count_fall, NARROW_TOLERANCE),
         _MIN_NOISE_MARGIN * relative_step * get_expected_noise([0] * len(dropped_bits)),
     )
+    # Steps that are proportional to the noise would disclose the total count.
+    count_rounding = totals.sample_count / round_mantissa(totals.sample_count, 4, upward=False)
     delta_steps, bounds, storage_errors, coarse_names = [], [], [], []
     for index, (tensor, magnitude) in enumerate(zip(base.tensors, totals.magnitudes, strict=True)):
         if magnitude == 0:
@@ -247,13 +249,11 @@ def plan_rounding(
             noise = noises[index in rotated_indexes] * unit
             delta_step = _round_step(noise / 2, 1, upward=False)
             if has_coarse_delta or any(dropped_bits):
-                # Narrow uploads put noise on untouched values too, and half a step should exceed
-                # it. The previous magnitude serves only that purpose.
-                budget = np.clip(2 * noise / NARROW_ERROR_BUDGET, magnitude, reference)
-                allowance = 2 * (NARROW_ERROR_BUDGET * float(budget) - noise)
-                delta_step = max(
-                    delta_step, allowance if has_coarse_delta else min(allowance, 2 * noise)
-                )
+                # Narrow uploads put noise on untouched values too, so half a step should exceed it.
+                dead_zone = min(noise * count_rounding, NARROW_ERROR_BUDGET * reference - noise)
+                delta_step = max(delta_step, 2 * dead_zone)
+            if has_coarse_delta:
+                delta_step = max(delta_step, 2 * (NARROW_ERROR_BUDGET * magnitude - noise))
             smallest, largest = base.magnitude_ranges[index]
             excess_noise = noise - _get_ulp(tensor, max(0.0, smallest - magnitude)) * 0.49
             if excess_noise + delta_step / 2 > tolerance * reference:
