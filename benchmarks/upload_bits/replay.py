@@ -15,12 +15,14 @@ import numpy as np
 
 from secagg.protocol.kernel import CHECKSUM_PRIME, compute_checksum
 from secagg.protocol.settings import Settings
-from secagg.protocol.vector import precision
 from secagg.protocol.vector.decoding import DecodedVersion, VersionDecoder
 from secagg.protocol.vector.encoding import UploadFormat
 from secagg.protocol.vector.model import Model
+from secagg.protocol.vector.noise import get_narrowing_bias
 from secagg.protocol.vector.planning import plan_encoding
+from secagg.protocol.vector.precision import derive_scales
 from secagg.protocol.vector.rotation import rotate_values
+from secagg.protocol.vector.rounding import plan_rounding
 from secagg.protocol.vector.trailer import Totals
 from secagg.protocol.wire import encode
 from tests.protocol.membership_fixtures import get_membership
@@ -42,7 +44,7 @@ class Round:
         return Totals(int(counts.sum()), vector_checksum, magnitudes, {}, ())
 
     def compute_scales(self):
-        return precision.derive_scales(self.compute_totals(), int(self.is_survivor.sum()))
+        return derive_scales(self.compute_totals(), int(self.is_survivor.sum()))
 
 
 @dataclass
@@ -80,9 +82,7 @@ def create_sum(base, upload_format, item, dropped_bits):
         values = item.mean[segment.get_slice(0)] * (sample_count / step)
         if segment in upload_format.rotated_segments:
             rotate_values(values, segment.vector_offset, upload_format.rotation_seed)
-        values += generator.normal(
-            precision.get_narrowing_bias(dropped_bits), deviation, len(values)
-        )
+        values += generator.normal(get_narrowing_bias(dropped_bits), deviation, len(values))
         integers[segment.get_slice(0)] = np.rint(values)
     return integers
 
@@ -106,7 +106,7 @@ def run_attempt(base, scales, item, *, can_split, previous_delta=None):
     checksum = compute_checksum(integers, 0, upload_format.checksum_seed) % CHECKSUM_PRIME
     totals, words = item.compute_totals(checksum), integers.astype(np.uint32)
     options = {"survivor_positions": survivors}
-    rounding = precision.plan_rounding(
+    rounding = plan_rounding(
         base, upload_format, totals, scales, has_slow_downloads=True, **options
     )
     for has_all in () if rounding.coarse_tensor_names else (False, True):

@@ -1,6 +1,7 @@
 import pytest
 
 from secagg.protocol.vector import precision
+from secagg.protocol.vector.noise import get_expected_noise
 
 
 @pytest.mark.parametrize(("sample_size", "count_fall"), [(4, 5.0), (18, 3.0), (600, 1.5)])
@@ -9,7 +10,7 @@ def test_narrow_widths_leave_room_for_a_fall_of_the_total_count(
     sample_size, count_fall, narrow_count
 ):
     bits = precision.get_max_dropped_bits(32, sample_size, sample_size, narrow_count)
-    noise = precision.get_expected_noise([bits] * narrow_count + [0] * (sample_size - narrow_count))
+    noise = get_expected_noise([bits] * narrow_count + [0] * (sample_size - narrow_count))
     relative_step = 1.125 * precision.get_headroom(32, sample_size) / 2**31
 
     assert bits >= 4

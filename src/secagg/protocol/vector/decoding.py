@@ -21,18 +21,11 @@ from secagg.protocol.vector.encoding import UploadFormat
 from secagg.protocol.vector.error_bounds import ErrorBounds
 from secagg.protocol.vector.grid import Grid
 from secagg.protocol.vector.model import BLOCK_VALUES, Model, Segment, split_range
-from secagg.protocol.vector.precision import (
-    Rounding,
-    Scales,
-    derive_calibrated_scales,
-    derive_scales,
-    get_dither_width,
-    get_narrowing_bias,
-    get_worst_noise,
-    plan_rounding,
-)
+from secagg.protocol.vector.noise import get_dither_width, get_narrowing_bias, get_worst_noise
+from secagg.protocol.vector.precision import Scales, derive_calibrated_scales, derive_scales
 from secagg.protocol.vector.prediction import ChangePredictor
 from secagg.protocol.vector.rotation import rotate_values, undo_rotation
+from secagg.protocol.vector.rounding import Rounding, plan_rounding
 from secagg.protocol.vector.trailer import Totals
 from secagg.protocol.wire import BytesLike
 
@@ -167,8 +160,8 @@ class VersionDecoder:
         self.block_ranges = split_range(base.parameter_count, BLOCK_VALUES)
         self.model_header = self._result.data[: base.header_bytes]
         self._grids = tuple(
-            (step,) if step and not tensor.is_integer else ()
-            for tensor, step in zip(base.tensors, rounding.delta_steps, strict=True)
+            (item.delta_step,) if item.delta_step and not tensor.is_integer else ()
+            for tensor, item in zip(base.tensors, rounding.tensors, strict=True)
         )
         self.delta_header = encode_delta_header(self._grids, len(self.block_ranges))
 
@@ -213,7 +206,7 @@ class VersionDecoder:
 
     def _decode_segment(self, segment: Segment, integers: NDArray[np.int64]) -> NDArray[Any]:
         index, base_values = segment.tensor_index, self._base.get_segment(segment)
-        tensor, delta_step = self._base.tensors[index], self._rounding.delta_steps[index]
+        tensor, delta_step = self._base.tensors[index], self._rounding.tensors[index].delta_step
         step, sample_count = self._format.encoding.steps[index], float(self._totals.sample_count)
         if delta_step == 0:
             return base_values
@@ -234,7 +227,7 @@ class VersionDecoder:
         if self._base.tensors[segment.tensor_index].is_integer:
             return SegmentChange()
         base_values, values = self._base.get_segment(segment), self._result.get_segment(segment)
-        slack = self._rounding.rounding_errors[segment.tensor_index]
+        slack = self._rounding.tensors[segment.tensor_index].hidden_change
         with np.errstate(over="ignore", invalid="ignore"):
             changes = np.subtract(values, base_values, dtype=np.float64)
             return measure_change(changes, slack, previous, self._predictor.get_factor(segment))

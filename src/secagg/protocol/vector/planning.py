@@ -16,6 +16,7 @@ from secagg.protocol.vector import precision
 from secagg.protocol.vector.amplitudes import MIN_PREDICTED_VALUES, predict_amplitudes
 from secagg.protocol.vector.encoding import MAX_STEP, MIN_WIDTH_BITS, Encoding
 from secagg.protocol.vector.model import Model
+from secagg.protocol.vector.noise import get_decoded_noise
 from secagg.protocol.vector.precision import Scales
 from secagg.protocol.wire import pack_flags
 
@@ -148,7 +149,7 @@ def _split_encoding(encoding: Encoding, ranges: _Ranges, dropped_bits: list[int]
     """Arrays have the axes: whether the tensor may rotate, step candidate, tensor or segment."""
     steps = _list_step_candidates(encoding.steps)
     log_steps, tensor_indexes, bits = np.log2(steps), ranges.tensor_indexes, max(dropped_bits)
-    noises = [precision.get_decoded_noise(dropped_bits, is_rotated=item) for item in (False, True)]
+    noises = [get_decoded_noise(dropped_bits, is_rotated=item) for item in (False, True)]
     log_noises = np.log2(noises)[:, None, None]
 
     log_ranges = np.array([ranges.plain, np.minimum(ranges.plain, ranges.rotated)])[:, None]
