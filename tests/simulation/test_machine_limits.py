@@ -22,7 +22,7 @@ def test_no_proxy_exceeds_the_descriptor_limit(core_count, descriptor_count):
     size = plan_fleet(SCENARIO, MachineLimits(core_count, descriptor_count, 2**40))
 
     site_count = math.ceil(24_000 / size.host_count) * math.ceil(size.host_count / size.proxy_count)
-    assert 8 * site_count < descriptor_count
+    assert 16 * site_count < descriptor_count
     assert size.host_count >= core_count
 
 

@@ -13,8 +13,8 @@ from secagg.errors import ConfigurationError
 from secagg.simulation.workload.scenario import Scenario
 
 _RESERVED_DESCRIPTOR_COUNT = 128
-_DESCRIPTORS_PER_SITE = 8
-"""Four connections, with both sockets in a proxy. A vanished site duplicates its own."""
+_DESCRIPTORS_PER_SITE = 16
+"""A proxy has two for each connection, also for an abandoned one that a node has not closed."""
 _MAX_SITES_PER_HOST = 3000
 _HOSTS_PER_PROXY = 4
 _PROCESS_BYTES = 100 * 2**20

@@ -1,7 +1,7 @@
 """Copies bytes between sockets at the rate and with the delay of a link.
 
 All streams of a process advance together in ticks, on one edge-triggered epoll instance. Tasks and
-timers for each quantum cost several times more CPU; see journal/simulator.md.
+timers for each quantum cost about half as much CPU again; see journal/simulator.md.
 """
 
 import asyncio

@@ -7,6 +7,7 @@ quantum at a time, so concurrent connections share it equally. Rates apply to TC
 import asyncio
 import base64
 import contextlib
+import logging
 import re
 import socket
 import struct
@@ -26,9 +27,12 @@ from secagg.simulation.sites.relay import Relay
 from secagg.simulation.workload.population import Stream, create_generator
 from secagg.simulation.workload.scenario import Link
 
+logger = logging.getLogger(__name__)
+
 _IP_BIND_ADDRESS_NO_PORT = 24
 _FIRST_SITE_ADDRESS = IPv4Address("127.1.0.1")
 _MAX_HEADER_BYTES = 8192
+_ACCEPT_RETRY_SECONDS = 0.5
 _REQUEST_PATTERN = re.compile(
     rb"CONNECT (\S+):(\d+) .*?\r\nProxy-Authorization: Basic (\S+)\r\n", re.DOTALL | re.IGNORECASE
 )
@@ -76,8 +80,13 @@ class ShapingProxy:
         with self._listener:
             async with asyncio.TaskGroup() as tasks:
                 while True:
-                    client, _ = await loop.sock_accept(self._listener)
-                    tasks.create_task(self._serve_connection(client, tasks))
+                    try:
+                        client, _ = await loop.sock_accept(self._listener)
+                    except OSError as error:
+                        logger.warning("the proxy cannot accept a connection: %s", error)
+                        await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
+                    else:
+                        tasks.create_task(self._serve_connection(client, tasks))
 
     async def _reset_connections(self, site_index: int, mean_seconds: float) -> None:
         generator = create_generator(self._seed, Stream.RESETS, site_index)
@@ -94,10 +103,11 @@ class ShapingProxy:
                 if self._link.reset_seconds:
                     tasks.create_task(self._reset_connections(site_index, self._link.reset_seconds))
             site = self._sites[site_index]
-            task = tasks.create_task(self._tunnel_connection(client, port, site))
-            site.connection_tasks.add(task)
-            task.add_done_callback(site.connection_tasks.discard)
-            await task
+            with _create_socket(self._link.down_mbps) as server:
+                task = tasks.create_task(self._tunnel_connection(client, server, port, site))
+                site.connection_tasks.add(task)
+                task.add_done_callback(site.connection_tasks.discard)
+                await task
 
     async def _read_request(self, client: socket.socket) -> tuple[int, int]:
         loop, header = asyncio.get_running_loop(), b""
@@ -111,27 +121,28 @@ class ShapingProxy:
             raise ValueError("the request is not a CONNECT to a node of the simulation")
         return int(base64.b64decode(match[3]).partition(b":")[0]), int(match[2])
 
-    async def _tunnel_connection(self, client: socket.socket, port: int, site: _SiteLink) -> None:
+    async def _tunnel_connection(
+        self, client: socket.socket, server: socket.socket, port: int, site: _SiteLink
+    ) -> None:
         loop, rtt_seconds = asyncio.get_running_loop(), self._link.rtt_ms / 1000
-        with _create_socket(self._link.down_mbps) as server:
-            is_closed_cleanly = False
-            try:
-                await asyncio.sleep(rtt_seconds)  # The TCP handshake.
-                bind_site_address(server, site.site_index)
-                await loop.sock_connect(server, (LOOPBACK_HOST, port))
-                await loop.sock_sendall(client, b"HTTP/1.1 200 OK\r\n\r\n")
-                await self._relay.copy_connection(
-                    client, server, site.pacers, rtt_seconds / 2, self._node_names[port]
-                )
-                is_closed_cleanly = True
-            except OSError:
-                pass
-            finally:
-                if not is_closed_cleanly:
-                    for endpoint in (client, server):  # A zero linger time makes close send RST.
-                        endpoint.setsockopt(
-                            socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)
-                        )
+        is_closed_cleanly = False
+        try:
+            await asyncio.sleep(rtt_seconds)  # The TCP handshake.
+            bind_site_address(server, site.site_index)
+            await loop.sock_connect(server, (LOOPBACK_HOST, port))
+            await loop.sock_sendall(client, b"HTTP/1.1 200 OK\r\n\r\n")
+            await self._relay.copy_connection(
+                client, server, site.pacers, rtt_seconds / 2, self._node_names[port]
+            )
+            is_closed_cleanly = True
+        except OSError:
+            pass
+        finally:
+            if not is_closed_cleanly:
+                for endpoint in (client, server):  # A zero linger time makes close send RST.
+                    endpoint.setsockopt(
+                        socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)
+                    )
 
 
 def _create_socket(receive_mbps: float) -> socket.socket:

@@ -43,8 +43,8 @@ logger = logging.getLogger(__name__)
 RESTART_SECONDS = 2.0
 _FINAL_READER_COUNT = 4
 _TRAFFIC_REPORT_SECONDS = 0.1
-_START_INTERVAL_SECONDS = 0.005
-"""Spaces the first TLS handshakes of a process's sites."""
+_MAX_STARTING_SITE_COUNT = 16
+"""Real sites do not start at one instant, so a process starts its own as the nodes accept them."""
 
 
 class SiteHost:
@@ -57,6 +57,7 @@ class SiteHost:
         self._shared_models = SharedModels(work_directory / "models")
         self._verification_cache = VerificationCache(share_signatures=task.shares_signatures)
         self._unconnected_sites = set(task.site_indexes)
+        self._start_semaphore = asyncio.Semaphore(_MAX_STARTING_SITE_COUNT)
         self._probes: dict[int, SiteProbe] = {}
         self._plans: dict[bytes, RunPlan] = {}
         self._manifest_digests: set[bytes] = set()
@@ -72,8 +73,7 @@ class SiteHost:
     async def run_sites(self) -> None:
         """Return at `StopSites`, with the sites still running; the runner kills the process."""
         self._site_tasks = [
-            asyncio.create_task(self._run_site(site, index * _START_INTERVAL_SECONDS))
-            for index, site in enumerate(self._task.site_indexes)
+            asyncio.create_task(self._run_site(site)) for site in self._task.site_indexes
         ]
         self._traffic_task = asyncio.create_task(self._report_traffic())
         async for message in self._channel.iterate_messages():
@@ -108,6 +108,7 @@ class SiteHost:
     def record_connection(self, site: int) -> None:
         if site in self._unconnected_sites:
             self._unconnected_sites.remove(site)
+            self._start_semaphore.release()
             if not self._unconnected_sites:
                 self._channel.send_message(SitesConnected())
 
@@ -146,8 +147,8 @@ class SiteHost:
             self._attempt_end.set()
             self._attempt_end = asyncio.Event()
 
-    async def _run_site(self, site: int, start_delay_seconds: float) -> None:
-        await asyncio.sleep(start_delay_seconds)
+    async def _run_site(self, site: int) -> None:
+        await self._start_semaphore.acquire()
         models = SimulatedModelCache(self._shared_models)
         try:
             while True:
