@@ -22,6 +22,11 @@ because a site's first download is always the whole model.
 
 - **Slow sites still prefetch.** The guess was that catch-ups replace prefetching. But a catch-up is 1 to 2 bits larger than the last delta, which is 10 to 20 s
   on the critical path, and a site without a model would miss the round. They prefetch with a catch-up instead of the model.
+- **Idle slow sites stay within reach of a catch-up.** A whole model takes 320 s at 2 Mbps, and 420 s on the varying links. Once rounds are about that short,
+  the next one waits for the prefetch: scaled runs with varying links opened up to 10 s late in 57 s. A site has no model when it is first announced, and
+  6% are too far behind later, so nearly every sample of 60 slow sites holds one. Announcing two rounds ahead would need a second sample in the state.
+  Instead an idle slow site fetches its first model at once, and a catch-up when it is 10 versions behind. If only 1 site in 40 is sampled, that costs
+  about 6 GB more a round, by calculation.
 - **On demand, on each node.** Computing at publication would add nine pairs to the publish time, and replicating them would add to the traffic between
   nodes. At 20M parameters a pair took 0.36 to 0.47 s of CPU, and delayed the worker's event loop by at most 41 ms. Gaps of 2 and 8 gave 4% and 13% more bytes than the stored delta.
 - **Not in the manifest.** A site learns the digest and size from its node, and verifies the rebuilt model against the manifest. The bytes depend on the

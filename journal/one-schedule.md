@@ -21,6 +21,9 @@ depending on who asked. Four places estimated an upload's size, one of them from
 
 On 2 Mbps links with resets and 20M parameters, the sites reported 245 to 251 kB/s for a true 250.
 
+The sites of a sample probe at the same moment. On virtual time, with 24 fast sites behind a node that needs 300 s to send them all a model, they measured the node:
+they prefetched 6.9 models, and the attempt opened after 86 s. With a random backoff between probes it was 0.4 models, all of it probes, and 16 s.
+
 ## Whom to await
 
 One site of four on a link that varies from 0.6 to 1.0 of a rate at which a round just fits, on virtual time: 2^19 parameters, `round_seconds=60`,

@@ -83,3 +83,31 @@ def test_first_retry_publishes_once_a_required_link_has_recovered():
         world.wait_for_version(1, 2 * LAYOUT.round_seconds)
 
         assert len(world.checker.attempts) == 2
+
+
+def test_idle_site_fetches_a_model_only_if_its_link_is_slow():
+    with open_slow_world(site_count=12) as (world, _):
+        world.workload.max_training_seconds = 30.0
+        for site in world.sites[::2]:
+            site.set_link_rate(2 * MODEL_BYTES / 40)
+        world.wait_for_version(2, 3 * LAYOUT.round_seconds)
+
+        sampled = set().union(*world.checker.survivor_sets)
+        sampled.update(parse_indexes(world.checker.state.next_sample))
+        has_model = {
+            index: any(site.directory.data_directory.glob("model/*.safetensors"))
+            for index, site in enumerate(world.sites)
+            if index not in sampled
+        }
+        assert set(has_model.values()) == {False, True}
+        assert has_model == {index: index % 2 == 0 for index in has_model}
+
+
+def test_simultaneous_probes_do_not_make_fast_links_prefetch():
+    layout = {"site_count": 24, "sample_size": 24, "min_survivors": 16, "round_seconds": 600}
+    model_bytes = 2 * MODEL_BYTES
+    with open_slow_world(parameter_count=model_bytes // 4, **layout) as (world, _):
+        world.nodes[0].set_link_rate(len(world.sites) * model_bytes / 300)
+        assert world.run_for(600, lambda: world.phase == "keys")
+
+        assert sum(site.downlink.byte_count for site in world.sites) < model_bytes

@@ -1,9 +1,13 @@
 """The download of a site that is several versions behind."""
 
+import asyncio
+from types import SimpleNamespace
+
 import pytest
 from aiohttp import web
+from msgspec.structs import replace
 
-from secagg.concurrency import wait_until_cancelled
+from secagg.concurrency import Notifier, wait_until_cancelled
 from secagg.protocol.catch_up import MAX_CATCH_UP_GAP, CatchUp
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.vector.delta import create_delta
@@ -13,6 +17,7 @@ from secagg.site import downloads
 from secagg.site.download_plan import create_catch_up_step, get_catch_up_timeout, select_plan
 from secagg.transport.errors import ErrorCode
 from tests.site.scenario import Scenario
+from tests.site.test_link import STATUS
 from tests.site.test_transfers import create_refusal, install_version_0, list_errors, train_on_head
 
 MEGABYTE = 10**6
@@ -148,3 +153,25 @@ def test_site_rebuilds_the_head_from_a_catch_up_or_falls_back(
 
     assert train_on_head(scenario) == expected_parts
     assert len(list_errors(caplog)) == error_count
+
+
+@pytest.mark.parametrize(
+    ("held_version", "first_head_version", "due_versions"),
+    [(None, 3, [3, 4]), (2, 3, [12, 13]), (2, 20, [20, 21])],
+    ids=["no_model", "recent_model", "old_model"],
+)
+def test_idle_site_refreshes_before_a_catch_up_is_out_of_reach(
+    held_version, first_head_version, due_versions
+):
+    def create_status(version):
+        return replace(STATUS, head_version=version)
+
+    connection = SimpleNamespace(status=create_status(first_head_version), changed=Notifier())
+    models = SimpleNamespace(get_held_version=lambda: held_version and (held_version, bytes(32)))
+    downloader = downloads.Downloader(connection, None, models, None, None)
+    asyncio.run(downloader.start())
+
+    versions = range(first_head_version, 30)
+    assert [
+        item for item in versions if downloader.is_refresh_due(create_status(item))
+    ] == due_versions

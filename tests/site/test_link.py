@@ -31,12 +31,16 @@ STATUS = Status(
 )
 
 
+@pytest.fixture(autouse=True)
+def skip_backoff(monkeypatch):
+    monkeypatch.setattr(link, "random", SimpleNamespace(uniform=lambda low, high: 0))
+
+
 def create_link(upload_rate=0):
     connection = SimpleNamespace(
         status=STATUS,
         changed=Notifier(),
         send_report=AsyncMock(),
-        heartbeat_seconds=0,
         move_to_next_node=Mock(),
     )
     site_link = link.Link(connection, SiteObserver())
@@ -53,8 +57,7 @@ def estimate_rate(upload_bytes, round_seconds, link_rate, delays=(0.0,)):
         return LATENCY_SECONDS + size / link_rate + next(delays)
 
     uplink._time_probe = time_probe
-    window_seconds = Settings(round_seconds=round_seconds).upload_window_seconds
-    asyncio.run(uplink._send_probes(upload_bytes, window_seconds))
+    asyncio.run(uplink._send_probes(upload_bytes, Settings(round_seconds=round_seconds)))
     return uplink.rate, [size for size in sizes if size]
 
 
@@ -99,7 +102,7 @@ def test_large_upload_waits_for_the_probe_in_flight_and_ends_the_others(upload_b
 
     async def get_rate_at_upload():
         async with asyncio.TaskGroup() as group:
-            group.create_task(uplink._send_probes(MODEL_BYTES, 570))
+            group.create_task(uplink._send_probes(MODEL_BYTES, Settings()))
             await asyncio.sleep(0)
             await uplink.end_probes(upload_bytes)
             return uplink.rate
@@ -115,7 +118,7 @@ def test_large_upload_waits_for_the_probe_in_flight_and_ends_the_others(upload_b
 def test_uplink_is_probed_again_only_after_a_missed_upload(scenario, monkeypatch, has_uploaded):
     probed_versions = []
 
-    async def record_probes(direction, transfer_size, window_seconds):
+    async def record_probes(direction, transfer_size, settings):
         probed_versions.append(direction._connection.status.head_version)
 
     async def script():
@@ -126,6 +129,7 @@ def test_uplink_is_probed_again_only_after_a_missed_upload(scenario, monkeypatch
             await scenario.close_shares()
             scenario.rounds.close_upload(OTHER_SITES)
         scenario.rounds.close_confirm()
+        scenario.rounds.open_vector()
         scenario.rounds.publish_version(scenario.rounds.collect_reveals())
         scenario.rounds.open_attempt()
         await scenario.close_shares()
@@ -168,7 +172,7 @@ def test_training_ends_in_time_for_the_upload_and_not_for_the_model(upload_size,
 
 
 def test_trainers_deadline_reserves_the_upload_of_a_half_precision_model(scenario, monkeypatch):
-    async def set_rate(direction, transfer_size, window_seconds):
+    async def set_rate(direction, transfer_size, settings):
         direction.estimator.add_lower_bound(SLOW_RATE, get_monotonic_time())
 
     async def script():

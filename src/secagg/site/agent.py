@@ -63,7 +63,7 @@ class SiteAgent:
                     reload_certificates_forever(
                         self._directory, [client.ssl_context], _CERTIFICATE_POLL_SECONDS
                     ),
-                    self._link.probe_when_sampled(),
+                    self._link.probe_before_transfers(self._downloader.is_refresh_due),
                     self._follow_head(guard, until_version),
                 )
 
@@ -120,14 +120,16 @@ class SiteAgent:
         )
 
     async def _follow_head(self, guard: Guard, until_version: int | None) -> None:
-        """Return once `until_version` is verified. An idle site fetches nothing."""
+        """Return once `until_version` is verified."""
         connection = self._connection
+        await self._downloader.start()
 
         def get_target() -> tuple[int, bytes] | None:
             if (status := connection.status) is None:
                 return None
             is_final = until_version is not None and status.head_version >= until_version
             is_needed = is_final or status.is_in_next_sample or self._runs.is_model_needed
+            is_needed = is_needed or self._downloader.should_refresh(status)
             return (status.head_version, status.head_digest) if is_needed else None
 
         async def fetch_target(version: int, digest: bytes) -> bool:

@@ -11,9 +11,9 @@ import aiohttp
 
 from secagg.concurrency import run_in_thread_to_completion
 from secagg.errors import ProtocolError
-from secagg.protocol.catch_up import CatchUp, get_catch_up_path
+from secagg.protocol.catch_up import MAX_CATCH_UP_GAP, CatchUp, get_catch_up_path
 from secagg.protocol.manifest import Manifest
-from secagg.protocol.messages import Endpoint
+from secagg.protocol.messages import Endpoint, Status
 from secagg.protocol.rounds.pacing import MIN_QUEUED_BYTES
 from secagg.protocol.wire import BlobRef, decode
 from secagg.site.connection import Connection
@@ -42,6 +42,8 @@ class Downloader:
         self.target_version: int | None = None
         self.bytes_left = 0
         self.held_digest: bytes | None = None
+        self._held_version: int | None = None
+        self._first_head_version: int | None = None
         self._connection, self._models, self._observer = connection, models, observer
         self._link, self._is_model_needed = link, is_model_needed
         self._failed_blobs: list[BlobRef] = []
@@ -51,22 +53,55 @@ class Downloader:
         self._started_blobs: set[BlobRef] = set()
         """The unfinished downloads whose first byte this process wrote."""
 
+    async def load_held_model(self) -> None:
+        held = await run_in_thread_to_completion(self._models.get_held_version)
+        self._held_version = held[0] if held else None
+        self._set_held_digest(held[1] if held else None)
+
+    async def start(self) -> None:
+        """Return once a node has named the head version."""
+        await self.load_held_model()
+        while (status := self._connection.status) is None:
+            await self._connection.changed.wait()
+        self._first_head_version = status.head_version
+        self._connection.changed.notify()
+
+    def is_refresh_due(self, status: Status) -> bool:
+        """Whether the site's next download would be the whole model, unless it fetches one now.
+
+        That can take a slow link longer than the round between an announcement and its attempt.
+        A refresh is due for two versions only, so a link that cannot keep up does not go on.
+        """
+        if (due_version := self._first_head_version) is None:
+            return False
+        if self._held_version is not None:
+            due_version = max(due_version, self._held_version + MAX_CATCH_UP_GAP)
+        return 0 <= status.head_version - due_version <= 1
+
+    def should_refresh(self, status: Status) -> bool:
+        """Only a complete series of probes can make an idle site download."""
+        link = self._link
+        return self.is_refresh_due(status) and link.is_slow and not link.download.needs_probes
+
     async def fetch_version(self, manifests: Sequence[Manifest]) -> None:
         """Hold the last of `manifests`, which are consecutive and verified."""
-        held = await run_in_thread_to_completion(self._models.get_held_version)
-        self._set_held_digest(held[1] if held else None)
+        await self.load_held_model()
         steps = await self._report_plan(manifests)
         if self.bytes_left:
             # Only a slow link prefetches, because two downloads cost more bytes than one.
             await self._connection.changed.wait_until(
                 lambda: self._is_model_needed() or self._link.is_slow
             )
-        if held and await self._request_catch_up(held[0], manifests):
+        if self._held_version is not None and await self._request_catch_up(
+            self._held_version, manifests
+        ):
             steps = await self._report_plan(manifests)
         self._models.delete_other_downloads(step.blob for step in steps)
         for step in steps:
             if not (await self._download_step(step) and await self._install_step(step)):
                 return await self.fetch_version(manifests)
+            self._held_version = step.manifest.version
+            self._connection.changed.notify()
         self._connection.changed.notify()
 
     def _set_held_digest(self, digest: bytes | None) -> None:

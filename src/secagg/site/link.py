@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import random
 from collections.abc import Callable, Coroutine
 from typing import Any, NoReturn
 
@@ -40,6 +41,10 @@ _UPLOAD_MARGIN = 1.25
 
 def _get_window_seconds(status: Status) -> float:
     return Settings(round_seconds=status.round_seconds).upload_window_seconds
+
+
+def _is_selected(status: Status | None) -> bool:
+    return status is not None and (status.run is not None or status.is_in_next_sample)
 
 
 class Direction:
@@ -131,12 +136,18 @@ class Direction:
             if status is None or not self.needs_probes or get_size(status) < MIN_MEASURED_BYTES:
                 await connection.changed.wait()
                 continue
+            size, settings = get_size(status), Settings(round_seconds=status.round_seconds)
+            # Nobody waits for an idle site, and all of them may start at once.
+            delay_seconds = random.uniform(0, SLOW_FRACTION * settings.upload_window_seconds)
+            await connection.changed.wait_until(
+                lambda: _is_selected(connection.status), delay_seconds
+            )
             with contextlib.suppress(RequestError, ProtocolError):
-                await self._send_probes(get_size(status), _get_window_seconds(status))
+                await self._send_probes(size, settings)
             self.needs_probes = False
             connection.changed.notify()
 
-    async def _send_probes(self, transfer_size: int, window_seconds: float) -> None:
+    async def _send_probes(self, transfer_size: int, settings: Settings) -> None:
         """A link that looks slow is probed again at intervals, until a transfer measures it."""
         probes = iterate_probes(self._time_probe, *get_probe_sizes(transfer_size))
         for probe_count in range(1, PROBE_COUNT + 1):
@@ -146,7 +157,8 @@ class Direction:
                 rate, proven_rate = await anext(probes)
                 # Each direction has half of the time, and the link may become slower.
                 is_fast = not is_slow(
-                    window_seconds / 2 / RATE_VARIATION, (transfer_size, proven_rate)
+                    settings.upload_window_seconds / 2 / RATE_VARIATION,
+                    (transfer_size, proven_rate),
                 )
                 # The leader acts on the first reported rate, so that one must be reliable.
                 if is_fast or self.rate or 2 * probe_count >= PROBE_COUNT:
@@ -154,9 +166,15 @@ class Direction:
             if self.rate:
                 self._connection.changed.notify()
                 await self._connection.send_report()
-                if is_fast:
-                    return
-                await asyncio.sleep(self._connection.heartbeat_seconds)
+            if is_fast or probe_count == PROBE_COUNT:
+                return
+            # A sample's simultaneous probes can fill a node's link, so they back off at random.
+            delay_seconds = random.uniform(0, 2 * probe_count * settings.heartbeat_seconds)
+            await self._connection.changed.wait_until(self._is_rate_awaited, delay_seconds)
+
+    def _is_rate_awaited(self) -> bool:
+        status = self._connection.status
+        return not self.rate and status is not None and status.run is not None
 
     async def _time_probe(self, size: int) -> float:
         return await self._connection.call(
@@ -210,14 +228,18 @@ class Link:
             )
         await self._connection.send_report()
 
-    async def probe_when_sampled(self) -> NoReturn:
+    async def probe_before_transfers(self, is_refresh_due: Callable[[Status], bool]) -> NoReturn:
         """A site that is sampled without an announcement downloads at once, and needs no probe."""
         await run_until_first_raises(
             self.download.probe_when_stale(
-                lambda status: status.model_bytes if status.is_in_next_sample else 0
+                lambda status: (
+                    status.model_bytes
+                    if status.is_in_next_sample or (status.run is None and is_refresh_due(status))
+                    else 0
+                )
             ),
             self.upload.probe_when_stale(
-                lambda status: status.upload_bytes if status.run or status.is_in_next_sample else 0
+                lambda status: status.upload_bytes if _is_selected(status) else 0
             ),
         )
 
