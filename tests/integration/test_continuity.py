@@ -61,7 +61,7 @@ def test_attempt_survives_kill_of_the_leader(
     for gate in gates:
         # Each answer holds one share for each site, so a second kind needs a different answer.
         answers = {item for item in gate.sent_messages if isinstance(item, RevealAnswer)}
-        assert len(answers) == len({answer.run for answer in answers})
+        assert len(answers) == len({(answer.run, answer.opens_vector) for answer in answers})
     deployment.wait_until_complete(leader)
     deployment.cluster.kill_nodes(*(name for name in deployment.cluster.nodes if name != leader))
     assert_version(deployment, 1, ALL_SITES, MEAN_OF_ALL)

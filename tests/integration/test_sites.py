@@ -235,7 +235,7 @@ def test_no_log_holds_a_key_a_seed_a_share_or_an_update(create_deployment, monke
 
     def train_with_marker(model, context):
         values = [98765.4375, np.nan if context.site_id == SITE_D else 1]
-        sample_count = 7654321 if context.site_id == ALL_SITES[0] else 1
+        sample_count = 7654321 if context.site_id == ALL_SITES[0] else 10_000
         return TrainResult({"weight": np.float32(values)}, sample_count, {"loss": sample_count})
 
     monkeypatch.setattr(keys, "derive_key", record_seed)

@@ -202,7 +202,8 @@ def test_trailer_fields_hold_largest_sample_at_largest_values():
 
 
 def test_metric_is_averaged_over_sites_with_finite_values():
-    updates = [create_update(0, 1, loss=3.0), create_update(0, 9, loss=math.inf, accuracy=math.nan)]
+    updates = [create_update(0, 1, loss=3.0)] * 3
+    updates += [create_update(0, 9, loss=math.inf, accuracy=math.nan)] * 3
 
     total = sum(TRAILER.encode_update(update, 0) for update in updates)
 
