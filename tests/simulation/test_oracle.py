@@ -11,6 +11,7 @@ from secagg.simulation.audit import summarize_accuracy
 from secagg.simulation.records.oracle import TensorComparison, compare_with_average
 from secagg.simulation.workload.scenario import parse_scenario
 from secagg.simulation.workload.update_sources import create_update_source
+from secagg.site.training import TrainedUpdate, TrainResult
 
 SAMPLE_COUNTS = [1_000, 3_000, 6_000]
 SOURCES = ["synthetic", "forecaster"]
@@ -108,3 +109,15 @@ def test_norms_match_the_values(name, tmp_path):
 
     expected = [np.linalg.norm(values[item.vector_offset :][: item.size]) for item in model.tensors]
     assert update.norms == pytest.approx(expected, rel=1e-12)
+
+
+def test_oracle_allows_each_value_only_its_own_unit_in_last_place(tmp_path):
+    base = {"transitions": np.float32([-1e12, 0])}
+    (tmp_path / "model").write_bytes(data := save(base))
+    result = TrainResult({"transitions": np.float32([-1e12, 0.004])}, 1)
+
+    [comparison] = compare_with_average(
+        tmp_path / "model", tmp_path / "model", [TrainedUpdate(Model(data), result)]
+    )
+
+    assert comparison.excess_error == pytest.approx(0.004)
