@@ -78,4 +78,4 @@ On a real 2 Mbps link, headers take another 5%, or 19 s.
 
 The goal was a third of the tuning constants, and it was missed: 34 named ones became 23. The thresholds for "slow" went from three to one, and
 the site's estimators from three to one. Five of the rest describe the probes, whose series the failures in [failover.md](failover.md) require.
-The modules grew from 1,031 to about 1,400 lines, which includes the announcement, download probes, two-part uploads and the request for a catch-up.
+The modules grew from 1,031 to 1,480 lines, which includes the announcement, download probes, the idle refresh, two-part uploads and the request for a catch-up.
