@@ -8,12 +8,10 @@ from collections.abc import AsyncGenerator
 from aiohttp import web
 
 from secagg.protocol.wire import BytesLike
+from secagg.storage.blobs import PIECE_BYTES
 from secagg.transport.tls_records import allocate_buffer
 from secagg.transport.tls_server import TlsTransport
 
-_MIN_BYPASSED_BYTES = 2**20
-"""A bypass costs the client a new connection, which a smaller body would not repay."""
-_BODY_CHUNK_BYTES = 2**20
 _IS_PARSER_BYPASSED = web.RequestKey("is_parser_bypassed", bool)
 
 
@@ -30,11 +28,12 @@ async def iterate_body(
     """Yield the body in chunks, each valid until the next. The caller must close the generator.
 
     A large body bypasses aiohttp's parser and its copies. Its chunks end at multiples of
-    `_BODY_CHUNK_BYTES` in a file where it begins at `offset`, so the page cache uses large folios.
+    `PIECE_BYTES` in a file where it begins at `offset`, so the page cache uses large folios.
     The bytes of an incomplete chunk wait in the socket for up to `max_delay_seconds`.
     """
     remaining_size, transport = request.content_length or 0, request.transport
-    if remaining_size < _MIN_BYPASSED_BYTES or not isinstance(transport, TlsTransport):
+    # A bypass costs the client a new connection, which less than one chunk would not repay.
+    if remaining_size < PIECE_BYTES or not isinstance(transport, TlsTransport):
         async for chunk in request.content.iter_any():
             yield chunk
         return
@@ -45,13 +44,13 @@ async def iterate_body(
         yield parsed
         return
     request[_IS_PARSER_BYPASSED] = True
-    buffer = allocate_buffer(_BODY_CHUNK_BYTES)
+    buffer = allocate_buffer(PIECE_BYTES)
     with transport.bypass_protocol():
         if parsed:
             yield parsed
         del parsed
         while offset < stop:
-            size = min(stop - offset, _BODY_CHUNK_BYTES - offset % _BODY_CHUNK_BYTES)
+            size = min(stop - offset, PIECE_BYTES - offset % PIECE_BYTES)
             if size := await transport.receive_into(buffer[:size], max_delay_seconds):
                 offset += size
                 yield buffer[:size]

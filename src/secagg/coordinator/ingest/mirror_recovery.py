@@ -20,9 +20,6 @@ from secagg.protocol.wire import decode
 from secagg.storage.blobs import PIECE_BYTES
 from secagg.transport.client import iterate_batches
 
-_RECOVERY_WAIT_FRACTION = 0.2
-"""Of the time since the phase began."""
-
 
 class MirrorRecovery:
     def __init__(self, services: NodeServices) -> None:
@@ -52,10 +49,12 @@ class MirrorRecovery:
 
         return await send_file(request, size, read_piece)
 
-    async def recover_upload(self, run: RunView, slot: int, offset: int) -> None:
-        """Extend the local file of `offset` bytes, so that the site need not repeat its prefix."""
+    async def recover_upload(
+        self, run: RunView, slot: int, offset: int, repeat_seconds: float
+    ) -> None:
+        """Extend the local file of `offset` bytes. Its site needs `repeat_seconds` to do that."""
         files, path = self._staging.get_run(run), f"{MIRRORS_PATH}/{run.run.digest.hex()}/{slot}"
-        sizes = await self._collect_sizes(run, path, has_prefix=offset > 0)
+        sizes = await self._collect_sizes(run, path, repeat_seconds)
         stall_seconds = get_stall_seconds(run)
         for node, size in sorted(sizes.items(), key=lambda item: -item[1]):
             if size <= offset:
@@ -75,9 +74,9 @@ class MirrorRecovery:
                         offset += len(batch)
 
     async def _collect_sizes(
-        self, run: RunView, path: str, *, has_prefix: bool
+        self, run: RunView, path: str, repeat_seconds: float
     ) -> dict[NodeAddress, int]:
-        """While no copy is known, a slow node is awaited in proportion to what it may save."""
+        """While no copy is known, a slow node is awaited for as long as its copy may save."""
         sizes: dict[NodeAddress, int] = {}
 
         async def get_size(node: NodeAddress) -> None:
@@ -87,11 +86,11 @@ class MirrorRecovery:
                 sizes[node] = decode(answer, int)
 
         async def wait_for_size_or_timeout() -> None:
-            upload_seconds = self._follower.clock.get_time() - run.run.phase_started_at
-            stop_at = get_monotonic_time() + _RECOVERY_WAIT_FRACTION * upload_seconds
+            stop_at = get_monotonic_time() + repeat_seconds
             while True:
                 await asyncio.sleep(run.attempt.settings.heartbeat_seconds)
-                if has_prefix or any(sizes.values()) or get_monotonic_time() > stop_at:
+                has_all_sizes = sizes.keys() >= set(self._peers.list_other_nodes())
+                if has_all_sizes or any(sizes.values()) or get_monotonic_time() > stop_at:
                     return
 
         async def query_all_nodes() -> None:

@@ -1,0 +1,72 @@
+"""The loss of its node or of its file costs the slowest upload only seconds, in virtual time."""
+
+import contextlib
+
+import pytest
+
+from secagg.coordinator.ingest.state import IngestState
+from tests.deterministic import faults
+from tests.deterministic.federation import Layout
+from tests.deterministic.world import open_world
+from tests.support.corruption import CORRUPTIONS
+
+LAYOUT = Layout(replica_count=3, parameter_count=2**19, round_seconds=60)
+SLOW_RATE = 4 * LAYOUT.parameter_count / 40
+"""A narrow upload takes about half of the window of 54 s."""
+
+
+@contextlib.contextmanager
+def open_late_upload():
+    """Yield the world and the node of the slow site, which has sent most of its second upload."""
+    with open_world(0, LAYOUT) as world:
+        world.checker.max_error = 2e-4
+        world.workload.max_training_seconds = 1.0
+        world.sites[0].set_link_rate(SLOW_RATE)
+        world.wait_for_version(1, 3 * LAYOUT.round_seconds)
+        assert world.run_for(2 * LAYOUT.round_seconds, lambda: world.phase == "upload")
+        node = world.nodes_by_site[world.sites[0]]
+        while not find_staged_file(node):
+            assert world.phase == "upload"
+            world.run_for(0.5)
+        yield world, node
+
+
+def find_staged_file(node):
+    paths = (path for path in node.disk.list_files() if path.name == "0.part")
+    return next((path for path in paths if path.stat().st_size > 20 * SLOW_RATE), None)
+
+
+def measure_remaining_seconds(inject_fault):
+    with open_late_upload() as (world, node):
+        started_at = world.now
+        inject_fault(world, node)
+        world.wait_for_version(2, LAYOUT.round_seconds)
+        assert world.checker.survivor_sets[-1] == set(range(LAYOUT.site_count))
+        return world.now - started_at
+
+
+@pytest.fixture(scope="module")
+def undisturbed_seconds():
+    return measure_remaining_seconds(lambda world, node: None)
+
+
+@pytest.mark.parametrize("fault", [faults.crash, faults.isolate])
+def test_site_resumes_at_the_mirror_of_a_lost_node(undisturbed_seconds, fault):
+    seconds = measure_remaining_seconds(lambda world, node: fault(world, node, 600))
+
+    assert seconds < undisturbed_seconds + 4
+
+
+@pytest.mark.parametrize("corrupt_file", CORRUPTIONS)
+def test_corrupt_file_is_copied_from_its_mirror(undisturbed_seconds, corrupt_file):
+    seconds = measure_remaining_seconds(lambda world, node: corrupt_file(find_staged_file(node), 9))
+
+    assert seconds < undisturbed_seconds + 3
+
+
+def test_round_is_delayed_without_a_mirror(undisturbed_seconds, monkeypatch):
+    monkeypatch.setattr(IngestState, "plan_mirrors", lambda *arguments, **options: [])
+
+    seconds = measure_remaining_seconds(lambda world, node: faults.crash(world, node, 600))
+
+    assert seconds > undisturbed_seconds + 15
