@@ -140,7 +140,7 @@ def test_verdict_needs_three_probes_and_suspicion_one():
         run.run_for(WORKLOAD.interval_seconds)
         assert not run.judge.suspected_names
 
-    assert run.measure_seconds_until("a", **throttle(a=10)) == 8.0
+    assert run.measure_seconds_until("a", **throttle(a=10)) == 5.5
 
 
 def test_each_relapse_lengthens_the_exclusion_until_the_node_stays_healthy():
@@ -150,7 +150,7 @@ def test_each_relapse_lengthens_the_exclusion_until_the_node_stays_healthy():
         run.measure_seconds_until("a", **throttle(a=10))
         hold_seconds.append(run.measure_seconds_until(""))
 
-    assert hold_seconds == [15, 60, 240, 960, 3840, 4800, 4800, 15]
+    assert hold_seconds == [10, 40, 160, 640, 2560, 4800, 4800, 10]
 
 
 def test_restarted_replica_is_admitted_at_once_despite_stale_probes():
@@ -190,7 +190,7 @@ def test_slow_replica_serves_again_when_the_majority_needs_it(names, absent, exp
 
 @pytest.mark.parametrize("seed", range(10))
 def test_noisy_overload_of_every_node_causes_no_verdict(seed):
-    """Every probe takes from a third to three times the allowed time, for an hour."""
+    """Every probe takes from a third to three times the allowed time, for 40 minutes."""
     generator, run = random.Random(seed), JudgeRun()
 
     def draw_values(typical_value):

@@ -41,7 +41,7 @@ def assert_lease_expires_at(presence, expected_time):
         (Phase.UPLOAD, Departure.CLOSED, 8, 0, 2),
         (Phase.UPLOAD, Departure.CLOSED, 500, 0, 15),
         (Phase.KEYS, Departure.CLOSED, 0.1, 0, 3),
-        (Phase.KEYS, Departure.MOVED, 0.1, 0, 30),
+        (Phase.KEYS, Departure.MOVED, 0.1, 0, 22.5),
         (Phase.UPLOAD, Departure.LOST, 8, 0, 6),
         (Phase.UPLOAD, Departure.LOST, 500, 3, 15),
         (Phase.UPLOAD, Departure.LOST, 500, 15, 7.5),
@@ -61,14 +61,14 @@ def test_site_of_a_closed_link_gets_the_time_of_a_failover():
     presence = create_presence(Phase.UPLOAD)
     presence.disconnect_link("link", 1.0)
 
-    assert_lease_expires_at(presence, 31.0)
+    assert_lease_expires_at(presence, 23.5)
     assert presence.was_failing_over(SITE, 0.0)
     assert not presence.was_failing_over(SITE + 1, 0.0)
 
 
 @pytest.mark.parametrize(
     ("departure", "expected_time"),
-    [(Departure.LOST, 31.0), (Departure.CLOSED, 2.5), (Departure.STOPPED, 2.0)],
+    [(Departure.LOST, 23.5), (Departure.CLOSED, 2.5), (Departure.STOPPED, 2.0)],
 )
 def test_suspended_link_lengthens_no_wait_for_a_killed_site(departure, expected_time):
     presence = create_presence(Phase.UPLOAD)
@@ -78,7 +78,7 @@ def test_suspended_link_lengthens_no_wait_for_a_killed_site(departure, expected_
     assert_lease_expires_at(presence, expected_time)
 
 
-@pytest.mark.parametrize(("suspended_at", "expected_time"), [(5.0, 35.0), (8.0, 7.0)])
+@pytest.mark.parametrize(("suspended_at", "expected_time"), [(5.0, 27.5), (8.0, 7.0)])
 def test_suspension_extends_only_a_running_lease(suspended_at, expected_time):
     presence = create_presence(Phase.UPLOAD)
     presence.disconnect_site("link", SITE, Departure.LOST, 1.0)

@@ -136,7 +136,8 @@ class EtcdProcess:
 async def start_etcd(command: Sequence[str], log_path: Path) -> AsyncIterator[EtcdProcess]:
     # Nothing else is inherited: ETCD_* would change flags, and HTTPS_PROXY would reroute peers.
     # etcd keeps 5,000 log entries in memory; GOGC limits the garbage on top of them to a quarter.
-    environment = {"PATH": os.environ.get("PATH", os.defpath), "GOGC": "25"}
+    # With more threads, Go's scheduler spins on each of them after every heartbeat.
+    environment = {"PATH": os.environ.get("PATH", os.defpath), "GOGC": "25", "GOMAXPROCS": "2"}
     async with start_process(
         command,
         STOP_TIMEOUT_SECONDS,

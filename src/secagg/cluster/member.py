@@ -48,6 +48,7 @@ logger = logging.getLogger(__name__)
 
 START_POLL_SECONDS = 0.03
 PEER_POLL_SECONDS = 0.25
+REPORT_INTERVAL_SECONDS = 0.5
 VERSION_POLL_SECONDS = 2.0
 BOOTSTRAP_STAGGER_SECONDS = 0.1
 """A new etcd member queries its peers before it answers them, with a timeout of 1 s each."""
@@ -340,9 +341,9 @@ class ReplicaMember:
     async def _wait_for_resignation(self) -> _Restart:
         replica_count, isolated_seconds = len(self._replica_names), 0.0
         while True:
-            await asyncio.sleep(PEER_POLL_SECONDS)
+            await asyncio.sleep(REPORT_INTERVAL_SECONDS)
             has_quorum = len(self._reports) >= admission.get_quorum_size(replica_count)
-            isolated_seconds = 0.0 if has_quorum else isolated_seconds + PEER_POLL_SECONDS
+            isolated_seconds = 0.0 if has_quorum else isolated_seconds + REPORT_INTERVAL_SECONDS
             cause = find_resignation_cause(
                 self._config.name, self._reports, replica_count, isolated_seconds
             )
@@ -370,7 +371,7 @@ class ReplicaMember:
                     return f"{report.name} has adopted an operator override"
             if self._is_verified and not await self._disk.is_unchanged():
                 return "the data directory was changed by another program"
-            await asyncio.sleep(PEER_POLL_SECONDS)
+            await asyncio.sleep(REPORT_INTERVAL_SECONDS)
 
     async def _serve(self, launch: _Launch) -> str:
         """Verify the member, then run the children and the periodic work until cancelled."""

@@ -87,7 +87,8 @@ async def _kill_if_stopped(process: asyncio.subprocess.Process) -> None:
     with contextlib.suppress(ChildProcessError, ProcessLookupError):
         poll_count = 0
         while poll_count <= _MAX_STOPPED_POLL_COUNT:
-            await asyncio.sleep(_STOPPED_POLL_SECONDS)
+            # The polls of all children share one wake-up.
+            await asyncio.sleep(_STOPPED_POLL_SECONDS - time.monotonic() % _STOPPED_POLL_SECONDS)
             stop = os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WNOHANG | os.WNOWAIT)
             poll_count = 0 if stop is None else poll_count + 1
         logger.warning("killing process %d, which a signal has stopped", process.pid)

@@ -87,7 +87,7 @@ class Workload:
         return cls(
             flow_rate=flow_rate,
             node_rate=max(flow_rate, sample_size * model_bytes / node_count / window_seconds),
-            interval_seconds=max(PROBE_SECONDS, settings.heartbeat_seconds),
+            interval_seconds=min(max(settings.heartbeat_seconds, PROBE_SECONDS), 2 * PROBE_SECONDS),
             round_seconds=settings.round_seconds,
         )
 

@@ -17,6 +17,9 @@ class Watchdog:
     def reset(self) -> None:
         self._missed_tick_count = 0
 
+    def discount_ticks(self, tick_count: int) -> None:
+        self._missed_tick_count = max(0, self._missed_tick_count - tick_count)
+
     def tick(self, max_missed_ticks: int) -> None:
         self._missed_tick_count += 1
         if self._missed_tick_count > max_missed_ticks:

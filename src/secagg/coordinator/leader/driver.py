@@ -18,6 +18,7 @@ from secagg.protocol.operations import OperatorCommand
 from secagg.protocol.rounds.commands import apply_command
 from secagg.protocol.rounds.leader import Leader
 from secagg.protocol.rounds.phases.planner import UnmaskJob
+from secagg.protocol.rounds.scheduling import get_idle_seconds
 from secagg.protocol.rounds.state import Checkpoint, ClusterState, Phase
 from secagg.protocol.rounds.transitions import CheckpointRejectedError, Proposal, commit_checkpoint
 from secagg.protocol.rounds.view import StateView
@@ -78,7 +79,7 @@ class Driver:
                 has_changed = await self._apply_next_change() or await self._plan_step()
                 self._broadcast_hints()
                 if not has_changed:
-                    await wait_for_event(self._hub.should_wake_driver, _PLAN_INTERVAL_SECONDS)
+                    await wait_for_event(self._hub.should_wake_driver, self._get_plan_interval())
         finally:
             self._has_stopped = True
             if self._publication is not None:
@@ -86,6 +87,11 @@ class Driver:
             for _, future in self._changes:
                 if not future.done():
                     future.set_exception(UnavailableError("this replica is no longer the leader"))
+
+    def _get_plan_interval(self) -> float:
+        state = self.leader.view.state
+        idle_seconds = 0.0 if state.attempt else get_idle_seconds(state, self._get_time())
+        return max(_PLAN_INTERVAL_SECONDS, min(idle_seconds, self._services.follower.tick_seconds))
 
     def _process_link_events(self) -> None:
         hub, presence, now = self._hub, self.leader.presence, self._get_time()

@@ -25,6 +25,7 @@ from secagg.protocol.messages import (
 )
 from secagg.protocol.rounds.presence import Departure
 from secagg.protocol.rounds.requests import accept_answer, build_requests
+from secagg.protocol.rounds.scheduling import get_idle_seconds
 from secagg.protocol.rounds.state import Phase
 from secagg.protocol.rounds.view import StateView
 from secagg.protocol.wire import decode_message, encode
@@ -49,6 +50,8 @@ class _Session:
         self.departure: Departure | None = None
         self.report: Report | None = None
         self.is_active = True
+        self.is_reporting = True
+        """Whether the leader needs this site's reports."""
         self.received_at = asyncio.get_running_loop().time()
         # What this connection has carried.
         self.status: Status | None = None
@@ -125,7 +128,7 @@ class SessionHub:
     def _receive_message(self, session: _Session, message: SiteMessage) -> None:
         if isinstance(message, Report):
             previous, session.report = session.report, message
-            if session.is_active and message != previous:
+            if session.is_reporting and message != previous:
                 event = SiteEvent(session.index, message)
                 self._follower.send_event(event, is_urgent=False)
             self._schedule_reply(session)
@@ -171,13 +174,19 @@ class SessionHub:
         position = run.context.position_by_index.get(session.index) if run else None
         is_in_next_sample = session.index in view.next_sample
         # Until a sample is announced, any site may be needed at a moment's notice.
-        is_active = position is not None or is_in_next_sample or not (run or view.next_sample)
+        is_candidate = is_in_next_sample or not (run or view.next_sample)
+        settings = state.current_settings
+        # An idle site learns that it is active with the reply to its next heartbeat.
+        lead_seconds = 3 * _IDLE_HEARTBEAT_FACTOR * settings.heartbeat_seconds
+        is_opening = get_idle_seconds(state, self._follower.clock.get_time()) <= lead_seconds
+        is_active = position is not None or (is_candidate and is_opening)
+        if (is_candidate or is_active) != session.is_reporting:
+            session.is_reporting = not session.is_reporting
+            if session.is_reporting and session.report is not None:
+                self._follower.send_event(SiteEvent(session.index, session.report), is_urgent=False)
         if is_active != session.is_active:
             session.is_active = is_active
-            session.watchdog.reset()
-            if is_active and session.report is not None:  # An idle site's reports are not sent.
-                self._follower.send_event(SiteEvent(session.index, session.report), is_urgent=False)
-        settings = state.current_settings
+            session.watchdog.discount_ticks(2 * _IDLE_HEARTBEAT_FACTOR)
         status = Status(
             head_version=state.head_manifest.version,
             head_digest=state.head_digest,

@@ -27,6 +27,8 @@ _MAX_SILENT_FACTOR = 1.5
 """Of `silence_seconds`: from a site's last message to the end of its lease."""
 _FAILOVER_FACTOR = 2.0
 """Of `silence_seconds`: from a node's failure until its sites answer through another node."""
+_MAX_FAILOVER_SECONDS = 22.5
+"""In a long round, a takeover then waits for a dropped site no longer than for a silent one."""
 
 
 class Departure(StrEnum):
@@ -141,7 +143,8 @@ class Presence:
         return max(self._all_suspended_at, self._suspended_at_by_site.get(index, _NEVER))
 
     def _get_failover_end(self, suspended_at: float) -> float:
-        return suspended_at + _FAILOVER_FACTOR * self._settings.silence_seconds
+        seconds = _FAILOVER_FACTOR * self._settings.silence_seconds
+        return suspended_at + min(seconds, _MAX_FAILOVER_SECONDS)
 
     def was_failing_over(self, index: int, since: float) -> bool:
         """Whether a node's failure may have delayed the site at or after `since`."""

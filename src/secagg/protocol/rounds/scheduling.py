@@ -48,6 +48,20 @@ def get_opening_time(state: ClusterState) -> float:
     return 0.0 if state.settings.back_to_back else state.slot_at + state.settings.round_seconds
 
 
+def get_idle_seconds(state: ClusterState, now: float) -> float:
+    """Return the time until the next attempt is due; infinite if only an operator can start it."""
+    return math.inf if _find_stop_reason(state) else get_opening_time(state) - now
+
+
+def _find_stop_reason(state: ClusterState) -> str | None:
+    settings = state.settings
+    if settings.paused:
+        return "training is paused; run `secagg resume`"
+    if settings.max_versions is not None and state.head_manifest.version >= settings.max_versions:
+        return f"max_versions={settings.max_versions} is reached"
+    return None
+
+
 class Scheduler:
     def __init__(self, presence: Presence, generator: random.Random) -> None:
         self.waiting_reason: str | None = None
@@ -76,15 +90,9 @@ class Scheduler:
         return transitions.open_attempt(view.state, view.policy.federation_id, result, now)
 
     def _find_waiting_reason(self, view: StateView, now: float) -> str | None:
-        state, settings = view.state, view.state.settings
-        if settings.paused:
-            return "training is paused; run `secagg resume`"
-        if (
-            settings.max_versions is not None
-            and state.head_manifest.version >= settings.max_versions
-        ):
-            return f"max_versions={settings.max_versions} is reached"
-        if now < (opening_time := get_opening_time(state)):
+        if reason := _find_stop_reason(view.state):
+            return reason
+        if now < (opening_time := get_opening_time(view.state)):
             return f"the next attempt opens in {opening_time - now:.0f} s"
         if (connected_count := len(self._presence.connected)) < view.policy.min_survivors:
             return (
