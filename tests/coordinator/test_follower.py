@@ -9,6 +9,7 @@ import pytest
 from secagg.coordinator import follower as follower_module
 from secagg.coordinator.follower import Follower
 from secagg.coordinator.link_messages import LeaderUpdate
+from secagg.coordinator.peers import Peers
 from secagg.protocol.wire import encode
 from tests.protocol.membership_fixtures import get_membership
 from tests.protocol.memory_run import MemoryCoordinator
@@ -59,3 +60,18 @@ def test_replica_does_not_start_from_the_state_of_a_peer_that_may_lag(
     follower._apply_update(link, LeaderUpdate(epoch=epoch, state=encode(state)))
 
     assert (follower.state is not None) is is_adopted
+
+
+@pytest.mark.parametrize(
+    ("is_worker", "epoch", "expected"), [(True, 0, "slow"), (True, 3, None), (False, 0, None)]
+)
+def test_one_verdict_suffices_only_for_a_worker_without_a_leader(is_worker, epoch, expected):
+    replicas = [SimpleNamespace(name=name) for name in ("own", "other", "third")]
+    config = SimpleNamespace(name="own", address=None, is_replica=True, replicas=replicas)
+    follower = Follower(Peers(config, None), MagicMock(), is_worker=is_worker)
+
+    follower._apply_update(
+        MagicMock(replica=replicas[1]), LeaderUpdate(epoch=epoch, verdicts={"own": "slow"})
+    )
+
+    assert follower.degradation == expected

@@ -82,8 +82,16 @@ class Follower:
 
     @property
     def degradation(self) -> str | None:
-        """Why a majority of the replicas judges this node degraded."""
-        return self._peers.degradations.get(self._peers.config.name)
+        """Why this node counts as lost.
+
+        One replica's verdict suffices for a worker that hears no leader, because the link that
+        lost the leader may also delay the other verdicts.
+        """
+        sources = [self._peers.degradations]
+        if self._hello.is_worker and not self.has_leader:
+            sources += self._verdicts_by_replica.values()
+        name = self._peers.config.name
+        return next((verdicts[name] for verdicts in sources if name in verdicts), None)
 
     @property
     def workload(self) -> Workload:
@@ -245,10 +253,8 @@ class Follower:
     def _set_verdicts(self, replica_name: str, verdicts: Degradations) -> None:
         self._verdicts_by_replica[replica_name] = verdicts
         replica_names = [replica.name for replica in self._peers.config.replicas]
-        degradations = combine_verdicts(self._verdicts_by_replica, replica_names)
-        if degradations != self._peers.degradations:
-            self._peers.degradations = degradations
-            self.changed.notify()
+        self._peers.degradations = combine_verdicts(self._verdicts_by_replica, replica_names)
+        self.changed.notify()
 
     def _is_state_source(self, link: _Link, update: LeaderUpdate) -> bool:
         """A replica starts from its own store or from a leader, because another replica may lag."""
