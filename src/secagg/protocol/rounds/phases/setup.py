@@ -118,6 +118,7 @@ class SetupPlanner(PhasePlanner):
         narrow_positions = view.pacing.select_narrow_positions(
             {item: self._presence.get_report(context.sample[item]) for item in collection.answers}
         )
+        record = view.state.last_attempt
         return plan_encoding(
             run.base_model,
             scales,
@@ -125,6 +126,5 @@ class SetupPlanner(PhasePlanner):
             sample_size=context.size,
             participant_count=len(collection.answers),
             narrow_positions=narrow_positions,
-            # A retry does not risk another abort for a missing extension.
-            can_split=view.state.abort_count == 0,
+            can_split=not (record and record.abort_reason is AbortReason.EXTENSION_MISSING),
         )
