@@ -1,4 +1,6 @@
+import asyncio
 import logging
+from unittest import mock
 
 import pytest
 
@@ -14,7 +16,9 @@ from secagg.site.round_log import RoundLog
 )
 def test_round_log_states_outcome_of_main_run_once(state, expected_line, caplog):
     caplog.set_level(logging.INFO)
-    log, digest = RoundLog(None), bytes(32)
+    log, digest = RoundLog(mock.AsyncMock()), bytes(32)
+    asyncio.run(log.produce_update(None, mock.Mock(version=1, deadline=0.0)))  # An earlier round.
+    caplog.clear()
     log.on_received(KeysRequest(b"malformed", b"", 1.0))
     for kind in RunKind:
         digests = dict.fromkeys(("policy_digest", "roster_digest", "base_digest"), digest)

@@ -31,12 +31,13 @@ class RoundLog(SiteObserver):
         self._attempt = -1
         self._main_run: bytes | None = None
         """The run whose outcome is not logged yet."""
-        self._has_trained = False
+        self._base_version = -1
+        self._trained_version: int | None = None
 
     async def produce_update(self, model: Model, context: TrainContext) -> Update:
-        started_at, self._has_trained = get_monotonic_time(), False
+        started_at, self._trained_version = get_monotonic_time(), None
         update = await self._produce_update(model, context)
-        self._has_trained = True
+        self._trained_version = context.version
         logger.info(
             "trained on version %d in %.1f s, %.0f s before the trainer's deadline",
             context.version,
@@ -64,7 +65,7 @@ class RoundLog(SiteObserver):
 
     def _log_sampling(self, request: KeysRequest, descriptor: Descriptor) -> None:
         if descriptor.attempt != self._attempt:
-            self._attempt = descriptor.attempt
+            self._attempt, self._base_version = descriptor.attempt, descriptor.base_version
             logger.info(
                 "attempt %d: sampled on version %d, upload due in %.0f s",
                 descriptor.attempt,
@@ -84,7 +85,9 @@ class RoundLog(SiteObserver):
             logger.warning(
                 "attempt %d: cut off %s; `secagg site check` shows the cause",
                 self._attempt,
-                "during the upload" if self._has_trained else "without a trained update",
+                "during the upload"
+                if self._trained_version == self._base_version
+                else "without a trained update",
             )
             self._main_run = None
         if status.head_version > self._head_version:
