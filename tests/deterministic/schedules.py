@@ -1,5 +1,6 @@
 """Random fault schedules. A kind and a seed determine the federation, the faults and the checks."""
 
+import functools
 import random
 
 from secagg.errors import SecaggError
@@ -40,7 +41,6 @@ DEGRADATIONS = (
     faults.slow_down_disk,
     faults.stall_disk,
     faults.fill_disk,
-    faults.slow_down_cpu,
     faults.pause_process,
     faults.cut_one_path,
     faults.cut_off_peers,
@@ -284,6 +284,10 @@ KINDS = {
     "minority": (run_minority_faults, {}),
     "mixed": (run_mixed_faults, {}),
     "degraded": (run_degraded_replica, {**_LARGE_MODEL, "round_seconds": 20.0}),
+    "slow_cpu": (
+        functools.partial(run_degraded_replica, fault=faults.slow_down_cpu),
+        {**_LARGE_MODEL, "round_seconds": 20.0},
+    ),
     "varying_links": (run_varying_links, _LARGE_MODEL),
     "faulty_site": (run_faulty_site, {**_EVERY_SITE_SAMPLED, "round_seconds": 16.0}),
     "too_few_trainers": (run_too_few_trainers, {}),
