@@ -190,6 +190,22 @@ def run_varying_links(world):
         world.wait_for_version(version, 2 * layout.round_seconds)
 
 
+def run_slow_uploads(world):
+    """P6: a replica fails while two sites need a quarter of the round for each transfer."""
+    generator, layout = world.generator, world.layout
+    world.checker.max_error = 2e-4
+    slow_sites = generator.sample(world.sites, 2)
+    for site in slow_sites:
+        site.set_link_rate(4 * layout.parameter_count / (layout.round_seconds / 4))
+    version = generator.choice([0, 1])
+    world.wait_for_version(version, 2 * layout.round_seconds)
+    world.run_for(layout.round_seconds, lambda: world.phase == "upload")
+    world.run_for(generator.random() * layout.round_seconds / 2.5)
+    node = world.nodes_by_site[slow_sites[0]]
+    inject_fault(world, generator.choice(NODE_FAULTS), node, generator.choice([0.5, 4.0, 20.0]))
+    world.wait_for_version(world.checker.head_version + 1, 2 * layout.round_seconds)
+
+
 def run_faulty_site(world):
     """P7: one site's trainer is broken for good. Training goes on, and the records name it."""
     generator, checker = world.generator, world.checker
@@ -289,6 +305,7 @@ KINDS = {
         {**_LARGE_MODEL, "round_seconds": 20.0},
     ),
     "varying_links": (run_varying_links, _LARGE_MODEL),
+    "slow_uploads": (run_slow_uploads, {**_LARGE_MODEL, "replica_count": 3}),
     "faulty_site": (run_faulty_site, {**_EVERY_SITE_SAMPLED, "round_seconds": 16.0}),
     "too_few_trainers": (run_too_few_trainers, {}),
     "changed_scale": (run_changed_scale, _EVERY_SITE_SAMPLED),

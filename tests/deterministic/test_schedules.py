@@ -1,5 +1,6 @@
 """Seeded fault schedules of the production processes."""
 
+import math
 import os
 import subprocess
 import sys
@@ -15,22 +16,33 @@ from tests.deterministic.schedules import run_schedule
 
 FULL_CORE_COUNT = 32
 SHARD_SIZE = 10
-SHARD_COUNTS = {"minority": 10, "varying_links": 2, "too_few_trainers": 1}
-"""On `FULL_CORE_COUNT` cores. Fewer cores run a proportional number of the first shards."""
+SEED_COUNTS = {
+    "minority": 350,
+    "mixed": 230,
+    "degraded": 50,
+    "varying_links": 10,
+    "slow_uploads": 15,
+    "faulty_site": 20,
+    "too_few_trainers": 10,
+    "changed_scale": 10,
+    "revealed_abort": 10,
+    "drift": 2,
+    "long_round": 1,
+}
+"""On `FULL_CORE_COUNT` cores. Fewer cores run a proportional number of the first seeds."""
 
 
 def list_shards():
     fraction = min(1.0, get_core_count() / FULL_CORE_COUNT)
-    return [
-        (kind, shard)
-        for kind, count in SHARD_COUNTS.items()
-        for shard in range(max(1, round(count * fraction)))
-    ]
+    for kind, full_count in SEED_COUNTS.items():
+        seeds = range(math.ceil(full_count * fraction))
+        for start in seeds[::SHARD_SIZE]:
+            yield pytest.param(kind, seeds[start : start + SHARD_SIZE], id=f"{kind}-{start}")
 
 
-@pytest.mark.parametrize(("kind", "shard"), list_shards())
-def test_schedules_keep_every_promise(kind, shard):
-    for seed in range(shard * SHARD_SIZE, (shard + 1) * SHARD_SIZE):
+@pytest.mark.parametrize(("kind", "seeds"), list(list_shards()))
+def test_schedules_keep_every_promise(kind, seeds):
+    for seed in seeds:
         assert run_schedule(kind, seed).checker.head_version >= 1
 
 
