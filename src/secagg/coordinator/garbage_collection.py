@@ -12,6 +12,8 @@ import psutil
 from secagg.transport.traffic import server_traffic
 
 _TRIM_INTERVAL_SECONDS = 1.0
+_MIN_TRIM_CPU_SECONDS = 0.05
+"""Of work since the last trim. An idle process frees nothing."""
 _COLLECTION_TIME_FRACTION = 0.003
 _GROWTH_INTERVAL_SECONDS = 20.0
 _GROWTH_RATIO = 1.25
@@ -43,6 +45,7 @@ async def collect_garbage_forever() -> NoReturn:
     trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", None)  # Only glibc has and needs it.
     process = psutil.Process()
     collected_at, cost_seconds = time.monotonic(), 0.0
+    trimmed_cpu_time = 0.0
     size = min_size = process.memory_info().rss
     while True:
         byte_count = server_traffic.byte_count
@@ -60,5 +63,7 @@ async def collect_garbage_forever() -> NoReturn:
             gc.collect()
             cost_seconds = time.thread_time() - started_at
             collected_at, min_size = time.monotonic(), size
-        if trim_heap is not None and (is_due or not is_busy):
+        has_worked = time.process_time() - trimmed_cpu_time >= _MIN_TRIM_CPU_SECONDS
+        if trim_heap is not None and (is_due or (has_worked and not is_busy)):
+            trimmed_cpu_time = time.process_time()
             trim_heap(0)

@@ -78,7 +78,7 @@ class SessionHub:
         self._follower, self._admission = follower, admission
         self._sessions: dict[int, _Session] = {}
         self._endpoints = Endpoints(())
-        self._unanswered: set[_Session] = set()
+        self._unanswered: list[_Session] = []
         follower.on_attached = self._resend_sessions
 
     async def confirm_readiness(self, request: web.Request) -> web.Response:
@@ -145,7 +145,7 @@ class SessionHub:
             delay_seconds = _REPLY_DELAY_FRACTION * heartbeat_seconds
             asyncio.get_running_loop().call_later(delay_seconds, self._release_replies)
         session.status = None
-        self._unanswered.add(session)
+        self._unanswered.append(session)
 
     def _release_replies(self) -> None:
         while self._unanswered:

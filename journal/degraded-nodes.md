@@ -1,0 +1,71 @@
+# A degraded replica counts as lost
+
+## Problem
+
+6529021 knew only live and dead nodes. Each of these faults on one of three replicas left its heartbeats intact.
+
+| Fault | 6529021 | Now |
+| --- | --- | --- |
+| etcd's leader drops packets above 1,400 bytes (20 s rounds) | No version until it was killed | 101 versions in 120 s, no abort; the longest round took 9.2 s |
+| The leader's link falls to 10 Mbps (8 MB model, 30 s rounds) | Every attempt aborted | No abort; the longest round took 3.2 s |
+| A follower's fsyncs take 2 s (20 s rounds) | 9 of 19 attempts aborted | 81 versions in 100 s, no abort; the longest round took 5.7 s |
+
+One run each of the first version of the mechanism, with real processes in network namespaces, kernel shaping and 9 sites.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Time only the round's own transfers | Not built. A node without sites has none, so nothing would show its recovery, and a site's link confounds every sample. |
+| A fixed probe with a fixed timeout | Not built. A 1 Gbps link with 200 sites gives one connection 5 Mbps, less than an idle link of 10 Mbps does. A distant replica also looks slow. |
+| The leader judges alone | Not built. A degraded leader is the worst judge, and cannot announce its verdict. |
+| etcd's `MoveLeader` | Not built. It waits for a follower with the whole log, which the stalled leader cannot produce. Stopping the member covers both cases. |
+| **Probes against the round's needs, relative to peers, excused by total throughput, with a majority vote** | Chosen |
+
+Healthy replicas depose a degraded leader; it does not step down. So there is no gap without a leader, and a verdict that nobody can act on costs nothing.
+
+## What went wrong
+
+- **Throughput excused a slow disk.** With a 200 kB model, a node's share of the round is 67 kB/s, which the replicated blobs alone exceed. The verdict
+  on 2 s fsyncs was lifted after 6 s and never returned. Load now excuses a disk only from 20 MB/s.
+- **A stale probe deposed a healthy leader at start-up.** The first probe ran before the peers listened, and the next was scheduled with the default
+  settings, 3 s later. The judge, with the real settings, confirmed after 2.5 s. It appeared in 7 of about 30 short simulations. Probes now follow a change of the interval.
+- **Random overload gave verdicts.** With every probe drawn from a third to three times its limit, 3 of 10 simulated hours had one. Comparing with the peers' worst value
+  of the last three probes leaves none in 10.
+- **A site that was changing nodes got the lease of a broken connection**, and was left out if its new node could not reach the leader. The deterministic simulation
+  found this, and also a request that stayed half open after a node lost power for 0.5 s.
+- **Probes every 3 s were too slow.** In 600 s rounds without dropouts, at a load average above 100, a round of 1 to 6 s took 10 to 13 s with a slow disk and 12 to 28 s
+  with a link of 0.1 Mbps (18 cases, 3 and 5 replicas). Such a link also drops the replicas' own connections, and each return restarts the confirmation.
+  With 2 s, the three worst cases went from 23.9, 21.7 and 28.1 s to 14.0, 14.3 and 22.2 s.
+- **A worker without a leader now accepts one replica's verdict.** That was meant for the last of those cases, and gained nothing measurable (22.6 and 17.5 s). A trace showed the
+  notice to the sites queued on the same link, behind the probes. Pausing the probes just after a verdict is untried.
+
+A leader whose CPU is 300 times slower still aborts short rounds in the deterministic simulation. Its event loop lags by a few tenths of a second, as a healthy leader's can
+under a large sample, and a verdict on that would move the leadership from one busy node to the next.
+
+## One lease
+
+Five departure kinds with their own waits, and extensions for congestion, takeover, a lost majority and a restart, became one lease and one way to suspend it.
+Twelve constants became eight; the file did not shrink (161 to 169 lines). Four kinds of departure remain, because each is different evidence: stopped, closed, moved and lost.
+One duration for all would wait 6 s instead of 0.4 s for each killed site of a short round. The waits for killed and silent sites are no longer than before, and a takeover in a
+600 s round waits 22.5 instead of 30 s for a site that it has never seen. The failures of [failover.md](failover.md) remain as tests.
+
+## Idle cost
+
+`python -m benchmarks.idle_cost`: three replicas with five workers each and 2,400 connected sites between two rounds, in cores. The load average was 40 to 140.
+
+| Variant | Workers | Cores | etcd | Supervisors | Total |
+| --- | --- | --- | --- | --- | --- |
+| With the probes, before any change (2 runs) | 0.231 | 0.053 | 0.110 | 0.075 | 0.46, 0.47 |
+| All changes below but the last (1 run) | 0.141 | 0.041 | 0.085 | 0.045 | 0.31 |
+| All changes (1 run) | 0.130 | 0.038 | 0.070 | 0.039 | 0.28 |
+
+The changes were measured only together, and the last difference is within the noise that etcd's column shows.
+
+- Workers: announced sites keep the idle heartbeat until 45 s before their round, which halves the messages, and a heap that has not grown is collected rarely.
+- Cores: the leader plans twice a second, not 20 times, until the round is due.
+- etcd: `GOMAXPROCS=2`.
+- Supervisors: reports twice a second instead of four times, and one wake-up for all children.
+- An idle process does not trim its heap.
+
+The target of 0.2 is missed. What remains is mostly the sites' 160 heartbeats a second, the links' ticks and etcd's heartbeats, and each of those sets the time of a failover.
