@@ -20,6 +20,8 @@ from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import create_blob_ref
 from secagg.storage.blobs import BlobStore
 from secagg.transport.client import HttpClient
+from tests.protocol.membership_fixtures import Membership
+from tests.protocol.memory_run import MemoryCoordinator
 from tests.support.corruption import CORRUPTIONS
 from tests.support.federations import create_small_federation
 from tests.support.polling import wait_until
@@ -214,6 +216,22 @@ def test_worker_keeps_only_the_header_of_a_model(tmp_path, tensor_count):
     assert model.tensors == Model(data).tensors
     with pytest.raises(ValueError, match="buffer"):
         model.get_values(0)
+
+
+def test_worker_view_of_a_new_version_needs_no_model_file(tmp_path):
+    rounds, store = MemoryCoordinator(Membership(5, 3)), BlobStore(tmp_path)
+    config = SimpleNamespace(name="replica-1", authority_key=rounds.membership.authority_key)
+    peers = SimpleNamespace(config=config, list_replicas=list)
+    replicator = BlobReplicator(store, peers, should_hold_model=False)
+    for data in rounds.blobs.values():
+        store.write_blob(0, data)
+    first_view = asyncio.run(replicator.load_view(rounds.state, None))
+    rounds.complete_round()
+
+    view = asyncio.run(replicator.load_view(rounds.state, first_view))
+
+    assert not store.has_blob(view.state.head_manifest.model)
+    assert view.head_model.tensors == rounds.view.head_model.tensors
 
 
 def test_load_for_a_view_does_not_wait_for_a_stalled_disk(tmp_path):

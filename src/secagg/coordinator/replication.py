@@ -64,8 +64,11 @@ class BlobReplicator:
             for blob in required
             if (data := self._view_blobs.get(blob.digest)) is not None
         }
-        missing = [blob for blob in required if blob.digest not in blobs]
         model = None if self._should_hold_model else state.head_manifest.model
+        if model is not None and previous is not None:
+            # All versions have one header, so the next round need not wait for the new file.
+            blobs[model.digest] = previous.head_model.data
+        missing = [blob for blob in required if blob.digest not in blobs]
         contents = await asyncio.gather(
             *(
                 self._load_model_header(blob)
