@@ -19,6 +19,7 @@ from pathlib import Path
 import msgspec
 import psutil
 import safetensors.numpy
+from shaping import get_first_port, get_segment_bytes, shape_links
 
 from secagg.administration.authority import read_authority_state
 from secagg.administration.client import ClusterClient
@@ -43,6 +44,7 @@ SAMPLE_SECONDS = 0.2
 POLL_SECONDS = 1.0
 SITE_EXIT_DELAY_SECONDS = 2.0
 NODE_EXIT_DELAY_SECONDS = 6.0
+RESTART_DELAY_SECONDS = 120.0
 
 
 class Machine:
@@ -110,21 +112,25 @@ class Machine:
         self.history.append_event(events.StorageMeasured(cluster.measure_stored_bytes()))
 
     async def kill_during_upload(self, cluster):
-        """Kill the node once uploads of half its expected share of the sample have begun."""
-        [name] = self.options.nodes
-        run_directory = cluster.nodes[name].staging_directory / str(
-            2 * self.options.kill_in_attempt + 1
-        )
-        positions = set()
-        while not run_directory.exists():
-            await asyncio.sleep(0.02)
-        node_count = len((await self.client.get_status()).nodes)
-        while len(positions) < self.scenario.federation.sample_size / node_count / 2:
-            positions.update(path.stem for path in run_directory.iterdir())
-            await asyncio.sleep(0.02)
+        """Kill this node if it is the target once that fraction of the sample is committed."""
+        [name], options = self.options.nodes, self.options
+        leader_name = None
+        async for status in self.iterate_statuses():
+            attempt = status.attempt
+            committed_count = attempt.site_counts.get("committed", 0) if attempt else 0
+            is_due = committed_count >= options.kill_progress * self.scenario.federation.sample_size
+            if is_due and (attempt.attempt, attempt.run_kind) == (options.kill_in_attempt, "main"):
+                break
+            leader_name = status.leader  # A later status may already name its successor.
+        if options.kill_only_leader and leader_name != name:
+            return
         cluster.kill_nodes(name)
-        self.history.append_event(events.FaultInjected(len(self.scenario.faults), (name,), 0.5))
-        print(f"killed {name} with {len(list(run_directory.iterdir()))} staged uploads", flush=True)
+        event = events.FaultInjected(len(self.scenario.faults), (name,), options.kill_progress)
+        self.history.append_event(event)
+        print(f"killed {name} with {committed_count} committed uploads", flush=True)
+        if options.kill_only_leader:
+            await asyncio.sleep(RESTART_DELAY_SECONDS)
+            await asyncio.to_thread(cluster.start_nodes, name)
 
     async def control_training(self):
         """Resume training once all nodes and sites are connected, and record its outcome."""
@@ -153,16 +159,24 @@ class Machine:
 
     async def run_sites(self):
         sites = range(self.scenario.federation.sites)
+        link_indexes = Population(self.scenario).link_indexes
         if self.options.link is not None:
-            link_indexes = Population(self.scenario).link_indexes
             sites = [site for site in sites if link_indexes[site] == self.options.link]
         machine_index, machine_count = self.options.sites
         sites = sites[machine_index::machine_count]
         parameters = read_authority_state(self.federation.authority_path).policy.parameters
         process_count, channels, process_ids = min(get_core_count(), len(sites)), [], set()
+        socket_limits = [(self.options.max_segment_bytes, 0)] * process_count
+        if self.options.shape:
+            links = [self.scenario.links[link_indexes[site]] for site in sites]
+            shape_links(self.options.shape, links)
+            process_count = len(sites)
+            socket_limits = [
+                (get_segment_bytes(link), get_first_port(index)) for index, link in enumerate(links)
+            ]
         await anext(self.iterate_statuses())
         for index in range(process_count):
-            channel, process_id = await self.start_site_process()
+            channel, process_id = await self.start_site_process(*socket_limits[index])
             indexes = tuple(sites[index::process_count])
             channel.send_message(
                 StartSites(self.scenario, str(self.directory), indexes, parameters, (), True)
@@ -187,10 +201,10 @@ class Machine:
             channel.send_message(StopSites())
         await readers
 
-    async def start_site_process(self):
+    async def start_site_process(self, segment_bytes, first_port):
         own_end, child_end = socket.socketpair()
         with child_end:
-            arguments = map(str, (child_end.fileno(), self.options.max_segment_bytes))
+            arguments = map(str, (child_end.fileno(), segment_bytes, first_port))
             process = self.groups.start_process(
                 [sys.executable, Path(__file__).with_name("site_process.py"), *arguments],
                 self.directory / "sites.log",
@@ -247,6 +261,11 @@ def main():
         help="on one replica: start training, and check each version against the oracle",
     )
     parser.add_argument("--kill-in-attempt", type=int, help="kill this machine's node mid-upload")
+    parser.add_argument("--kill-progress", type=float, default=0.5, metavar="COMMITTED_FRACTION")
+    parser.add_argument("--kill-only-leader", action="store_true", help="and restart it in 120 s")
+    parser.add_argument(
+        "--shape", metavar="DEVICE", help="give each site a process, and its link's rates on DEVICE"
+    )
     parser.add_argument("--link", type=int, help="run only sites of this entry of `links`")
     parser.add_argument("--max-segment-bytes", type=int, default=0, help="the sites' TCP_MAXSEG")
     parser.add_argument("--timeout", type=float, default=3600, metavar="SECONDS")
