@@ -78,6 +78,18 @@ def test_roster_with_another_identity_key_is_refused(scenario):
     scenario.run_script(lambda: scenario.assert_refused(request, "with its identity key"))
 
 
+def test_site_trains_again_only_under_another_signed_configuration(scenario):
+    async def script():
+        for attempt, (rate, call_count) in enumerate([(1, 1), (1, 1), (2, 2), (2, 2)], 1):
+            policy = {"serial": attempt, "trainer_config": {"rate": rate}}
+            await scenario.exchange(scenario.create_keys_request(policy=policy, attempt=attempt))
+            await wait_until(lambda count=call_count: len(scenario.trained_models) >= count)
+
+    scenario.run_script(script)
+
+    assert len(scenario.trained_models) == 2
+
+
 def test_roster_that_differs_from_its_digest_is_refused(scenario):
     request = scenario.create_keys_request(roster={"serial": 1})
     blobs = scenario.rounds.blobs
@@ -237,6 +249,7 @@ def test_older_version_is_refused_after_restart(scenario):
     ("forgery", "expected_log"),
     [
         ("survivor_count", "not the certified one"),
+        ("trainer_config", "not the signed one"),
         ("survivors", "invalid statement signature"),
         ("earlier_evidence", "chain is forked"),
         ("evidence_digest", "evidence does not match"),
@@ -250,6 +263,8 @@ def test_version_without_valid_certificate_is_refused(scenario, forgery, expecte
     evidence = decode(rounds.blobs[rounds.state.head_manifest.evidence.digest], Evidence)
     if forgery == "survivor_count":
         scenario.change_head(survivor_count=3)
+    elif forgery == "trainer_config":
+        scenario.change_head(trainer_config={"rate": 1})
     elif forgery == "survivors":
         statement = replace(evidence.statement, survivors=pack_positions(OTHER_SITES, 4))
         blob = store_blob(rounds.blobs, 2, encode(replace(evidence, statement=statement)))

@@ -67,6 +67,7 @@ def _sign_membership(
         organizations,
         values,
     )
+    policy = replace(policy, trainer_config=old_policy.trainer_config)
     notes = list_policy_notes(policy, organizations) if policy != old_policy else []
     if shortfall := describe_shortfall(policy, organizations):
         was_stalled = describe_shortfall(old_policy, _list_organizations(old_roster.sites))

@@ -22,6 +22,7 @@ from secagg.cli import (
     simulate,
     sites,
     status,
+    trainer_config,
 )
 from secagg.cli.backup import accept_loss, back_up_cluster, restore_cluster
 from secagg.cli.options import LogFormat, LogLevel, create_group
@@ -48,6 +49,7 @@ sites.app.command("check")(check_site)
 app.add_typer(sites.app, name="site")
 app.add_typer(models.app, name="model")
 app.add_typer(control.settings_app, name="settings")
+app.add_typer(trainer_config.app, name="config")
 app.add_typer(control.retry_app, name="retry")
 app.add_typer(authority.app, name="authority")
 

@@ -30,10 +30,12 @@ def list_versions(
     if as_json:
         _print_versions_as_json(directory, start, timeout)
         return
+    from secagg.administration.trainer_config import format_config_value
+
     # The table names no survivor, so it needs no evidence, which is most of the bytes.
     items = run_with_client(directory, timeout, lambda client: client.list_manifests(start))
     print_table(
-        ("VERSION", "PUBLISHED", "SURVIVORS", "ERROR BOUND", "DIGEST", "METRICS"),
+        ("VERSION", "PUBLISHED", "SURVIVORS", "ERROR BOUND", "DIGEST", "METRICS", "CONFIG"),
         (
             (
                 manifest.version,
@@ -42,6 +44,10 @@ def list_versions(
                 f"{manifest.error_bound:.2g}",
                 manifest.model.digest.hex()[:16],
                 " ".join(f"{name}={value:.5g}" for name, value in manifest.metrics.items()),
+                " ".join(
+                    f"{key}={format_config_value(value)}"
+                    for key, value in manifest.trainer_config.items()
+                ),
             )
             for manifest in (item.manifest for item in items)
         ),
@@ -63,6 +69,7 @@ def _print_versions_as_json(directory: Path, start: int, timeout_seconds: float)
             "error_bound": version.manifest.error_bound,
             "tensor_error_bounds": version.manifest.list_tensor_error_bounds(),
             "metrics": version.manifest.metrics,
+            "config": version.manifest.trainer_config,
             "published_at": version.manifest.published_at,
         }
         for version in versions

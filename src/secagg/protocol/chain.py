@@ -13,6 +13,7 @@ from secagg.protocol.signatures import SIGNATURE_BYTES, verify_signature
 from secagg.protocol.wire import (
     compute_digest,
     decode,
+    encode,
     list_positions,
     unpack_flags,
     unpack_index_array,
@@ -88,6 +89,8 @@ def verify_evidence(
     if descriptor.kind is not RunKind.MAIN:
         raise ProtocolError(f"evidence of version {manifest.version} is of a calibration run")
     verify_link(descriptor.base_version, descriptor.base_digest, manifest)
+    if encode(manifest.trainer_config) != encode(policy.trainer_config):
+        raise ProtocolError(f"trainer_config of version {manifest.version} is not the signed one")
     validate_statement(context, evidence.statement)
     if manifest.survivor_count != context.unpack(evidence.statement.survivors).sum():
         raise ProtocolError(

@@ -1,5 +1,6 @@
 """The version chain: one small manifest for each version, linked by digests."""
 
+from secagg.protocol.membership import TrainerConfig
 from secagg.protocol.vector.error_bounds import decode_tensor_bounds
 from secagg.protocol.wire import BlobRef, Count, Digest, Document, encode
 
@@ -21,6 +22,8 @@ class Manifest(Document, frozen=True, kw_only=True):
     """See `list_tensor_error_bounds`."""
     metrics: dict[str, float] = {}  # noqa: RUF012 - msgspec copies the default
     published_at: float = 0.0
+    trainer_config: TrainerConfig = {}  # noqa: RUF012 - msgspec copies the default
+    """A copy of the one in the evidence's policy, so that a listing needs no evidence."""
 
     @property
     def blobs(self) -> list[BlobRef]:

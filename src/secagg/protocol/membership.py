@@ -11,6 +11,9 @@ from secagg.protocol.parameters import Parameters, ThreatModel, compute_paramete
 from secagg.protocol.signatures import sign_payload, verify_signature
 from secagg.protocol.wire import Count, Digest, Document, decode, encode
 
+ConfigValue = bool | int | float | str
+TrainerConfig = dict[str, ConfigValue]
+
 
 class RosterEntry(Document, frozen=True, array_like=True):
     site_id: str
@@ -50,6 +53,8 @@ class Policy(Document, frozen=True):
     max_sample_count: int | None = None
     max_update_norm: float | None = None
     """A site whose result exceeds one of these two withdraws."""
+    trainer_config: TrainerConfig = {}  # noqa: RUF012 - msgspec copies the default
+    """What every trainer receives as `context.config`."""
 
     @property
     def parameters(self) -> Parameters:

@@ -23,7 +23,7 @@ from secagg.errors import ConfigurationError, FormatVersionError, ProtocolError,
 from secagg.identity.certificates import load_certificate, parse_subject
 from secagg.identity.tls import create_client_context
 from secagg.protocol.manifest import Manifest
-from secagg.protocol.membership import verify_policy
+from secagg.protocol.membership import TrainerConfig, verify_policy
 from secagg.protocol.messages import Endpoint, WithdrawalReason
 from secagg.protocol.operations import ClusterStatus
 from secagg.protocol.rounds.pacing import Pacing
@@ -90,9 +90,10 @@ class SiteCheck:
                 endpoint, head = await self._check_nodes(client)
                 status = await self._check_leader(client, endpoint)
                 model, estimate = await self._check_link(client, endpoint, head, status)
+            policy = verify_policy(self.directory.config.authority_key, status.signed_policy)
             with _copy_trainer_directory(self.directory) as trainer_directory:
                 training_seconds = await self._check_training(
-                    trainer, model, head.version, estimate, trainer_directory
+                    trainer, model, head.version, estimate, trainer_directory, policy.trainer_config
                 )
             self.report_finding(evaluate_deadline(estimate, training_seconds))
         except _CheckFailedError as error:
@@ -202,11 +203,16 @@ class SiteCheck:
         version: int,
         estimate: DeadlineEstimate,
         trainer_directory: Path,
+        config: TrainerConfig,
     ) -> float:
         settings, started_at = estimate.settings, get_monotonic_time()
         budget_seconds = estimate.safe_seconds - estimate.get_transfer_total(is_narrow=False)
         context = TrainContext(
-            self.directory.config.name, version, time.time() + budget_seconds, trainer_directory
+            self.directory.config.name,
+            version,
+            time.time() + budget_seconds,
+            trainer_directory,
+            config,
         )
         client = TrainerClient(trainer, lambda: settings.upload_window_seconds)
         try:

@@ -229,7 +229,7 @@ class RunHandler:
             "keys", context, sample=descriptor.sample, base_digest=descriptor.base_digest.hex()
         )
         training = self._updates.start_training(
-            manifests[-1], descriptor.attempt, request.seconds_left
+            manifests[-1], policy.trainer_config, descriptor.attempt, request.seconds_left
         )
         self._run = _Run(
             Participant(context, position, self._identity_key, self._versions.verify), training

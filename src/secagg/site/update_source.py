@@ -1,4 +1,8 @@
-"""Trains once for each base version: a calibration, its main run and a retry share the update."""
+"""Trains once for each base and configuration: a calibration, its main run and a retry share it.
+
+A version records its configuration, so an update is never reused under another one. Only the
+authority can change it, so a coordinator cannot make a site train twice on one base.
+"""
 
 import asyncio
 import logging
@@ -8,9 +12,11 @@ from pathlib import Path
 
 from secagg.errors import SecaggError
 from secagg.protocol.manifest import Manifest
+from secagg.protocol.membership import TrainerConfig
 from secagg.protocol.messages import WithdrawalReason
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.update import Update
+from secagg.protocol.wire import encode
 from secagg.site.connection import Connection
 from secagg.site.downloads import Downloader
 from secagg.site.model_cache import ModelCache
@@ -39,56 +45,58 @@ class UpdateSource:
         self._models, self._produce_update = models, produce_update
         self._task: asyncio.Task[TrainingResult] | None = None
         self._version, self._attempt, self._deadline = -1, 0, 0.0
-        self._sent_version: int | None = None
+        self._inputs = b""
+        """The encoded base and configuration of the task."""
+        self._sent_inputs: bytes | None = None
         self._is_rejected = False
 
     def start_training(
-        self, base: Manifest, attempt: int, seconds_left: float
+        self, base: Manifest, config: TrainerConfig, attempt: int, seconds_left: float
     ) -> asyncio.Task[TrainingResult]:
         task, self._deadline = self._task, time.time() + seconds_left
         has_failed = self._is_rejected or (
             task is not None and task.done() and isinstance(task.result(), WithdrawalReason)
         )
-        if (
-            task is None
-            or base.version != self._version
-            or (has_failed and attempt != self._attempt)
-        ):
+        inputs = encode((base.version, base.model.digest, config))
+        if task is None or inputs != self._inputs or (has_failed and attempt != self._attempt):
             self.discard_update()
             self._is_rejected = False
-            task = asyncio.create_task(self._train_on_base(base))
+            task = asyncio.create_task(self._train_on_base(base, config))
         self._task, self._version, self._attempt = task, base.version, attempt
+        self._inputs = inputs
         return task
 
     def mark_update_sent(self) -> None:
-        self._sent_version = self._version
+        self._sent_inputs = self._inputs
 
     def discard_unsent_update(self) -> None:
         """Train again in the next attempt, unless a sum on this base may hold the update.
 
         Two sums over one survivor set would otherwise give the difference of the two updates.
         """
-        self._is_rejected = self._sent_version != self._version
+        self._is_rejected = self._sent_inputs != self._inputs
 
     def discard_update(self, *, before_version: int | None = None) -> None:
         if self._task is not None and (before_version is None or self._version < before_version):
             self._task.cancel()
             self._task = None
 
-    async def _train_on_base(self, base: Manifest) -> TrainingResult:
+    async def _train_on_base(self, base: Manifest, config: TrainerConfig) -> TrainingResult:
         """A call that outlasts its attempt and then fails does not cost the retry too."""
         while True:
-            attempt, result = self._attempt, await self._call_trainer(base)
+            attempt, result = self._attempt, await self._call_trainer(base, config)
             if attempt == self._attempt or not isinstance(result, WithdrawalReason):
                 return result
 
-    async def _call_trainer(self, base: Manifest) -> TrainingResult:
+    async def _call_trainer(self, base: Manifest, config: TrainerConfig) -> TrainingResult:
         await self._connection.changed.wait_until(
             lambda: self._downloader.held_digest == base.model.digest
         )
         model = self._models.get_model()
         deadline = self._deadline - self._get_upload_seconds()
-        context = TrainContext(self._site_id, base.version, deadline, self._trainer_directory)
+        context = TrainContext(
+            self._site_id, base.version, deadline, self._trainer_directory, dict(config)
+        )
         try:
             return model, await self._produce_update(model, context)
         except Exception as error:

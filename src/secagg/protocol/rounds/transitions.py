@@ -318,6 +318,7 @@ def publish_version(
         error_exponents=error_bounds.encoded_by_tensor,
         metrics=metrics,
         published_at=now,
+        trainer_config=view.context.policy.trainer_config,
     )
     head = encode(manifest)
     state = replace(
