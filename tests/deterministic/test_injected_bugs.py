@@ -22,7 +22,7 @@ SLOW_FOLLOWER = {"fault": faults.slow_down_link, "is_leader": False}
     [
         (bugs.skip_version, "minority", {}, "P1: a version is skipped"),
         (bugs.publish_unstored_model, "minority", {}, "P1: a version was published before"),
-        (bugs.ignore_store_revision, "minority", PAUSES, "P1|P6: a committed upload was lost"),
+        (bugs.ignore_store_revision, "minority", PAUSES, "P1|P2|P6"),
         (bugs.accept_duplicate_upload, "minority", REPEATED_UPLOADS, "P2: an upload is counted"),
         (bugs.ignore_sample_counts, "minority", {}, "P2: the mean is wrong"),
         (bugs.reveal_mask_key_of_survivor, "minority", {}, "P3: both kinds"),

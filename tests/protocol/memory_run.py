@@ -58,17 +58,16 @@ def compute_mean(site_indexes, version, base_values):
     return np.average(values, axis=0, weights=[result.sample_count for result in results])
 
 
-def create_initial_state(membership, settings, *, has_scales):
-    """Return the state and its blobs. With scales, the first attempt needs no calibration."""
+def create_initial_state(membership, settings):
+    """Return the state and its blobs. It has scales, so that no calibration runs."""
     state = transitions.create_initial_state(
         membership.manifest, membership.signed_policy, membership.signed_roster, settings
     ).state
-    if has_scales:
-        size = membership.policy.sample_size
-        scales = Scales(
-            site_count=size, sample_count=110.0 * size, magnitudes=(2.0,), is_published=False
-        )
-        state = transitions.replace(state, scales=scales)
+    size = membership.policy.sample_size
+    scales = Scales(
+        site_count=size, sample_count=110.0 * size, magnitudes=(2.0,), is_published=False
+    )
+    state = transitions.replace(state, scales=scales)
     blobs = (membership.signed_roster, bytes(membership.model.data))
     return state, {compute_digest(data): data for data in blobs}
 
@@ -143,32 +142,13 @@ def unmask_sum(view, reveals):
     )
 
 
-def propose_outcome(state, run, blobs, outcome, now):
-    if isinstance(outcome, Scales):
-        return transitions.start_main_run(state, run, outcome, now)
-    if not isinstance(outcome, DecodedVersion):
-        return transitions.abort_attempt(
-            state, run, outcome.reason, outcome.message, now, scales=outcome.scales
-        )
-    parts = (outcome.model.data, outcome.delta, transitions.encode_evidence(run))
-    return transitions.publish_version(
-        state,
-        run,
-        tuple(store_blob(blobs, run.attempt.number, data) for data in parts),
-        error_bounds=outcome.error_bounds,
-        metrics=outcome.metrics,
-        scales=outcome.scales,
-        now=now,
-    )
-
-
 class MemoryCoordinator:
     """Each `close_*` method ends one phase with the answers of `positions` (default: all)."""
 
     def __init__(self, membership):
         self.membership, self.view = membership, None
         self.manifests = [membership.manifest]
-        state, self.blobs = create_initial_state(membership, Settings(), has_scales=True)
+        state, self.blobs = create_initial_state(membership, Settings())
         self.commit(transitions.Proposal(state))
         self.open_attempt()
 
@@ -257,7 +237,17 @@ class MemoryCoordinator:
     def publish_version(self, reveals):
         outcome = unmask_sum(self.view, reveals)
         assert isinstance(outcome, DecodedVersion), outcome
-        self.commit(propose_outcome(self.state, self.run, self.blobs, outcome, 0.0))
+        parts = (outcome.model.data, outcome.delta, transitions.encode_evidence(self.run))
+        proposal = transitions.publish_version(
+            self.state,
+            self.run,
+            tuple(store_blob(self.blobs, self.run.attempt.number, data) for data in parts),
+            error_bounds=outcome.error_bounds,
+            metrics=outcome.metrics,
+            scales=outcome.scales,
+            now=0.0,
+        )
+        self.commit(proposal)
         self.manifests.append(self.state.head)
 
     def advance_to_reveal(self, survivors=None):
