@@ -330,6 +330,27 @@ def test_oldest_handshake_is_dropped_at_the_limit(run_scenario, monkeypatch):
     run_scenario(scenario)
 
 
+def test_newest_connection_is_served_first_and_an_abandoned_one_never(run_scenario, monkeypatch):
+    served_addresses, create_transport = [], tls_server.TlsTransport
+
+    def record_transport(sock, peer_address, *arguments):
+        served_addresses.append(peer_address)
+        return create_transport(sock, peer_address, *arguments)
+
+    monkeypatch.setattr(tls_server, "TlsTransport", record_transport)
+
+    async def scenario(harness):
+        first, abandoned, last = (harness.connect_tcp() for _ in range(3))
+        abandoned.shutdown(socket.SHUT_WR)
+
+        await wait_until(lambda: first.getsockname() in served_addresses)
+
+        assert served_addresses == [last.getsockname(), first.getsockname()]
+        assert abandoned.recv(1) == b""
+
+    run_scenario(scenario)
+
+
 def test_accepting_resumes_after_descriptor_exhaustion(run_scenario, caplog):
     async def scenario(harness):
         await harness.verify_new_connection()

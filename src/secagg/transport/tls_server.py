@@ -22,6 +22,7 @@ from typing import Any, NoReturn
 from cryptography.hazmat.bindings.openssl.binding import Binding
 from OpenSSL import SSL, crypto
 
+from secagg.transport.accept_queue import AcceptQueue
 from secagg.transport.tls_records import (
     MAX_RECORD_WIRE_BYTES,
     RECORD_BYTES,
@@ -45,8 +46,8 @@ _MAX_HANDSHAKE_COUNT = 4096
 class _ListenerState:
     """What the connections of one listener share."""
 
-    handshakes: dict["TlsTransport", None] = field(default_factory=dict)
-    """The transports whose handshake has not ended, oldest first."""
+    handshakes: dict["TlsTransport", int] = field(default_factory=dict)
+    """The transports whose handshake has not ended, with their indexes in order of arrival."""
     read_buffer: memoryview = field(
         default_factory=lambda: allocate_buffer(_READ_BYTES + RECORD_BYTES)
     )
@@ -84,7 +85,6 @@ class TlsTransport(asyncio.Transport):
         self._timer = self._loop.call_later(_HANDSHAKE_SECONDS, self.abort)
         self._loop.add_reader(self._descriptor, self._continue_handshake)
         self._handshakes, self._read_buffer = shared.handshakes, shared.read_buffer
-        self._handshakes[self] = None
 
     def _continue_handshake(self) -> None:
         self._loop.remove_writer(self._descriptor)
@@ -311,19 +311,21 @@ async def accept_forever(
     create_protocol: Callable[[], asyncio.Protocol],
 ) -> NoReturn:
     """Unauthenticated connections hold at most a quarter of the process's descriptors."""
-    loop = asyncio.get_running_loop()
     max_descriptor_count, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
-    max_handshake_count = min(_MAX_HANDSHAKE_COUNT, max_descriptor_count // 4)
+    max_count = min(_MAX_HANDSHAKE_COUNT, max_descriptor_count // 8)
     shared = _ListenerState()
-    while True:
-        try:
-            sock, peer_address = await loop.sock_accept(listener)
-            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            TlsTransport(sock, peer_address, get_context(), create_protocol, shared)
-            if len(shared.handshakes) > max_handshake_count:
-                next(iter(shared.handshakes)).abort()
-        except ConnectionError:
-            continue
-        except OSError as error:
-            logger.error("cannot accept a connection: %s", error)
-            await asyncio.sleep(0.5)
+    queue = AcceptQueue(listener, max_count)
+    with contextlib.closing(queue):
+        while True:
+            try:
+                index, sock, peer_address = await queue.take_newest()
+                sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                transport = TlsTransport(sock, peer_address, get_context(), create_protocol, shared)
+                shared.handshakes[transport] = index
+                if len(shared.handshakes) > max_count:
+                    min(shared.handshakes, key=shared.handshakes.__getitem__).abort()
+            except ConnectionError:
+                continue
+            except OSError as error:
+                logger.error("cannot accept a connection: %s", error)
+                await asyncio.sleep(0.5)
