@@ -86,12 +86,14 @@ class ClusterControl:
         await self.wait_for_status(
             "all replicas", lambda status: all(node.is_connected for node in status.nodes)
         )
-        blobs = await self.list_version_blobs()
+        blobs = set(await self.list_version_blobs())
         for name, node in self.cluster.nodes.items():
-            has_blob = BlobStore(node.blob_directory).has_blob
-            await self.wait_until(
-                f"the versions on {name}", lambda has_blob=has_blob: all(map(has_blob, blobs))
-            )
+            deadline = time.monotonic() + TIMEOUT_SECONDS
+            while not all(map(BlobStore(node.blob_directory).has_blob, blobs)):
+                self._require_time_left(deadline, f"the versions on {name}")
+                await asyncio.sleep(0.2)
+                # If training continues, the whole models of older versions are compacted.
+                blobs.intersection_update(await self.list_version_blobs())
 
     @contextlib.contextmanager
     def record_fault(self, *names: str, is_degradation: bool = False) -> Iterator[None]:

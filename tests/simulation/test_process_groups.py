@@ -43,3 +43,13 @@ def test_cpu_time_includes_exited_children():
         assert measure_groups({process.pid})[process.pid].cpu_seconds >= 0.45
 
     assert not groups.temporary_directory.exists()
+
+
+def test_process_that_shares_the_session_has_its_own_group():
+    with ProcessGroups() as groups:
+        log_path = groups.temporary_directory / "log"
+        process = groups.start_process(["sleep", "600"], log_path, shares_session=True)
+
+        assert (os.getsid(process.pid), os.getpgid(process.pid)) == (os.getsid(0), process.pid)
+
+    assert process.returncode == -9

@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import select
 import socket
 
@@ -38,3 +39,32 @@ def test_disconnected_site_sends_no_data_and_a_fin_only_if_not_silent(is_silent)
             assert peer.recv(1) == b""
     with pytest.raises(ConnectionAbortedError):
         sockets.create_socket((socket.AF_INET, socket.SOCK_STREAM, 0))
+
+
+def test_newest_connection_starts_first_and_a_cancelled_one_never():
+    async def connect_sites(server):
+        loop, sockets = asyncio.get_running_loop(), SiteSockets()
+        with contextlib.ExitStack() as stack:
+            endpoints = [
+                stack.enter_context(sockets.create_socket((socket.AF_INET, socket.SOCK_STREAM, 0)))
+                for _ in range(3)
+            ]
+            for endpoint in endpoints:
+                endpoint.setblocking(False)
+            tasks = [
+                asyncio.create_task(loop.sock_connect(item, server.getsockname()))
+                for item in endpoints
+            ]
+            await asyncio.sleep(0)
+            tasks[1].cancel()
+            await asyncio.wait(tasks)
+            for index in (2, 0):
+                connection, address = server.accept()
+                connection.close()
+                assert address == endpoints[index].getsockname()
+
+    with (
+        socket.create_server(("127.0.0.1", 0)) as server,
+        asyncio.Runner(loop_factory=TrackingLoop) as runner,
+    ):
+        runner.run(connect_sites(server))

@@ -17,6 +17,7 @@ _DESCRIPTORS_PER_SITE = 16
 """A proxy has two for each connection, also for an abandoned one that a node has not closed."""
 _MAX_SITES_PER_HOST = 3000
 _HOSTS_PER_PROXY = 4
+_SATURATING_SITES_PER_CORE = 250
 _PROCESS_BYTES = 100 * 2**20
 _SITE_BYTES = 400 * 2**10
 """Both are below the measured resident memory, so a scenario that fits is never refused."""
@@ -38,6 +39,9 @@ class MachineLimits:
 class FleetSize:
     host_count: int
     proxy_count: int
+    shares_session: bool
+    """Set if the sites saturate the cores. Linux's autogroups give each session the same CPU share,
+    so a whole replica would otherwise get no more than one host."""
 
 
 def plan_fleet(scenario: Scenario, limits: MachineLimits) -> FleetSize:
@@ -58,7 +62,9 @@ def plan_fleet(scenario: Scenario, limits: MachineLimits) -> FleetSize:
             f"federation.sites={site_count} needs more than {memory_bytes / 2**30:.1f} GiB of "
             f"memory, but this machine has {limits.memory_bytes / 2**30:.1f} GiB"
         )
-    return FleetSize(host_count, proxy_count)
+    return FleetSize(
+        host_count, proxy_count, site_count > _SATURATING_SITES_PER_CORE * limits.core_count
+    )
 
 
 def _validate_descriptor_limit(scenario: Scenario, limits: MachineLimits) -> None:

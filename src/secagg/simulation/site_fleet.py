@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from secagg.administration.provisioning import Federation
 from secagg.errors import SecaggError
-from secagg.simulation.machine_limits import MachineLimits, plan_fleet
+from secagg.simulation.machine_limits import FleetSize, MachineLimits, plan_fleet
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.simulation.nodes.process_groups import ProcessGroups
 from secagg.simulation.records.channel import (
@@ -50,10 +50,12 @@ class SiteFleet:
         """Return once every site has connected."""
         size = plan_fleet(scenario, MachineLimits.measure_machine())
         host_count = size.host_count
-        proxy_ports = await self._start_proxies(scenario, size.proxy_count, tasks)
+        proxy_ports = await self._start_proxies(scenario, size, tasks)
         directory = self._groups.temporary_directory
         for index in range(host_count):
-            channel, process_id = await start_worker(self._groups, directory / "sites.log")
+            channel, process_id = await start_worker(
+                self._groups, directory / "sites.log", shares_session=size.shares_session
+            )
             channel.send_message(
                 StartSites(
                     scenario,
@@ -86,17 +88,19 @@ class SiteFleet:
             channel.close()
 
     async def _start_proxies(
-        self, scenario: Scenario, proxy_count: int, tasks: asyncio.TaskGroup
+        self, scenario: Scenario, size: FleetSize, tasks: asyncio.TaskGroup
     ) -> list[tuple[int, ...]]:
         """Return the ports of each proxy process."""
-        if not proxy_count:
+        if not size.proxy_count:
             return [()]
         node_names = {
             node.config.address.ports.site: name for name, node in self._cluster.nodes.items()
         }
         log_path = self._groups.temporary_directory / "proxies.log"
-        for _ in range(proxy_count):
-            channel, process_id = await start_worker(self._groups, log_path)
+        for _ in range(size.proxy_count):
+            channel, process_id = await start_worker(
+                self._groups, log_path, shares_session=size.shares_session
+            )
             self.proxy_process_ids.append(process_id)
             channel.send_message(
                 StartProxies(scenario, node_names, str(self._cluster.throttles.path))

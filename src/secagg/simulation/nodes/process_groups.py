@@ -56,8 +56,9 @@ class ProcessGroups:
         *,
         environment: Mapping[str, str] | None = None,
         inherited_descriptors: Sequence[int] = (),
+        shares_session: bool = False,
     ) -> subprocess.Popen[bytes]:
-        """Start a process in a new session. `environment` extends that of this process."""
+        """Start a process in a new group. `environment` extends that of this process."""
         with log_path.open("ab") as log_file:
             process = subprocess.Popen(
                 ["/bin/sh", "-c", _REGISTER_AND_EXECUTE, "sh", *arguments],
@@ -66,7 +67,8 @@ class ProcessGroups:
                 stderr=log_file,
                 env={**os.environ, **(environment or {})},
                 pass_fds=inherited_descriptors,
-                start_new_session=True,
+                start_new_session=not shares_session,
+                process_group=0 if shares_session else None,
             )
         self._processes.add(process)
         return process

@@ -138,7 +138,9 @@ class Channel:
         await self._writer.wait_closed()
 
 
-async def start_worker(groups: ProcessGroups, log_path: Path) -> tuple[Channel, int]:
+async def start_worker(
+    groups: ProcessGroups, log_path: Path, *, shares_session: bool = False
+) -> tuple[Channel, int]:
     """Return the channel and the process ID of a new worker. Its first message sets its role."""
     own_end, worker_end = socket.socketpair()
     with worker_end:
@@ -147,5 +149,6 @@ async def start_worker(groups: ProcessGroups, log_path: Path) -> tuple[Channel, 
             log_path,
             environment={"OPENBLAS_NUM_THREADS": "1"},
             inherited_descriptors=[worker_end.fileno()],
+            shares_session=shares_session,
         )
     return await Channel.open_socket(own_end), process.pid

@@ -19,7 +19,32 @@ class _TrackedSocket(socket.socket):
 
 
 class TrackingLoop(uvloop.Loop):
-    """Associates each tracked socket with its transport."""
+    """Associates each tracked socket with its transport, and paces new connections.
+
+    Real sites make their TLS handshakes on their own CPUs. If hundreds made them at once on this
+    loop, all would time out, and so would the heartbeats of the others. One connection therefore
+    starts in each iteration: the newest, which has the most time left.
+    """
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._connect_permits: list[asyncio.Future[None]] = []
+
+    async def sock_connect(self, sock: socket.socket, address: Any) -> None:
+        if isinstance(sock, _TrackedSocket):
+            if not self._connect_permits:
+                self.call_soon(self._permit_connect)
+            self._connect_permits.append(permit := self.create_future())
+            await permit
+        await super().sock_connect(sock, address)
+
+    def _permit_connect(self) -> None:
+        while self._connect_permits:
+            if not (permit := self._connect_permits.pop()).cancelled():
+                permit.set_result(None)
+                break
+        if self._connect_permits:
+            self.call_soon(self._permit_connect)
 
     async def create_connection(self, *arguments: Any, **options: Any) -> Any:
         connection: Any = await super().create_connection(*arguments, **options)
