@@ -75,8 +75,7 @@ class Machine:
             usage, times = await asyncio.to_thread(measure_usage), psutil.cpu_times()
             busy_seconds = times.user + times.system + times.irq + times.softirq
             used_bytes = shutil.disk_usage(self.directory).used
-            interfaces = psutil.net_io_counters(pernic=True)
-            del interfaces["lo"]
+            interface = psutil.net_io_counters(pernic=True)[self.options.device]
             self.samples.append(
                 (
                     time.time(),
@@ -85,8 +84,8 @@ class Machine:
                     busy_seconds,
                     used_bytes,
                     usage.anonymous_bytes,
-                    sum(item.bytes_recv for item in interfaces.values()),
-                    sum(item.bytes_sent for item in interfaces.values()),
+                    interface.bytes_recv,
+                    interface.bytes_sent,
                 )
             )
             await asyncio.sleep(SAMPLE_SECONDS)
@@ -169,7 +168,7 @@ class Machine:
         socket_limits = [(self.options.max_segment_bytes, 0)] * process_count
         if self.options.shape:
             links = [self.scenario.links[link_indexes[site]] for site in sites]
-            shape_links(self.options.shape, links)
+            shape_links(self.options.device, links)
             process_count = len(sites)
             socket_limits = [
                 (get_segment_bytes(link), get_first_port(index)) for index, link in enumerate(links)
@@ -263,9 +262,8 @@ def main():
     parser.add_argument("--kill-in-attempt", type=int, help="kill this machine's node mid-upload")
     parser.add_argument("--kill-progress", type=float, default=0.5, metavar="COMMITTED_FRACTION")
     parser.add_argument("--kill-only-leader", action="store_true", help="and restart it in 120 s")
-    parser.add_argument(
-        "--shape", metavar="DEVICE", help="give each site a process, and its link's rates on DEVICE"
-    )
+    parser.add_argument("--device", default="eth0", help="the interface to the other machines")
+    parser.add_argument("--shape", action="store_true", help="one process and link for each site")
     parser.add_argument("--link", type=int, help="run only sites of this entry of `links`")
     parser.add_argument("--max-segment-bytes", type=int, default=0, help="the sites' TCP_MAXSEG")
     parser.add_argument("--timeout", type=float, default=3600, metavar="SECONDS")
