@@ -11,9 +11,7 @@ from typing import Any, NoReturn
 
 from secagg.cluster import admission, membership
 from secagg.cluster.admission import Action, DiskCondition, GuardState, Report
-from secagg.cluster.election_timeout import ElectionTimeout
 from secagg.cluster.etcd_binary import find_version_conflict
-from secagg.cluster.etcd_leadership import find_resignation_cause
 from secagg.cluster.etcd_process import (
     EtcdProcess,
     build_etcd_command,
@@ -25,11 +23,11 @@ from secagg.cluster.etcd_process import (
 )
 from secagg.cluster.etcd_wal import commit_whole_log, read_log_position
 from secagg.cluster.guarded_disk import GuardedDisk
-from secagg.cluster.heartbeats import HEARTBEAT_SECONDS, HangDetector
 from secagg.cluster.local_store import open_local_store
 from secagg.cluster.maintenance import MAINTENANCE_INTERVAL_SECONDS, Maintenance
 from secagg.cluster.peers import PeerClient, serve_peers
 from secagg.cluster.processes import STABLE_RUN_SECONDS, RestartBackoff
+from secagg.cluster.restart_causes import Restart, RestartCauses
 from secagg.cluster.scrub import wait_for_corruption
 from secagg.cluster.status import StatusWriter, SupervisorState
 from secagg.cluster.witness import Witness
@@ -42,7 +40,7 @@ from secagg.identity.tls import (
     reload_certificates_forever,
 )
 from secagg.protocol.health import Degradations
-from secagg.storage.etcd_gateway import REQUEST_TIMEOUT_SECONDS, EtcdGateway
+from secagg.storage.etcd_gateway import EtcdGateway
 
 logger = logging.getLogger(__name__)
 
@@ -65,12 +63,6 @@ class _Launch:
     learner_id: int = 0
     voter_name: str = ""
     """The voter through which the learner is promoted."""
-
-
-@dataclass(frozen=True)
-class _Restart:
-    reason: str
-    delay_seconds: float = 0.0
 
 
 def _find_version_conflict(reports: Mapping[str, Report]) -> str | None:
@@ -106,10 +98,9 @@ class ReplicaMember:
         self._gateways[config.name] = self._gateway
         self._disk = GuardedDisk(directory)
         self._witness = Witness(config, self._disk, self._gateway)
-        self._election_timeout = ElectionTimeout(
-            config.name, self._gateways, self._disk.path / "fsync-probe"
+        self._restart_causes = RestartCauses(
+            config.name, self._gateways, self._disk, lambda: self._reports
         )
-        self._hang_detector = HangDetector()
         self._reports: Mapping[str, Report] = {}
         self._is_running = self._is_verified = self._is_rejoining = False
         self._failure_count = 0
@@ -287,23 +278,23 @@ class ReplicaMember:
                 self._directory,
                 self._disk.etcd_directory,
                 flags,
-                self._election_timeout.milliseconds,
+                self._restart_causes.election_timeout.milliseconds,
             )
             start_time = time.monotonic()
             async with start_etcd(command, self._disk.path / "etcd.log") as process:
-                outcome: int | _Restart = await run_until_first_returns(
-                    process.wait_for_exit(), *self._list_restart_causes(is_new_learner)
+                outcome: int | Restart = await run_until_first_returns(
+                    process.wait_for_exit(), self._restart_causes.wait_for_any(is_new_learner)
                 )
             is_new_learner = False
-            if isinstance(outcome, _Restart):
+            if isinstance(outcome, Restart):
                 await asyncio.sleep(outcome.delay_seconds)
-            if isinstance(outcome, _Restart) and self._is_rejoining:
+            if isinstance(outcome, Restart) and self._is_rejoining:
                 continue  # The flags of a learner are ignored once it has a log.
             if time.monotonic() - start_time > STABLE_RUN_SECONDS:
                 self._failure_count = 0
             reason = (
                 outcome.reason
-                if isinstance(outcome, _Restart)
+                if isinstance(outcome, Restart)
                 else self._classify_exit(process, outcome)
             )
             if (
@@ -316,45 +307,6 @@ class ReplicaMember:
             logger.warning("restarting etcd: %s", reason)
             flags = ()
             await backoff.wait_before_restart()
-
-    def _list_restart_causes(self, is_new_learner: bool) -> list[Coroutine[Any, Any, _Restart]]:
-        async def wait_for_lost_announcement() -> _Restart:
-            await membership.wait_for_lost_announcement(self._gateway, self._disk.etcd_directory)
-            return _Restart("its announcement was lost")
-
-        async def wait_for_new_timeout() -> _Restart:
-            return _Restart(await self._election_timeout.wait_for_change())
-
-        async def wait_for_hang() -> _Restart:
-            return _Restart(f"it {await self._hang_detector.wait_for_hang(self._wait_for_status)}")
-
-        causes = [wait_for_new_timeout(), wait_for_hang(), self._wait_for_resignation()]
-        return [*causes, wait_for_lost_announcement()] if is_new_learner else causes
-
-    async def _wait_for_status(self) -> None:
-        while True:
-            await asyncio.sleep(HEARTBEAT_SECONDS)
-            with contextlib.suppress(UnavailableError):
-                await self._gateway.get_status(REQUEST_TIMEOUT_SECONDS)
-                return
-
-    async def _wait_for_resignation(self) -> _Restart:
-        replica_count, isolated_seconds = len(self._replica_names), 0.0
-        while True:
-            await asyncio.sleep(REPORT_INTERVAL_SECONDS)
-            has_quorum = len(self._reports) >= admission.get_quorum_size(replica_count)
-            isolated_seconds = 0.0 if has_quorum else isolated_seconds + REPORT_INTERVAL_SECONDS
-            cause = find_resignation_cause(
-                self._config.name, self._reports, replica_count, isolated_seconds
-            )
-            with contextlib.suppress(UnavailableError):
-                if (
-                    cause
-                    and (status := await self._gateway.get_status()).leader == status.member_id
-                ):
-                    # Its longer log would win the election, so it stays out for the whole of it.
-                    delay_seconds = 3 * self._election_timeout.milliseconds / 1000
-                    return _Restart(f"it leads etcd, but {cause}", delay_seconds)
 
     def _classify_exit(self, process: EtcdProcess, exit_code: int) -> str:
         failure = process.find_environment_failure()

@@ -9,7 +9,7 @@ import pytest
 from secagg.cluster import election_timeout
 from secagg.cluster.admission import DiskCondition, GuardState, Report
 from secagg.cluster.election_timeout import ElectionTimeout
-from secagg.cluster.etcd_leadership import find_resignation_cause
+from secagg.cluster.restart_causes import find_resignation_cause
 from secagg.errors import UnavailableError
 from secagg.storage.etcd_gateway import MemberStatus
 

@@ -1,0 +1,105 @@
+"""Why a supervisor stops an etcd member that is still running.
+
+etcd keeps a leader for as long as its small heartbeats arrive, even if no entry does. A transfer
+needs a follower with the whole log, so a degraded leader is stopped instead: etcd then tries the
+transfer, and the others elect a leader if it fails.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+
+from secagg.cluster import membership
+from secagg.cluster.admission import Report, get_quorum_size
+from secagg.cluster.election_timeout import ElectionTimeout
+from secagg.cluster.guarded_disk import GuardedDisk
+from secagg.cluster.heartbeats import HEARTBEAT_SECONDS, HangDetector
+from secagg.concurrency import run_until_first_returns
+from secagg.errors import UnavailableError
+from secagg.storage.etcd_gateway import REQUEST_TIMEOUT_SECONDS, EtcdGateway
+
+MAX_ISOLATED_SECONDS = 10.0
+_RESIGNATION_POLL_SECONDS = 0.5
+
+
+@dataclass(frozen=True)
+class Restart:
+    reason: str
+    delay_seconds: float = 0.0
+
+
+def find_resignation_cause(
+    name: str, reports: Mapping[str, Report], replica_count: int, isolated_seconds: float
+) -> str | None:
+    """`reports` holds the reachable replicas, `name` included.
+
+    A peer's report counts too, because a node with a bad link may not hear the verdicts on itself.
+    `isolated_seconds` is the time since `reports` last held a quorum.
+    """
+    if isolated_seconds >= MAX_ISOLATED_SECONDS:
+        return f"it has reached no quorum of supervisors for {isolated_seconds:.0f} s"
+    verified_count = sum(report.is_verified for peer, report in reports.items() if peer != name)
+    if verified_count < get_quorum_size(replica_count):
+        return None
+    causes = (report.degradations.get(name) for _, report in sorted(reports.items()))
+    return next(filter(None, causes), None)
+
+
+class RestartCauses:
+    def __init__(
+        self,
+        name: str,
+        gateways: Mapping[str, EtcdGateway],
+        disk: GuardedDisk,
+        get_reports: Callable[[], Mapping[str, Report]],
+    ) -> None:
+        self.election_timeout = ElectionTimeout(name, gateways, disk.path / "fsync-probe")
+        self._name, self._gateway, self._replica_count = name, gateways[name], len(gateways)
+        self._disk, self._get_reports = disk, get_reports
+        self._hang_detector = HangDetector()
+
+    async def wait_for_any(self, is_new_learner: bool) -> Restart:
+        causes = [self._wait_for_new_timeout(), self._wait_for_hang(), self._wait_for_resignation()]
+        if is_new_learner:
+            causes.append(self._wait_for_lost_announcement())
+        return await run_until_first_returns(*causes)
+
+    async def _wait_for_new_timeout(self) -> Restart:
+        return Restart(await self.election_timeout.wait_for_change())
+
+    async def _wait_for_lost_announcement(self) -> Restart:
+        await membership.wait_for_lost_announcement(self._gateway, self._disk.etcd_directory)
+        return Restart("its announcement was lost")
+
+    async def _wait_for_hang(self) -> Restart:
+        return Restart(f"it {await self._hang_detector.wait_for_hang(self._wait_for_status)}")
+
+    async def _wait_for_status(self) -> None:
+        while True:
+            await asyncio.sleep(HEARTBEAT_SECONDS)
+            with contextlib.suppress(UnavailableError):
+                await self._gateway.get_status(REQUEST_TIMEOUT_SECONDS)
+                return
+
+    async def _wait_for_resignation(self) -> Restart:
+        isolated_seconds = 0.0
+        while True:
+            await asyncio.sleep(_RESIGNATION_POLL_SECONDS)
+            reports = self._get_reports()
+            has_quorum = len(reports) >= get_quorum_size(self._replica_count)
+            isolated_seconds = 0.0 if has_quorum else isolated_seconds + _RESIGNATION_POLL_SECONDS
+            cause = find_resignation_cause(
+                self._name, reports, self._replica_count, isolated_seconds
+            )
+            if cause and await self._is_leader():
+                # Its longer log would win the election, so it stays out for the whole of it.
+                delay_seconds = 3 * self.election_timeout.milliseconds / 1000
+                return Restart(f"it leads etcd, but {cause}", delay_seconds)
+
+    async def _is_leader(self) -> bool:
+        try:
+            status = await self._gateway.get_status()
+        except UnavailableError:
+            return False
+        return status.leader == status.member_id
