@@ -231,7 +231,7 @@ def test_worker_view_of_a_new_version_needs_no_model_file(tmp_path):
     view = asyncio.run(replicator.load_view(rounds.state, first_view))
 
     assert not store.has_blob(view.state.head_manifest.model)
-    assert view.head_model.tensors == rounds.view.head_model.tensors
+    assert view.base_model.tensors == rounds.view.base_model.tensors
 
 
 def test_load_for_a_view_does_not_wait_for_a_stalled_disk(tmp_path):

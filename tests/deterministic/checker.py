@@ -44,6 +44,11 @@ def parse_indexes(data):
     return np.frombuffer(data, "<u4").tolist()
 
 
+def _get_origin(manifest):
+    """A version keeps either its delta or the base that the authority signed."""
+    return manifest.signed_base.model if manifest.signed_base else manifest.delta
+
+
 class ShareChecker:
     """P3. A share is recognized by its value, in any message that a site sends."""
 
@@ -86,7 +91,7 @@ class Checker:
         self._replicas, self._workload, self._min_survivors = replicas, workload, min_survivors
         self._started_at_by_run, self._committed_by_run, self._survivors_by_run = {}, {}, {}
         self._versions_by_reader, self._versions_by_digest = {}, {}
-        self._stored_blobs, self._revealed_sets_by_version, self._values = set(), {}, None
+        self._stored_blobs, self._revealed_sets_by_model, self._values = set(), {}, None
 
     @property
     def head_version(self):
@@ -107,6 +112,9 @@ class Checker:
             return self._append_version(state.head)
         if state.head != previous.head:
             self._check_version(previous, state, puts)
+        if state.signed_base and state.signed_base != previous.signed_base:
+            require(self.is_on_majority(state.signed_base.model), "P6: a base is not stored")
+            self._values = self._read_values(state.signed_base.model)
         if previous.attempt and not state.attempt:
             is_recorded = get_attempt_key(previous.attempt.number) in puts
             require(is_recorded, "P4: an attempt ended without a record")
@@ -159,7 +167,8 @@ class Checker:
         descriptor = decode(run.descriptor, Descriptor)
         sample = parse_indexes(descriptor.sample)
         survivors = frozenset(sample[item] for item in parse_bitmap(run.statement.survivors))
-        revealed_sets = self._revealed_sets_by_version.setdefault(descriptor.base_version, set())
+        base = self.state.signed_base or decode(self.manifests[descriptor.base_version], Manifest)
+        revealed_sets = self._revealed_sets_by_model.setdefault(base.model.digest, set())
         for revealed in revealed_sets:
             require(
                 not 0 < len(revealed ^ survivors) < _MIN_ORGANIZATIONS,
@@ -173,7 +182,7 @@ class Checker:
         is_linked = manifest.previous_digest == blake3(self.manifests[-1]).digest()
         require(is_linked, "P1: the version chain is forked")
         is_recorded = puts.get(get_version_key(manifest.version)) == state.head
-        for blob in (manifest.model, manifest.delta, manifest.evidence):
+        for blob in (manifest.model, _get_origin(manifest), manifest.evidence):
             require(self.is_on_majority(blob), "P1: a version was published before it was stored")
         require(is_recorded, "P1: a version was published without its record")
         require(previous.attempt, "P4: a version was published after its attempt ended")
@@ -197,8 +206,10 @@ class Checker:
     def _append_version(self, head):
         self._versions_by_digest[blake3(head).digest()] = len(self.manifests)
         self.manifests.append(head)
-        model = self._read_blob(decode(head, Manifest).model)
-        self._values = safetensors.numpy.load(model)["weight"]
+        self._values = self._read_values(decode(head, Manifest).model)
+
+    def _read_values(self, blob):
+        return safetensors.numpy.load(self._read_blob(blob))["weight"]
 
     def _get_path(self, replica, blob):
         return replica.directory.blob_directory / str(blob.attempt) / blob.digest.hex()
@@ -222,7 +233,7 @@ class Checker:
     def check_retention(self):
         for head in self.manifests[1:]:
             manifest = decode(head, Manifest)
-            is_head = head == self.manifests[-1]
-            for blob in (manifest.delta, manifest.evidence, *[manifest.model] * is_head):
+            is_whole = head == self.manifests[-1] or manifest.signed_base is not None
+            for blob in (_get_origin(manifest), manifest.evidence, *[manifest.model] * is_whole):
                 require(self.is_on_majority(blob), f"P1: version {manifest.version} disappeared")
                 self._read_blob(blob)

@@ -46,7 +46,7 @@ def _provision_files(layout):
         return federation.site_ids, {
             path.relative_to(federation.path): path.read_bytes()
             for path in sorted(federation.path.rglob("*"))
-            if path.is_file() and not path.is_relative_to(federation.authority_path)
+            if path.is_file()
         }
 
 

@@ -58,6 +58,10 @@ class Machine:
             for name in self.programs:
                 self._schedule_start(name, _RESTART_SECONDS * self._scheduler.generator.random())
 
+    def start_program(self, name, program):
+        self.programs[name] = program
+        self._schedule_start(name, 0.0)
+
     def _schedule_start(self, name, seconds):
         self._scheduler.call_later(seconds, self._start_process, name, self._boot_count)
 

@@ -88,6 +88,7 @@ class World:
         self._verification_cache = VerificationCache()
 
         federation, site_ids = write_federation(layout, directory)
+        self.federation = federation
         self.nodes = [self._add_node(item) for item in federation.node_directories]
         self.store = StoreCluster(self.network, self.nodes, self._handle_commit)
         self.checker = Checker(self.nodes, self.workload, layout.min_survivors)

@@ -1,6 +1,8 @@
 """The authority's control of training, through the command line."""
 
+import numpy as np
 import pytest
+from safetensors.numpy import save_file
 
 from secagg import TrainResult
 from tests.integration.base_case import SITE_A
@@ -49,3 +51,56 @@ def test_configuration_reaches_trainers_and_is_recorded(create_deployment):
     assert configs == [{}, {"optimizer": "sgd", "step": 1}, {"step": 0.5}]
     assert 'optimizer="sgd" step=1' in run_command("model", "list", deployment.path).stdout
     assert "1 of 1 tensors changed" in check_site(deployment)
+
+
+def test_revert_replace_and_restore(create_deployment, tmp_path):
+    deployment = start_deployment(create_deployment)
+    path, file, backup = deployment.path, tmp_path / "grown.safetensors", tmp_path / "backup"
+    train_until(deployment, 2)
+
+    run_command("model", "revert", path, "--to", 0)
+    assert "Base:    revert to version 0" in run_command("status", path).stdout
+    assert train_until(deployment, 3)["weight"] == pytest.approx([1, 1], abs=1e-4)
+
+    save_file({"weight": np.full(5, 10, np.float32), "bias": np.zeros((2, 3))}, file)
+    run_command("model", "replace", path, file)
+    assert "2 of 2 tensors changed" in check_site(deployment)
+    model = train_until(deployment, 5)
+    assert model["weight"] == pytest.approx([12] * 5, abs=1e-4)
+    assert model["bias"] == pytest.approx(np.full((2, 3), 2), abs=1e-4)
+    versions = read_json_output("model", "list", path)
+    assert [item["base_version"] for item in versions] == [None, 0, 1, 0, None, 4]
+    assert versions[3]["signed_base_digest"] == versions[0]["digest"]
+    assert "revert to version 0" in run_command("model", "list", path).stdout
+
+    run_command("backup", path, backup)
+    [(name, node)] = deployment.cluster.nodes.items()
+    deployment.cluster.kill_nodes(name)
+    run_command("restore", backup, node.path, "--yes")
+    deployment.cluster.start_nodes(name)
+    deployment.wait_for_connected_sites(4)
+    deployment.change_settings(paused=False)
+    assert train_until(deployment, 6)["weight"] == pytest.approx([13] * 5, abs=1e-4)
+    report = read_json_output("model", "verify", path)
+    assert (report["model_count"], report["signed_base_count"]) == (7, 2)
+
+
+def test_invalid_base_is_refused_and_changes_nothing(create_deployment, tmp_path):
+    deployment = create_deployment()
+    path, file = deployment.path, tmp_path / "model.safetensors"
+    deployment.get_status()
+    [node] = deployment.cluster.nodes.values()
+    blob_paths = set(node.blob_directory.rglob("*"))
+    site_path = deployment.get_site_directory(SITE_A).path
+
+    assert "expected 0 to 0" in read_error_output("model", "revert", path, "--to", 1)
+    assert "already the base" in read_error_output("model", "revert", path, "--to", 0)
+    assert "authority's keys" in read_error_output("model", "revert", site_path, "--to", 0)
+    assert "cannot read" in read_error_output("model", "replace", path, file)
+    file.write_bytes(b"no model")
+    assert "cannot use" in read_error_output("model", "replace", path, file)
+    save_file({"weight": np.float32([np.nan])}, file)
+    assert "NaN" in read_error_output("model", "replace", path, file)
+
+    assert deployment.get_status().signed_base is None
+    assert set(node.blob_directory.rglob("*")) == blob_paths

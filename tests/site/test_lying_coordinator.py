@@ -45,7 +45,7 @@ def test_honest_round_counts_the_site(scenario):
     scenario.run_script(script)
 
     expected = compute_mean(range(4), 0, scenario.membership.model.get_values(0))
-    assert scenario.rounds.view.head_model.get_values(0) == pytest.approx(expected, abs=2e-5)
+    assert scenario.rounds.view.base_model.get_values(0) == pytest.approx(expected, abs=2e-5)
     assert scenario.list_audit_events() == ["keys", "upload", "confirm", "reveal"]
 
 
@@ -283,7 +283,7 @@ def test_version_without_valid_certificate_is_refused(scenario, forgery, expecte
 @pytest.mark.parametrize("corrupt_part", ["model", "delta"])
 def test_corrupt_download_is_discarded_and_fetched_again(scenario, corrupt_part):
     rounds, scenario.heartbeat_seconds = scenario.rounds, 0.5
-    models = [bytes(rounds.view.head_model.data)]
+    models = [bytes(rounds.view.base_model.data)]
 
     def flip_last_bit(part, data):
         return data[:-1] + bytes([data[-1] ^ 1]) if part == corrupt_part else data
@@ -293,7 +293,7 @@ def test_corrupt_download_is_discarded_and_fetched_again(scenario, corrupt_part)
             await scenario.exchange_phase()
             await wait_until(lambda: scenario.trained_models)
             rounds.complete_round()
-            models.append(bytes(rounds.view.head_model.data))
+            models.append(bytes(rounds.view.base_model.data))
         scenario.transform_blob = flip_last_bit
         await scenario.exchange_phase()
         await scenario.wait_for_log(f"{corrupt_part} of version {len(models) - 1} does not match")

@@ -48,7 +48,7 @@ def train_on_head(scenario):
 
     scenario.transform_blob = record_part
     scenario.run_script(script)
-    assert scenario.trained_models == [bytes(scenario.rounds.view.head_model.data)]
+    assert scenario.trained_models == [bytes(scenario.rounds.view.base_model.data)]
     return {part for part in parts if part != "evidence"}
 
 

@@ -262,6 +262,8 @@ class _BackupRun:
         for version, (item, manifest) in enumerate(zip(items, manifests, strict=True)):
             if manifest.delta:
                 await self._copy_blob(version, "delta", manifest.delta)
+            if manifest.signed_base:
+                await self._copy_blob(version, "base", manifest.signed_base.model)
             if previous and version <= previous.head_version:
                 is_whole = manifest.model in previous.list_blobs(manifest)
             elif manifest.delta is None or is_snapshot(manifest):
@@ -281,7 +283,7 @@ class _BackupRun:
         return frozenset(whole_versions)
 
     async def _copy_blob(
-        self, version: int, kind: Literal["model", "delta"], blob: BlobRef
+        self, version: int, kind: Literal["model", "delta", "base"], blob: BlobRef
     ) -> None:
         if self._has_blob(self._backup.blobs, blob):
             return

@@ -257,15 +257,18 @@ class ClusterClient:
 
         A hedged copy could wait in a paused replica and later overwrite a newer command.
         """
+        await self._send_to_live_replica("POST", "/v1/commands", wire.encode(command))
+
+    async def _send_to_live_replica(self, method: str, path: str, body: wire.BytesLike) -> None:
         deadline = asyncio.get_running_loop().time() + self.timeout_seconds
         while True:
             await self.get_status()
             try:
                 await self._client.request(
                     self._endpoints[0],
-                    "POST",
-                    "/v1/commands",
-                    body=wire.encode(command),
+                    method,
+                    path,
+                    body=body,
                     timeout_seconds=self.timeout_seconds,
                 )
                 return
@@ -275,6 +278,10 @@ class ClusterClient:
                         f"the command may or may not have been applied: {error}"
                     ) from None
             await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    async def upload_base(self, blob: wire.BlobRef, data: wire.BytesLike) -> None:
+        """Store a model on one replica, from which the leader fetches it for `ChangeBase`."""
+        await self._send_to_live_replica("PUT", f"/v1/bases/{blob.digest.hex()}", data)
 
     async def download_model(
         self,
@@ -305,7 +312,7 @@ class ClusterClient:
     async def download_blob(
         self,
         version: int,
-        kind: Literal["model", "delta"],
+        kind: Literal["model", "delta", "base"],
         blob: wire.BlobRef,
         file: IO[bytes] | None,
         report_progress: ProgressCallback = ignore_progress,

@@ -41,7 +41,7 @@ from secagg.protocol.vector.model import DTYPE_NAMES, Model
 from secagg.storage.blobs import BlobStore
 from secagg.storage.files import write_durably
 
-__all__ = ["Federation", "RosterRow", "create_federation", "create_numbered_rows"]
+__all__ = ["Federation", "RosterRow", "create_federation", "create_numbered_rows", "load_model"]
 
 REPLICA_COUNTS = (1, 3, 5)
 
@@ -74,7 +74,7 @@ def create_federation(
     values = parse_settings(settings)
     rows = normalize_rows(roster_rows)
     organizations = [row.organization for row in rows]
-    model_data = _load_model(model)
+    model_data = load_model(model)
     manifest = create_genesis_manifest(wire.create_blob_ref(0, model_data), time.time())
     policy_values = select_policy_values(values)
     policy = derive_policy(
@@ -140,12 +140,12 @@ def _create_replica_addresses(count: int, hosts: Sequence[str] | None) -> tuple[
     return addresses
 
 
-def _load_model(source: Path | Mapping[str, NDArray[Any]]) -> bytes:
+def load_model(source: Path | Mapping[str, NDArray[Any]]) -> bytes:
     description = f"model {source}" if isinstance(source, Path) else "the model"
     try:
         data = source.read_bytes() if isinstance(source, Path) else _serialize_arrays(source)
         model = Model(data)
-        # Every version keeps this header, and the library's JSON parser is stricter than Python's.
+        # Later versions keep this header, and the library's JSON parser is stricter than Python's.
         safetensors.deserialize(data)  # type: ignore[no-untyped-call]
     except OSError as error:
         raise ConfigurationError(f"cannot read {description}: {error.strerror}") from None

@@ -78,6 +78,8 @@ class StatusReport:
     time: float
     certificate_expiry: datetime
     head_version: int | None = None
+    signed_base: str | None = None
+    """The revert or the replacement that the next version is trained from."""
     leader: str | None = None
     error: str | None = None
     """Why no leader answered."""
@@ -188,6 +190,7 @@ async def _add_leader_status(
     report: StatusReport, client: ClusterClient, federation: FederationDirectory
 ) -> None:
     status = await client.get_status()
+    report.signed_base = status.signed_base.description if status.signed_base else None
     report.time, report.leader, report.head_version = (
         status.time,
         status.leader,

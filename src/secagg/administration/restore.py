@@ -206,17 +206,19 @@ async def _rewrite_state(
             sequence_number=state.sequence_number,
         )
     state = advance_counters(state, created_at, time.time())
-    _prepare_head(node, [item.manifest for item in items[: version + 1]], state.roster)
+    _prepare_head(node, [item.manifest for item in items[: version + 1]], state)
     await _write_records(store, {STATE_KEY: wire.encode(state)}, deleted_keys)
     return items[: version + 1]
 
 
-def _prepare_head(node: NodeDirectory, manifests: list[Manifest], roster: wire.BlobRef) -> None:
+def _prepare_head(node: NodeDirectory, manifests: list[Manifest], state: ClusterState) -> None:
     """Refuse a head that training cannot continue from, and store its model whole."""
     blobs, head = BlobStore(node.blob_directory), manifests[-1]
     remedy = f"copy them with `cp -r BACKUP/blobs/. {node.blob_directory}`, from a backup or a disk"
-    if read_intact_blob(blobs, roster) is None:
+    if read_intact_blob(blobs, state.roster) is None:
         raise ConfigurationError(f"this disk lacks the roster's files; {remedy}")
+    if state.signed_base and read_intact_blob(blobs, state.signed_base.model) is None:
+        raise ConfigurationError(f"this disk lacks the files of the next round's base; {remedy}")
     model = read_model(blobs, manifests)
     if model is None or (head.evidence and read_intact_blob(blobs, head.evidence) is None):
         raise ConfigurationError(

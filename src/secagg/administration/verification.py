@@ -4,12 +4,13 @@ import io
 from dataclasses import dataclass
 from typing import Literal
 
-from secagg.administration.client import ClusterClient
+from secagg.administration.client import ClusterClient, EncodedManifest
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.errors import ProtocolError
 from secagg.protocol import chain
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_policy
+from secagg.protocol.signed_base import SignedBase
 from secagg.protocol.wire import BlobRef, BytesLike
 from secagg.storage.history import is_snapshot, rebuild_model
 
@@ -20,6 +21,8 @@ class VerificationReport:
     head_manifest_digest: str
     certificate_count: int
     model_count: int
+    signed_base_count: int
+    """The reverts and replacements that a version was trained from."""
 
 
 async def verify_chain(
@@ -44,6 +47,8 @@ async def verify_chain(
             raise ProtocolError(
                 f"version {item.manifest.version} has an older policy or roster than its base"
             )
+        if item.manifest.signed_base:
+            _verify_source_version(item.manifest.signed_base, manifests[: item.manifest.version])
         serials = (policy.serial, roster.serial)
         policies.append(policy)
         report_progress(item.manifest.version, step_count)
@@ -61,9 +66,19 @@ async def verify_chain(
         model = await _verify_model(client, item.manifest, model, is_head=item is manifests[-1])
         report_progress(count, step_count)
     head = manifests[-1]
+    base_count = sum(item.manifest.signed_base is not None for item in manifests)
     return VerificationReport(
-        head.manifest.version, head.digest.hex(), len(manifests) - 1, len(selected)
+        head.manifest.version, head.digest.hex(), len(manifests) - 1, len(selected), base_count
     )
+
+
+def _verify_source_version(base: SignedBase, earlier: list[EncodedManifest]) -> None:
+    if (version := base.source_version) is None:
+        return
+    if version >= len(earlier) or earlier[version].manifest.model.digest != base.model_digest:
+        raise ProtocolError(
+            f"the base of version {len(earlier)} is not the model of source_version={version}"
+        )
 
 
 async def _verify_model(
@@ -71,11 +86,13 @@ async def _verify_model(
 ) -> BytesLike:
     """Return the model. One that the replicas store as a delta is rebuilt here from `base`."""
 
-    async def download(kind: Literal["model", "delta"], blob: BlobRef) -> memoryview:
+    async def download(kind: Literal["model", "delta", "base"], blob: BlobRef) -> memoryview:
         file = io.BytesIO()
         await client.download_blob(manifest.version, kind, blob, file)
         return file.getbuffer()
 
+    if manifest.signed_base:
+        await download("base", manifest.signed_base.model)
     delta = await download("delta", manifest.delta) if manifest.delta else None
     is_rebuilt = not (is_head or is_snapshot(manifest))
     model = rebuild_model(base, delta, manifest) if base and delta and is_rebuilt else None

@@ -1,11 +1,18 @@
 """`secagg model`."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from secagg.cli.options import DEFAULT_TIMEOUT_SECONDS, AsJson, ClientPath, Timeout, create_group
+from secagg.cli.options import (
+    DEFAULT_TIMEOUT_SECONDS,
+    AsJson,
+    ClientPath,
+    FederationPath,
+    Timeout,
+    create_group,
+)
 from secagg.cli.output import (
     format_time,
     print_json,
@@ -16,7 +23,17 @@ from secagg.cli.output import (
 )
 from secagg.cli.session import run_with_client
 
-app = create_group("List, download and verify published versions.")
+if TYPE_CHECKING:
+    from secagg.protocol.manifest import Manifest
+
+app = create_group("List, download and verify versions, and set the base of the next round.")
+
+
+def _get_base_version(manifest: "Manifest") -> int | None:
+    """Return the version that was trained from; None for version 0 and after a replacement."""
+    if manifest.signed_base:
+        return manifest.signed_base.source_version
+    return manifest.version - 1 if manifest.version else None
 
 
 @app.command("list")
@@ -35,7 +52,7 @@ def list_versions(
     # The table names no survivor, so it needs no evidence, which is most of the bytes.
     items = run_with_client(directory, timeout, lambda client: client.list_manifests(start))
     print_table(
-        ("VERSION", "PUBLISHED", "SURVIVORS", "ERROR BOUND", "DIGEST", "METRICS", "CONFIG"),
+        ("VERSION", "PUBLISHED", "SURVIVORS", "ERROR BOUND", "DIGEST", "METRICS", "CONFIG", "BASE"),
         (
             (
                 manifest.version,
@@ -48,6 +65,7 @@ def list_versions(
                     f"{key}={format_config_value(value)}"
                     for key, value in manifest.trainer_config.items()
                 ),
+                manifest.signed_base.description if manifest.signed_base else "",
             )
             for manifest in (item.manifest for item in items)
         ),
@@ -69,6 +87,9 @@ def _print_versions_as_json(directory: Path, start: int, timeout_seconds: float)
             "error_bound": version.manifest.error_bound,
             "tensor_error_bounds": version.manifest.list_tensor_error_bounds(),
             "metrics": version.manifest.metrics,
+            "base_version": _get_base_version(version.manifest),
+            "signed_base_digest": (base := version.manifest.signed_base)
+            and base.model_digest.hex(),
             "config": version.manifest.trainer_config,
             "published_at": version.manifest.published_at,
         }
@@ -93,6 +114,42 @@ def download_model(
     print_line(
         f"Wrote version {manifest.version} to {output} (BLAKE3 {manifest.model.digest.hex()})."
     )
+
+
+def _change_base(directory: Path, source: int | Path, timeout_seconds: float) -> None:
+    from secagg.administration.base_change import change_base
+    from secagg.administration.directories import FederationDirectory
+
+    next_version = run_with_client(
+        directory,
+        timeout_seconds,
+        lambda client: change_base(client, FederationDirectory(directory), source),
+    )
+    description = source if isinstance(source, Path) else f"version {source}"
+    print_line(
+        f"Version {next_version} will be trained from {description}. "
+        f"Until it is published, version {next_version - 1} stays the newest."
+    )
+
+
+@app.command("revert")
+def revert_model(
+    directory: FederationPath,
+    version: Annotated[int, typer.Option("--to", min=0, metavar="N", help="A published version.")],
+    timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Train the next version from an earlier one. An open attempt is aborted."""
+    _change_base(directory, version, timeout)
+
+
+@app.command("replace")
+def replace_model(
+    directory: FederationPath,
+    file: Annotated[Path, typer.Argument(metavar="FILE", help="A safetensors file.")],
+    timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Train the next version from a file, which may have other tensors and shapes."""
+    _change_base(directory, file, timeout)
 
 
 @app.command("verify")
@@ -121,6 +178,10 @@ def verify_versions(
         f"Verified versions 0 to {report.head_version}: every link, "
         f"{report.certificate_count} survivor certificate(s) and {report.model_count} model(s)."
     )
+    if report.signed_base_count:
+        print_line(
+            f"The authority signed each of {report.signed_base_count} revert(s) and replacement(s)."
+        )
     print_line(
         f"Head manifest digest, to compare with other members: {report.head_manifest_digest}"
     )

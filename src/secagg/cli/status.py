@@ -33,6 +33,8 @@ def show_status(
 
 def _print_summary(report: "StatusReport") -> None:
     print_line(f"Version: {'unknown' if report.head_version is None else report.head_version}")
+    if report.signed_base:
+        print_line(f"Base:    {report.signed_base}")
     print_line(f"Leader:  {report.leader or 'none'}")
     if report.settings:
         print_line(

@@ -98,7 +98,7 @@ class Follower:
         state, view, peers = self.state, self.view, self._peers
         return Workload.create(
             state.current_settings if state else Settings(),
-            model_bytes=state.head_manifest.model.size if state else 0,
+            model_bytes=state.base_manifest.model.size if state else 0,
             sample_size=view.policy.sample_size if view else 0,
             node_count=max(len(peers.config.replicas), len(peers.linked_nodes)),
         )

@@ -48,7 +48,7 @@ def _get_hedge_seconds(blob: BlobRef, transfer_count: int) -> float:
 
 class BlobReplicator:
     def __init__(self, local: BlobStore, peers: Peers, *, should_hold_model: bool = True) -> None:
-        """Without `should_hold_model`, a view has only the header of its head model."""
+        """Without `should_hold_model`, a view has only the header of its base model."""
         self.local, self._peers = local, peers
         self._should_hold_model = should_hold_model
         self._loads: dict[tuple[object, BlobRef], asyncio.Task[object]] = {}
@@ -64,10 +64,10 @@ class BlobReplicator:
             for blob in required
             if (data := self._view_blobs.get(blob.digest)) is not None
         }
-        model = None if self._should_hold_model else state.head_manifest.model
-        if model is not None and previous is not None:
-            # All versions have one header, so the next round need not wait for the new file.
-            blobs[model.digest] = previous.head_model.data
+        model = None if self._should_hold_model else state.base_manifest.model
+        if model is not None and previous is not None and state.keeps_header(previous.state):
+            # The next round need not wait for the new file.
+            blobs[model.digest] = previous.base_model.data
         missing = [blob for blob in required if blob.digest not in blobs]
         contents = await asyncio.gather(
             *(

@@ -128,6 +128,7 @@ class Collector:
                 "survivor_count": item.manifest.survivor_count,
                 "error_bound": item.manifest.error_bound,
                 "metrics": item.manifest.metrics,
+                "signed_base": (base := item.manifest.signed_base) and base.description,
                 "digest": item.manifest.model.digest.hex(),
             }
             for item in reversed(items[max(stop - VERSION_PAGE_SIZE, 0) : stop])

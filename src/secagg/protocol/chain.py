@@ -10,6 +10,7 @@ from secagg.protocol.descriptor import Descriptor, RunContext, RunKind
 from secagg.protocol.manifest import Certificate, Evidence, Manifest, Statement
 from secagg.protocol.membership import Roster, verify_policy
 from secagg.protocol.signatures import SIGNATURE_BYTES, verify_signature
+from secagg.protocol.signed_base import verify_base
 from secagg.protocol.wire import (
     compute_digest,
     decode,
@@ -89,6 +90,9 @@ def verify_evidence(
     if descriptor.kind is not RunKind.MAIN:
         raise ProtocolError(f"evidence of version {manifest.version} is of a calibration run")
     verify_link(descriptor.base_version, descriptor.base_digest, manifest)
+    verify_base(authority_key, descriptor.signed_base, descriptor.base_digest)
+    if manifest.signed_base != descriptor.signed_base:
+        raise ProtocolError(f"signed_base of version {manifest.version} is not the certified one")
     if encode(manifest.trainer_config) != encode(policy.trainer_config):
         raise ProtocolError(f"trainer_config of version {manifest.version} is not the signed one")
     validate_statement(context, evidence.statement)

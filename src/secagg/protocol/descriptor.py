@@ -7,6 +7,7 @@ import numpy as np
 
 from secagg.errors import ProtocolError
 from secagg.protocol.membership import Policy, Roster, RosterEntry
+from secagg.protocol.signed_base import SignedBase
 from secagg.protocol.topology import Topology
 from secagg.protocol.wire import (
     Count,
@@ -26,7 +27,7 @@ class RunKind(StrEnum):
     MAIN = "main"
 
 
-class Descriptor(Document, frozen=True, kw_only=True):
+class Descriptor(Document, frozen=True, kw_only=True, omit_defaults=True):
     federation_id: str
     policy_digest: Digest
     roster_digest: Digest
@@ -37,6 +38,8 @@ class Descriptor(Document, frozen=True, kw_only=True):
     """Digest of the base version's manifest, which names the model."""
     sample: bytes
     """Ascending roster indexes, packed by `pack_indexes`. A position is an index into this."""
+    signed_base: SignedBase | None = None
+    """Replaces the model of `base_version`."""
 
     @property
     def sequence_number(self) -> int:

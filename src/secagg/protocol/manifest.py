@@ -1,6 +1,9 @@
 """The version chain: one small manifest for each version, linked by digests."""
 
+from msgspec.structs import replace
+
 from secagg.protocol.membership import TrainerConfig
+from secagg.protocol.signed_base import SignedBase
 from secagg.protocol.vector.error_bounds import decode_tensor_bounds
 from secagg.protocol.wire import BlobRef, Count, Digest, Document, encode
 
@@ -13,7 +16,7 @@ class Manifest(Document, frozen=True, kw_only=True):
     model: BlobRef
     """A safetensors file."""
     delta: BlobRef | None = None
-    """Rebuilds `model` from the previous version's model."""
+    """Rebuilds `model` from the previous version's model. None after a `signed_base`."""
     evidence: BlobRef | None = None
     survivor_count: Count = 0
     error_bound: float = 0.0
@@ -24,10 +27,23 @@ class Manifest(Document, frozen=True, kw_only=True):
     published_at: float = 0.0
     trainer_config: TrainerConfig = {}  # noqa: RUF012 - msgspec copies the default
     """A copy of the one in the evidence's policy, so that a listing needs no evidence."""
+    signed_base: SignedBase | None = None
+    """What the survivors trained from, if not the previous version. A copy of the descriptor's."""
 
     @property
     def blobs(self) -> list[BlobRef]:
-        return [blob for blob in (self.model, self.delta, self.evidence) if blob is not None]
+        base = self.signed_base.model if self.signed_base else None
+        return [blob for blob in (self.model, self.delta, self.evidence, base) if blob is not None]
+
+    @property
+    def model_path(self) -> str:
+        if self.signed_base and self.signed_base.model == self.model:  # See `apply_base`.
+            return f"/v1/versions/{self.version + 1}/base"
+        return f"/v1/versions/{self.version}/model"
+
+    def apply_base(self, base: SignedBase | None) -> "Manifest":
+        """Describe the model that the round on this head trains from. Never store the result."""
+        return replace(self, model=base.model, delta=None, signed_base=base) if base else self
 
     def list_tensor_error_bounds(self) -> list[float] | None:
         """Return each tensor's worst-case absolute error before the rounding to its dtype.

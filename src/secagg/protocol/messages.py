@@ -10,6 +10,7 @@ from typing import Annotated
 import msgspec
 
 from secagg.protocol.manifest import Certificate, Statement
+from secagg.protocol.signed_base import SignedBase
 from secagg.protocol.vector.outliers import NO_LIMITS, Sizes
 from secagg.protocol.wire import Count, Digest, Document
 
@@ -49,6 +50,7 @@ class Status(Message, frozen=True, kw_only=True):
 
     head_version: Count
     head_digest: Digest
+    signed_base: SignedBase | None = None
     round_seconds: Seconds
     heartbeat_seconds: Seconds
     run: Digest | None = None

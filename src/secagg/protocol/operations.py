@@ -3,6 +3,7 @@
 from enum import StrEnum
 
 from secagg.protocol.settings import Settings
+from secagg.protocol.signed_base import SignedBase
 from secagg.protocol.wire import Document
 
 
@@ -18,6 +19,7 @@ class AbortReason(StrEnum):
     EXTENSION_MISSING = "extension_missing"
     CHECKSUM_MISMATCH = "checksum_mismatch"
     UPGRADED = "upgraded"
+    BASE_CHANGED = "base_changed"
 
 
 class Exclusion(StrEnum):
@@ -83,7 +85,13 @@ class AllowRetry(Command, frozen=True):
     """Waives the retry rule for the survivor sets revealed so far on the current base version."""
 
 
-OperatorCommand = ChangeSettings | ChangeMembership | AllowRetry
+class ChangeBase(Command, frozen=True):
+    """Aborts the open attempt. A replica must hold the model already."""
+
+    signed_base: SignedBase
+
+
+OperatorCommand = ChangeSettings | ChangeMembership | AllowRetry | ChangeBase
 
 
 class NodeStatus(Document, frozen=True, kw_only=True):
@@ -115,6 +123,7 @@ class ClusterStatus(Document, frozen=True, kw_only=True):
     leader: str
     epoch: int
     head_version: int
+    signed_base: SignedBase | None = None
     settings: Settings
     signed_policy: bytes
     roster_digest: bytes

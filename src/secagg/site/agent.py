@@ -10,6 +10,7 @@ from secagg.configuration import ClientDirectory
 from secagg.errors import ProtocolError
 from secagg.identity.tls import reload_certificates_forever
 from secagg.protocol.messages import Report
+from secagg.protocol.signed_base import SignedBase, verify_base
 from secagg.site.connection import Connection
 from secagg.site.downloads import Downloader
 from secagg.site.guard import Guard, open_guard
@@ -28,6 +29,8 @@ from secagg.transport.errors import RequestError
 logger = logging.getLogger(__name__)
 
 _CERTIFICATE_POLL_SECONDS = 30.0
+_Target = tuple[int, bytes, SignedBase | None]
+"""The head version, the digest of its manifest, and what replaces its model."""
 
 
 class SiteAgent:
@@ -124,21 +127,25 @@ class SiteAgent:
         connection = self._connection
         await self._downloader.start()
 
-        def get_target() -> tuple[int, bytes] | None:
+        def get_target() -> _Target | None:
             if (status := connection.status) is None:
                 return None
             is_final = until_version is not None and status.head_version >= until_version
             is_needed = is_final or status.is_in_next_sample or self._runs.is_model_needed
             is_needed = is_needed or self._downloader.should_refresh(status)
-            return (status.head_version, status.head_digest) if is_needed else None
+            target = (status.head_version, status.head_digest, status.signed_base)
+            return target if is_needed else None
 
-        async def fetch_target(version: int, digest: bytes) -> bool:
+        async def fetch_target(version: int, digest: bytes, base: SignedBase | None) -> bool:
             while True:
                 try:
                     manifests = await self._versions.verify_version(version, digest)
                     if until_version is not None and version >= until_version:
                         return True
-                    await self._downloader.fetch_version(manifests)
+                    verify_base(self._directory.config.authority_key, base, digest)
+                    await self._downloader.fetch_version(
+                        [*manifests[:-1], manifests[-1].apply_base(base)]
+                    )
                     await wait_until_cancelled()
                 except (ProtocolError, RequestError, OSError) as error:
                     if version < guard.state.version:
@@ -149,7 +156,7 @@ class SiteAgent:
                         connection.move_to_next_node()
                     await asyncio.sleep(connection.heartbeat_seconds)
 
-        async def wait_for_other_target(target: tuple[int, bytes] | None) -> bool:
+        async def wait_for_other_target(target: _Target | None) -> bool:
             await connection.changed.wait_until(lambda: get_target() != target)
             return False
 

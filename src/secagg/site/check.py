@@ -27,6 +27,7 @@ from secagg.protocol.membership import TrainerConfig, verify_policy
 from secagg.protocol.messages import Endpoint, WithdrawalReason
 from secagg.protocol.operations import ClusterStatus
 from secagg.protocol.rounds.pacing import Pacing
+from secagg.protocol.signed_base import verify_base
 from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import decode, decode_message
 from secagg.site.deadline_estimate import DeadlineEstimate
@@ -89,6 +90,8 @@ class SiteCheck:
             ) as client:
                 endpoint, head = await self._check_nodes(client)
                 status = await self._check_leader(client, endpoint)
+                if status.signed_base and status.head_version == head.version:
+                    head = head.apply_base(status.signed_base)
                 model, estimate = await self._check_link(client, endpoint, head, status)
             policy = verify_policy(self.directory.config.authority_key, status.signed_policy)
             with _copy_trainer_directory(self.directory) as trainer_directory:
@@ -177,6 +180,8 @@ class SiteCheck:
     ) -> tuple[Model, DeadlineEstimate]:
         try:
             verify_policy(self.directory.config.authority_key, status.signed_policy)
+            if base := status.signed_base:
+                verify_base(self.directory.config.authority_key, base, base.head_digest)
             upload_rate = await measure_upload_rate(client, endpoint)
             model, download_rate = await fetch_model(
                 client, endpoint, head, self.directory, self.report_progress

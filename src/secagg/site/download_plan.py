@@ -49,7 +49,7 @@ def select_plan(
         path = f"/v1/versions/{manifest.version}"
         if manifest.model.digest == held_digest:
             plans.append(deltas)
-        plans.append([Step(manifest, manifest.model, f"{path}/model"), *deltas])
+        plans.append([Step(manifest, manifest.model, manifest.model_path), *deltas])
         plans += (
             [step, *deltas]
             for step in catch_ups
@@ -76,6 +76,8 @@ def get_catch_up_timeout(
     """
     head = manifests[-1]
     if head.delta is None or not 1 < head.version - held_version <= MAX_CATCH_UP_GAP:
+        return None
+    if any(item.delta is None for item in manifests if item.version > held_version):
         return None
     saved_bytes = missing_bytes - head.delta.size  # No catch-up is smaller than the last delta.
     interval_seconds = 0.0 if is_slow_link else head.published_at - manifests[-2].published_at

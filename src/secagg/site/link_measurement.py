@@ -42,9 +42,7 @@ async def fetch_model(
     """
     held_data = _read_held_model(directory, head.model.digest)
     data, estimator = bytearray(), RateEstimator()
-    async with client.open_response(
-        endpoint, "GET", f"/v1/versions/{head.version}/model"
-    ) as response:
+    async with client.open_response(endpoint, "GET", head.model_path) as response:
         estimator.start_transfer(started_at := get_monotonic_time())
         async for chunk in response.content.iter_any():
             data += chunk

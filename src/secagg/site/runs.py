@@ -26,6 +26,7 @@ from secagg.protocol.messages import (
     WithdrawalReason,
 )
 from secagg.protocol.participant import DuplicateIdentityError, Participant
+from secagg.protocol.signed_base import verify_base
 from secagg.protocol.vector.outliers import OutlierError
 from secagg.protocol.vector.quantization import UnencodableUpdateError
 from secagg.protocol.wire import compute_digest, decode
@@ -214,6 +215,7 @@ class RunHandler:
         if descriptor.policy_digest != compute_digest(request.signed_policy):
             raise ProtocolError("policy does not match the descriptor")
         policy = verify_policy(self._config.authority_key, request.signed_policy)
+        verify_base(self._config.authority_key, descriptor.signed_base, descriptor.base_digest)
         roster = await self._versions.get_roster(descriptor.roster_digest)
         context = RunContext(request.descriptor, policy, roster)
         position = context.position_by_index.get(roster.index_by_site_id.get(self._config.name, -1))
@@ -228,8 +230,9 @@ class RunHandler:
         await self._audit_log.record_event(
             "keys", context, sample=descriptor.sample, base_digest=descriptor.base_digest.hex()
         )
+        base = manifests[-1].apply_base(descriptor.signed_base)
         training = self._updates.start_training(
-            manifests[-1], policy.trainer_config, descriptor.attempt, request.seconds_left
+            base, policy.trainer_config, descriptor.attempt, request.seconds_left
         )
         self._run = _Run(
             Participant(context, position, self._identity_key, self._versions.verify), training

@@ -8,14 +8,15 @@ from collections.abc import Callable
 from typing import NoReturn
 
 from secagg.concurrency import retry_until_available, wait_for_event
+from secagg.coordinator.leader.base_change import prepare_base
 from secagg.coordinator.leader.links import LinkHub
 from secagg.coordinator.leader.publication import Publication
 from secagg.coordinator.leader.state_store import StateRecord, commit_proposal
 from secagg.coordinator.link_messages import Hints
 from secagg.coordinator.services import NodeServices
 from secagg.errors import SecaggError, UnavailableError
-from secagg.protocol.operations import OperatorCommand
-from secagg.protocol.rounds.commands import apply_command
+from secagg.protocol.operations import ChangeBase, OperatorCommand
+from secagg.protocol.rounds.commands import apply_command, change_base
 from secagg.protocol.rounds.leader import Leader
 from secagg.protocol.rounds.phases.planner import UnmaskJob
 from secagg.protocol.rounds.scheduling import get_idle_seconds
@@ -52,7 +53,14 @@ class Driver:
         self._has_stopped = False
 
     async def execute_command(self, command: OperatorCommand) -> None:
-        await self._submit(lambda view: apply_command(view, command))
+        if isinstance(command, ChangeBase):
+            base = command.signed_base
+            revealed_sets = await prepare_base(self._services, self.leader.view.state, base)
+            await self._submit(
+                lambda view: change_base(view, base, revealed_sets, self._get_time())
+            )
+        else:
+            await self._submit(lambda view: apply_command(view, command))
         logger.info("executed operator command %s", type(command).__name__)
 
     async def commit_checkpoint(self, checkpoint: Checkpoint) -> None:

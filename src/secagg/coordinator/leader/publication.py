@@ -148,7 +148,7 @@ class Publication:
                 f"the {size_name} of one site may be 10,000 times the typical one, so the sum "
                 "stays masked; no action is needed, the retry leaves such a site out and names it",
             )
-        previous_delta, delta_blob = None, job.view.state.head_manifest.delta
+        previous_delta, delta_blob = None, job.view.state.base_manifest.delta
         if delta_blob and (job.has_slow_downloads or run.upload_format.encoding.base_bits):
             # The prediction from it only saves bits, so the version does not wait for a repair.
             with contextlib.suppress(UnavailableError):
@@ -192,9 +192,10 @@ class Publication:
 
         evidence = BlobStream(attempt, transitions.encode_evidence(run))
         evidence.mark_complete()
+        # Every reader applies a delta to the previous version, which a signed base is not.
+        streams = [model, evidence] if job.view.state.signed_base else [model, evidence, delta]
         copies = [
-            asyncio.create_task(replicator.store_stream_on_majority(stream))
-            for stream in (model, delta, evidence)
+            asyncio.create_task(replicator.store_stream_on_majority(stream)) for stream in streams
         ]
         try:
             await self._sum.unmask_vector(secrets, decode_block)
@@ -208,7 +209,7 @@ class Publication:
             await self._enter_step(run, "replicate")
             model.mark_complete()
             delta.mark_complete()
-            model_blob, delta_blob, evidence_blob = await asyncio.gather(*copies)
+            model_blob, evidence_blob, *delta_blobs = await asyncio.gather(*copies)
         finally:
             for task in copies:
                 task.cancel()
@@ -217,7 +218,7 @@ class Publication:
         return lambda leader, now: transitions.publish_version(
             transitions.adopt_typical_sizes(leader.view.state, run, totals),
             run,
-            (model_blob, delta_blob, evidence_blob),
+            (model_blob, delta_blobs[0] if delta_blobs else None, evidence_blob),
             error_bounds=version.error_bounds,
             metrics=version.metrics,
             scales=version.scales,

@@ -40,6 +40,7 @@ def build_status(leader: Leader, hub: LinkHub, peers: Peers, now: float) -> Clus
         leader=state.leader,
         epoch=state.epoch,
         head_version=state.head_manifest.version,
+        signed_base=state.signed_base,
         settings=state.settings,
         signed_policy=state.signed_policy,
         roster_digest=state.roster.digest,

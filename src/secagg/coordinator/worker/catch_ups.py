@@ -94,7 +94,7 @@ class CatchUpCache:
             return await asyncio.to_thread(self._store_entry, index_path, base, version, delta)
 
     async def _load_delta_header(self, manifest: Manifest) -> bytes:
-        if manifest.delta is None:
+        if manifest.delta is None:  # Its base may have had other tensors.
             raise ProtocolError(f"version {manifest.version} has no delta")
         if (header := self._delta_headers.get(manifest.version)) is None:
             header = strip_blocks(await self._blobs.load_blob(manifest.delta))

@@ -66,6 +66,8 @@ class QueryHandlers:
             web.get("/v1/head", self.send_head),
             web.get("/v1/versions", _pace_queries(self.send_manifests)),
             web.get("/v1/versions/{version}/{part:model|delta|evidence}", self.send_version_part),
+            web.get("/v1/versions/{version}/base", self.send_base),
+            web.put("/v1/bases/{digest}", self.receive_base),
             web.get("/v1/catch-ups/{base}/{version}", self.send_catch_up),
             web.get("/v1/catch-ups/{base}/{version}/{digest}", self.send_catch_up),
             web.get("/v1/evidence", _pace_queries(self.send_evidence_page)),
@@ -100,6 +102,24 @@ class QueryHandlers:
                 raise
         # The first read found the file corrupt, so opening it again repairs it.
         return await self._send_blob(request, await self._open_part(manifest, part), manifest)
+
+    async def send_base(self, request: web.Request) -> web.StreamResponse:
+        """Send the signed base of a published version, or of the next one."""
+        version, state = parse_integer(request, "version"), self._services.follower.state
+        if state is not None and version == state.head_manifest.version + 1:
+            manifest, base = state.base_manifest, state.signed_base
+        else:
+            manifest = await self._catalog.get_manifest(version)
+            base = manifest.signed_base
+        if base is None:
+            raise RequestError(ErrorCode.NOT_FOUND, f"version {version} has no signed base")
+        reader = await self._services.blobs.open_blob(base.model)
+        return await self._send_blob(request, reader, manifest)
+
+    async def receive_base(self, request: web.Request) -> web.Response:
+        _require_operator(request)
+        await self._services.blobs.receive_blob(0, parse_digest(request, "digest"), request.content)
+        return web.Response()
 
     async def _open_part(self, manifest: Manifest, part: str) -> BlobReader:
         with _report_missing_file(manifest, part):
@@ -165,8 +185,7 @@ class QueryHandlers:
         return create_response(await build_storage_status(self._services))
 
     async def forward_command(self, request: web.Request) -> web.Response:
-        if get_connection(request).identity.role != "operator":
-            raise RequestError(ErrorCode.FORBIDDEN, "only an operator can send commands")
+        _require_operator(request)
         return await self._forward(request, await read_body(request, MAX_COMMAND_BYTES), 30.0)
 
     async def _forward(
@@ -180,6 +199,11 @@ class QueryHandlers:
             timeout_seconds=timeout_seconds,
         )
         return web.Response(body=answer)
+
+
+def _require_operator(request: web.Request) -> None:
+    if get_connection(request).identity.role != "operator":
+        raise RequestError(ErrorCode.FORBIDDEN, "only an operator can send commands")
 
 
 @contextlib.contextmanager

@@ -190,6 +190,7 @@ class SessionHub:
         status = Status(
             head_version=state.head_manifest.version,
             head_digest=state.head_digest,
+            signed_base=state.signed_base,
             round_seconds=settings.round_seconds,
             heartbeat_seconds=settings.heartbeat_seconds
             * (1 if is_active else _IDLE_HEARTBEAT_FACTOR),

@@ -193,6 +193,7 @@ function createCurves([curves, sectionWidth]) {
 
 function createVersions(versions) {
   const metricNames = [...new Set(versions.flatMap((item) => Object.keys(item.metrics)))];
+  const hasSignedBase = versions.some((item) => item.signed_base);
   const listCells = (item) => [
     createElement("b", {}, formatCount(item.version)),
     new Date(item.published_at * 1000).toISOString().slice(0, 19).replace("T", " "),
@@ -206,9 +207,11 @@ function createVersions(versions) {
     ...metricNames.map((name) => formatValue(item.metrics[name])),
     item.version ? item.error_bound?.toExponential(1) : null,
     createElement("code", { title: item.digest }, item.digest.slice(0, 16)),
+    ...(hasSignedBase ? [item.signed_base] : []),
   ];
+  const headers = ["Survivors", ...metricNames, "Error bound", "Model digest"];
   return createTable(
-    ["Version", "Published (UTC)", "Survivors", ...metricNames, "Error bound", "Model digest"],
+    ["Version", "Published (UTC)", ...headers, ...(hasSignedBase ? ["Base"] : [])],
     versions.map(listCells),
   );
 }

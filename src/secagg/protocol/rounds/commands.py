@@ -1,18 +1,25 @@
 """The proposal that each operator command makes. `transitions` states how to commit it."""
 
+import dataclasses
+from collections.abc import Sequence
+
 from msgspec.structs import replace
 
 from secagg.errors import ConfigurationError
 from secagg.protocol.membership import verify_policy, verify_roster
-from secagg.protocol.operations import AllowRetry, ChangeMembership, ChangeSettings, OperatorCommand
+from secagg.protocol.operations import AbortReason, AllowRetry, ChangeMembership, ChangeSettings
+from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.state import get_roster_key
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import StateView
 from secagg.protocol.settings import Settings
+from secagg.protocol.signed_base import SignedBase, verify_base
 from secagg.protocol.wire import compute_digest, create_blob_ref, encode
 
 
-def apply_command(view: StateView, command: OperatorCommand) -> Proposal:
+def apply_command(
+    view: StateView, command: ChangeSettings | ChangeMembership | AllowRetry
+) -> Proposal:
     match command:
         case ChangeSettings():
             changes = {
@@ -26,6 +33,33 @@ def apply_command(view: StateView, command: OperatorCommand) -> Proposal:
             return Proposal(replace(view.state, revealed_sets=(), abort_count=abort_count))
         case ChangeMembership():
             return _change_membership(view, command)
+
+
+def change_base(
+    view: StateView, base: SignedBase, revealed_sets: Sequence[bytes], now: float
+) -> Proposal | None:
+    """Return None if `base` is already installed, so that a retry is harmless.
+
+    The model must be stored on a majority. `revealed_sets` are those of earlier rounds on it.
+    """
+    state, proposal = view.state, Proposal(view.state)
+    if base == state.signed_base:
+        return None
+    verify_base(view.authority_key, base, state.head_digest)
+    if view.run is not None:
+        message = "the authority set another base for this round; no action is needed"
+        proposal = transitions.abort_attempt(
+            state, view.run, AbortReason.BASE_CHANGED, message, now
+        )
+    if base.model_digest == state.base_manifest.model.digest:
+        revealed_sets = (*revealed_sets, *proposal.state.revealed_sets)
+    state = replace(
+        transitions.require_calibration(proposal.state),
+        signed_base=base,
+        revealed_sets=tuple(dict.fromkeys(revealed_sets))[-transitions.MAX_REVEALED_SET_COUNT :],
+        abort_count=min(proposal.state.abort_count, 1),
+    )
+    return dataclasses.replace(proposal, state=state)
 
 
 def _change_membership(view: StateView, command: ChangeMembership) -> Proposal:

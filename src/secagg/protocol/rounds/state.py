@@ -9,6 +9,7 @@ from functools import cached_property
 from secagg.protocol.manifest import Certificate, Manifest, Statement
 from secagg.protocol.operations import AttemptRecord, Exclusion
 from secagg.protocol.settings import Settings
+from secagg.protocol.signed_base import SignedBase
 from secagg.protocol.vector.outliers import TypicalSizes
 from secagg.protocol.vector.precision import Scales
 from secagg.protocol.wire import BlobRef, Document, compute_digest, decode
@@ -95,6 +96,8 @@ class ClusterState(Document, frozen=True, kw_only=True):
     updated_at: float = 0.0
     head: bytes
     """The encoded manifest of the newest version."""
+    signed_base: SignedBase | None = None
+    """Set by a revert or a replacement, until the next version."""
     signed_policy: bytes
     roster: BlobRef
     settings: Settings
@@ -111,15 +114,28 @@ class ClusterState(Document, frozen=True, kw_only=True):
     scales: Scales | None = None
     typical_sizes: TypicalSizes = TypicalSizes()
     revealed_sets: tuple[bytes, ...] = ()
-    """Roster indexes of each survivor set whose sum on the head version may be known."""
+    """Roster indexes of each survivor set whose sum on the base model may be known."""
 
     @cached_property
     def head_manifest(self) -> Manifest:
         return decode(self.head, Manifest)
 
     @cached_property
+    def base_manifest(self) -> Manifest:
+        return self.head_manifest.apply_base(self.signed_base)
+
+    @cached_property
     def head_digest(self) -> bytes:
         return compute_digest(self.head)
+
+    def keeps_header(self, earlier: "ClusterState") -> bool:
+        """Whether the base is that of `earlier`, or was trained from it, and so has its header."""
+        head = self.head_manifest
+        return self.base_manifest.model == earlier.base_manifest.model or (
+            self.signed_base is None
+            and (head.previous_digest, head.signed_base)
+            == (earlier.head_digest, earlier.signed_base)
+        )
 
     @property
     def current_settings(self) -> Settings:
@@ -135,6 +151,11 @@ def get_version_key(version: int) -> str:
 
 def get_attempt_key(attempt: int) -> str:
     return f"secagg/attempts/{attempt:012d}"
+
+
+def get_revealed_set_key(model_digest: bytes, attempt: int) -> str:
+    """Of an aborted attempt. The state forgets the set, but a revert may return to its model."""
+    return f"secagg/revealed/{model_digest.hex()}/{attempt:012d}"
 
 
 def get_roster_key(digest: bytes) -> str:

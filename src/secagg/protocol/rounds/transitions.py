@@ -23,6 +23,7 @@ from secagg.protocol.rounds.state import (
     Run,
     ShareTableRef,
     get_attempt_key,
+    get_revealed_set_key,
     get_roster_key,
     get_version_key,
 )
@@ -110,6 +111,7 @@ def open_attempt(
         base_version=state.head_manifest.version,
         base_digest=state.head_digest,
         sample=pack_indexes(sample),
+        signed_base=state.signed_base,
     )
     attempt = Attempt(
         number=descriptor.attempt,
@@ -296,7 +298,7 @@ def encode_evidence(view: RunView) -> bytes:
 def publish_version(
     state: ClusterState,
     view: RunView,
-    blobs: tuple[BlobRef, BlobRef, BlobRef],
+    blobs: tuple[BlobRef, BlobRef | None, BlobRef],
     *,
     error_bounds: ErrorBounds,
     metrics: dict[str, float],
@@ -319,11 +321,13 @@ def publish_version(
         metrics=metrics,
         published_at=now,
         trainer_config=view.context.policy.trainer_config,
+        signed_base=state.signed_base,
     )
     head = encode(manifest)
     state = replace(
         state,
         head=head,
+        signed_base=None,
         scales=scales,
         typical_sizes=replace(state.typical_sizes, site_indexes=b""),
         revealed_sets=(),
@@ -347,11 +351,13 @@ def abort_attempt(
     exclusions: Exclusions | None = None,
     scales: Scales | None = None,
 ) -> Proposal:
-    revealed_sets = state.revealed_sets
+    revealed_sets, records = state.revealed_sets, {}
     if view.run.certificate is not None and view.context.descriptor.kind is RunKind.MAIN:
         revealed = _pack_survivor_indexes(view)
         if revealed not in revealed_sets:
             revealed_sets = (*revealed_sets, revealed)[-MAX_REVEALED_SET_COUNT:]
+            key = get_revealed_set_key(state.base_manifest.model.digest, view.attempt.number)
+            records[key] = revealed
     state = replace(
         state,
         revealed_sets=revealed_sets,
@@ -359,7 +365,7 @@ def abort_attempt(
         abort_count=state.abort_count + 1,
     )
     record = _create_record(view, exclusions or {}, now)
-    return _end_attempt(state, replace(record, abort_reason=reason, abort_message=message), {})
+    return _end_attempt(state, replace(record, abort_reason=reason, abort_message=message), records)
 
 
 def abort_for_deadline(state: ClusterState, view: RunView, now: float) -> Proposal:

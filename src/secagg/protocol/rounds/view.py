@@ -28,7 +28,7 @@ def list_share_tables(run: Run) -> list[BlobRef]:
 
 
 def list_required_blobs(state: ClusterState) -> list[BlobRef]:
-    blobs = [state.roster, state.head_manifest.model]
+    blobs = [state.roster, state.base_manifest.model]
     if state.attempt is not None:
         run = state.attempt.run
         blobs.append(state.attempt.roster)
@@ -161,7 +161,7 @@ class RunView:
 class StateView:
     """`blobs` holds at least `list_required_blobs(state)`. `previous` only saves parsing.
 
-    Of the head model, `blobs` may hold only the header, unless the view is the leader's.
+    Of the base model, `blobs` may hold only the header, unless the view is the leader's.
     """
 
     def __init__(
@@ -171,10 +171,11 @@ class StateView:
         self._rosters: dict[bytes, Roster] = {}
         self.policy = _verify_policy(authority_key, state.signed_policy)
         self.roster = self._load_roster(state.roster, previous)
-        self.head_model: Model = (
-            previous.head_model
-            if previous and previous.state.head == state.head
-            else Model(blobs[state.head_manifest.model.digest], state.head_manifest.model.size)
+        model = state.base_manifest.model
+        self.base_model: Model = (
+            previous.base_model
+            if previous and previous.state.base_manifest.model == model
+            else Model(blobs[model.digest], model.size)
         )
         self.next_sample = frozenset(unpack_indexes(state.next_sample or b""))
         self.run: RunView | None = None
@@ -187,13 +188,13 @@ class StateView:
                     _verify_policy(authority_key, attempt.signed_policy),
                     self._load_roster(attempt.roster, previous),
                 )
-            self.run = RunView(attempt, context, self.head_model, blobs, state.typical_sizes)
+            self.run = RunView(attempt, context, self.base_model, blobs, state.typical_sizes)
 
     @cached_property
     def pacing(self) -> Pacing:
         state = self.state
         return Pacing.from_manifest(
-            state.head_manifest, self.head_model.parameter_count, state.current_settings
+            state.base_manifest, self.base_model.parameter_count, state.current_settings
         )
 
     def _load_roster(self, blob: BlobRef, previous: "StateView | None") -> Roster:
