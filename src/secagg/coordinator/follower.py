@@ -55,6 +55,13 @@ class _Link:
     should_send: asyncio.Event = field(default_factory=asyncio.Event)
 
 
+def _may_be_pruned(state: ClusterState, newest: ClusterState | None) -> bool:
+    """Whether `state` names blobs of an attempt that has ended in `newest`."""
+    if state.attempt is None or state.attempt.run.key_table is None or newest is None:
+        return False
+    return newest.attempt is None or newest.attempt.number != state.attempt.number
+
+
 class Follower:
     def __init__(self, peers: Peers, blobs: BlobReplicator, *, is_worker: bool) -> None:
         self.view: StateView | None = None
@@ -170,8 +177,15 @@ class Follower:
         )
         if (state := self.state) is None:
             return
-        try:
+
+        async def load_view() -> None:
             self.view = await self._blobs.load_view(state, self.view)
+
+        try:
+            # A request for a pruned blob could wait for a dead replica longer than an attempt.
+            await run_until_first_returns(
+                load_view(), self.changed.wait_until(lambda: _may_be_pruned(state, self.state))
+            )
         except UnavailableError as error:
             await self.changed.wait(_RECONNECT_SECONDS)
             raise UnavailableError(f"cannot load the cluster state: {error}") from None
