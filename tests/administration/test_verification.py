@@ -11,6 +11,7 @@ from secagg.protocol import wire
 from secagg.protocol.descriptor import Descriptor, RunContext, RunKind
 from secagg.protocol.manifest import Certificate, Evidence, Manifest, Statement
 from secagg.protocol.signatures import sign_payload
+from secagg.protocol.signed_base import sign_base
 from tests.support.federations import create_small_federation
 from tests.support.mock_replica import MockReplica, run_operation
 
@@ -30,7 +31,7 @@ def publish_version(federation, replica):
     """Publish a version whose survivors are all sites but site-2."""
     initial_state = Authority.load(federation.authority_path).read_state()
 
-    def certify_and_publish(state=initial_state, forged_signer=None):
+    def certify_and_publish(state=initial_state, forged_signer=None, signed_base=None):
         descriptor = Descriptor(
             federation_id=state.policy.federation_id,
             policy_digest=wire.compute_digest(state.signed_policy),
@@ -40,6 +41,7 @@ def publish_version(federation, replica):
             base_version=len(replica.manifests) - 1,
             base_digest=wire.compute_digest(replica.manifests[-1]),
             sample=wire.pack_indexes(range(4)),
+            signed_base=signed_base,
         )
         context = RunContext(wire.encode(descriptor), state.policy, state.roster)
         all_positions, survivors = (
@@ -59,6 +61,8 @@ def publish_version(federation, replica):
             Certificate(all_positions, signatures),
         )
         replica.publish_version(b"model", wire.encode(evidence), 3)
+        manifest = wire.decode(replica.manifests[-1], Manifest)
+        replica.manifests[-1] = wire.encode(replace(manifest, signed_base=signed_base))
 
     return certify_and_publish
 
@@ -66,6 +70,26 @@ def publish_version(federation, replica):
 def verify_newest_models(federation, replica):
     site = federation.get_site_directory("site-2")
     return run_operation(site, [replica], lambda client: verify_chain(client, 2))
+
+
+@pytest.mark.parametrize(
+    ("is_authority", "source_version", "expected_message"),
+    [
+        (False, None, "invalid base signature"),
+        (True, 0, "not the model of source_version=0"),
+        (True, 1, "not the model of source_version=1"),
+    ],
+)
+def test_false_base_is_detected(
+    federation, replica, publish_version, is_authority, source_version, expected_message
+):
+    site_key = load_identity_key(federation.get_site_directory("site-1"))
+    key = Authority.load(federation.authority_path).signing_key if is_authority else site_key
+    head_digest, model = wire.compute_digest(replica.manifests[0]), wire.create_blob_ref(0, b"base")
+    publish_version(signed_base=sign_base(key, head_digest, model, source_version))
+
+    with pytest.raises(ProtocolError, match=expected_message):
+        verify_newest_models(federation, replica)
 
 
 def test_chain_of_several_pages_is_listed_and_verified(

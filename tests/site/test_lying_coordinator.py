@@ -21,6 +21,7 @@ from secagg.protocol.messages import (
 from secagg.protocol.rounds.requests import build_requests
 from secagg.protocol.sharing.shamir import SHARE_BYTES
 from secagg.protocol.sharing.shares import CIPHERTEXT_BYTES, ShareTable
+from secagg.protocol.signed_base import sign_base
 from secagg.protocol.vector.delta import Delta, DeltaBlock
 from secagg.protocol.wire import decode, encode, pack_indexes, pack_positions
 from tests.protocol.membership_fixtures import derive_signing_key
@@ -66,6 +67,25 @@ OTHER_KEY = derive_signing_key("coordinator")
 )
 def test_invalid_descriptor_is_refused(scenario, changes, expected_log):
     request = scenario.create_keys_request(**changes)
+
+    scenario.run_script(lambda: scenario.assert_refused(request, expected_log))
+
+
+@pytest.mark.parametrize(
+    ("forgery", "expected_log"),
+    [
+        ("key", "invalid base signature"),
+        ("model", "invalid base signature"),
+        ("head", "the base is signed for head_digest=00"),
+    ],
+)
+def test_base_without_a_valid_signature_is_refused(scenario, forgery, expected_log):
+    key = OTHER_KEY if forgery == "key" else scenario.membership.signing_key
+    head_digest = bytes(32) if forgery == "head" else scenario.rounds.state.head_digest
+    base = sign_base(key, head_digest, scenario.head_manifest.model, None)
+    if forgery == "model":
+        base = replace(base, model_digest=bytes(32))
+    request = scenario.create_keys_request(signed_base=base)
 
     scenario.run_script(lambda: scenario.assert_refused(request, expected_log))
 
@@ -250,6 +270,7 @@ def test_older_version_is_refused_after_restart(scenario):
     [
         ("survivor_count", "not the certified one"),
         ("trainer_config", "not the signed one"),
+        ("signed_base", "signed_base of version 2 is not the certified one"),
         ("survivors", "invalid statement signature"),
         ("earlier_evidence", "chain is forked"),
         ("evidence_digest", "evidence does not match"),
@@ -265,6 +286,9 @@ def test_version_without_valid_certificate_is_refused(scenario, forgery, expecte
         scenario.change_head(survivor_count=3)
     elif forgery == "trainer_config":
         scenario.change_head(trainer_config={"rate": 1})
+    elif forgery == "signed_base":
+        head, key = scenario.head_manifest, scenario.membership.signing_key
+        scenario.change_head(signed_base=sign_base(key, head.previous_digest, head.model, None))
     elif forgery == "survivors":
         statement = replace(evidence.statement, survivors=pack_positions(OTHER_SITES, 4))
         blob = store_blob(rounds.blobs, 2, encode(replace(evidence, statement=statement)))

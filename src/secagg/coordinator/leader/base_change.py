@@ -10,20 +10,22 @@ from secagg.protocol.rounds.state import ClusterState, get_revealed_set_key
 from secagg.protocol.signed_base import SignedBase, verify_base
 from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import BlobRef, decode, pack_indexes
+from secagg.storage.store import Store
 
 
 async def prepare_base(
-    services: NodeServices, state: ClusterState, base: SignedBase
+    services: NodeServices, store: Store, state: ClusterState, base: SignedBase
 ) -> list[bytes]:
     """Store the uploaded model on a majority. Return the survivor sets revealed on it so far."""
     verify_base(services.config.authority_key, base, state.head_digest)
     data = await services.blobs.load_blob(base.model)
     Model(data, base.model_size)  # No node could load a state that names an invalid file.
-    revealed_sets = await services.catalog.list_records(
+    records = await store.list_range(
         get_revealed_set_key(base.model_digest, 0),
         get_revealed_set_key(base.model_digest, 10**12 - 1),
-        MAX_PAGE_SIZE,
+        limit=MAX_PAGE_SIZE,
     )
+    revealed_sets = [record.value for record in records]
     for blob in await _list_evidence_on_model(services, state, base):
         evidence = decode(await services.blobs.load_blob(blob), Evidence)
         descriptor = decode(evidence.descriptor, Descriptor)

@@ -55,7 +55,9 @@ class Driver:
     async def execute_command(self, command: OperatorCommand) -> None:
         if isinstance(command, ChangeBase):
             base = command.signed_base
-            revealed_sets = await prepare_base(self._services, self.leader.view.state, base)
+            revealed_sets = await prepare_base(
+                self._services, self._store, self.leader.view.state, base
+            )
             await self._submit(
                 lambda view: change_base(view, base, revealed_sets, self._get_time())
             )
