@@ -55,3 +55,5 @@ The table is from after that change.
 
 Mirroring, for slow uploads only: a fast upload is cheaper to repeat than to copy. The threshold of a tenth was not
 tuned. A higher one would spare links that finish long before the slowest ones, whose repeat would delay nothing.
+
+`ingest.md` replaced that threshold, and the module named above, with a rule based on slack.
