@@ -20,8 +20,13 @@
 | **Use the smallest absolute value's ulp** | Valid for every value, and keeps that headroom where all values are large. Chosen. |
 
 These two were reasoned, not measured. A dense tensor has values near zero, so it now gets no spare
-range from its dtype. A frozen one unfreezes through the rule that zero tensors already used: it is
-planned as if its M were a quarter of the median.
+range from its dtype.
+
+**Mistake:** every unchanged tensor was at first planned as if its M were a quarter of the median, with
+the full headroom above that. A bias before batch normalization changes by a few ulps in some rounds and
+not at all in others. That step could not resolve its small values, so the PyTorch example aborted, and
+would have after every unchanged round. An unchanged tensor now keeps its last nonzero M, and one that
+never changed gets a range of only 4 times the median.
 
 The bound of each tensor omits the rounding to the dtype; with it, the CRF tensor's bound would be 64.
 Measuring the actual rounding error would be tighter, but for a scalar it discloses the part of the mean

@@ -20,7 +20,7 @@ from secagg.protocol.vector.encoding import UploadFormat
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.noise import get_narrowing_bias
 from secagg.protocol.vector.planning import plan_encoding
-from secagg.protocol.vector.precision import derive_scales
+from secagg.protocol.vector.precision import Scales
 from secagg.protocol.vector.rotation import rotate_values
 from secagg.protocol.vector.rounding import plan_rounding
 from secagg.protocol.vector.trailer import Totals
@@ -44,7 +44,13 @@ class Round:
         return Totals(int(counts.sum()), vector_checksum, magnitudes, {}, ())
 
     def compute_scales(self):
-        return derive_scales(self.compute_totals(), int(self.is_survivor.sum()))
+        totals = self.compute_totals()
+        return Scales(
+            site_count=int(self.is_survivor.sum()),
+            sample_count=totals.sample_count,
+            magnitudes=totals.magnitudes,
+            is_published=False,
+        )
 
 
 @dataclass

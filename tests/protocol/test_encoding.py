@@ -321,6 +321,45 @@ def test_frozen_tensor_stays_identical_and_can_be_unfrozen(dtype, values, droppe
     unfrozen.assert_accurate(unfrozen.aggregate(version.scales), 1e-4)
 
 
+@pytest.mark.parametrize("factor", [1 / 15, 15])
+def test_tensor_resumes_near_its_last_magnitude_whatever_the_others_do(factor):
+    base, scales = {"paused": np.zeros(4), "other": np.zeros(4)}, None
+    for paused_change, other_change in [(1.0, 1.0), (0.0, 1e-3), (0.0, 1e-3), (factor, 1e-3)]:
+        trained = {"paused": np.full(4, paused_change), "other": np.full(4, other_change)}
+        aggregation = Aggregation(base, [TrainResult(trained, 7)] * 3)
+        version = aggregation.aggregate(scales)
+        scales = version.scales
+
+    aggregation.assert_accurate(version, 1e-5)
+
+
+def count_aborts_of_flickering_bias(smallest_value, ulp_counts):
+    """A bias before batch normalization changes only by rounding: by a few ulps, or not at all."""
+    active, scales, abort_count = create_aggregation(3), None, 0
+    bias = np.float32([smallest_value, -0.2, 0.7])
+    for ulp_count in ulp_counts:
+        trained = bias + ulp_count * np.spacing(bias)
+        results = [TrainResult({**item.model, "bias": trained}, 7) for item in active.results]
+        aggregation = Aggregation({**active.base_arrays, "bias": bias}, results)
+        if isinstance(version := aggregation.aggregate(scales), DecodingFailure):
+            abort_count, version = abort_count + 1, aggregation.aggregate(version.scales)
+        aggregation.assert_accurate(version, 1e-5, factor=3)
+        scales = version.scales
+    return abort_count
+
+
+@pytest.mark.parametrize(
+    ("smallest_value", "first_ulp_count", "expected_abort_count"),
+    [(0.02, 0, 0), (1e-5, 1, 0), (1e-5, 0, 1)],
+)
+def test_tensor_that_changes_by_ulps_in_some_rounds_aborts_at_most_once(
+    smallest_value, first_ulp_count, expected_abort_count
+):
+    ulp_counts = [first_ulp_count, 0, 3, 0, 0, 1, 2, 0, 1]
+
+    assert count_aborts_of_flickering_bias(smallest_value, ulp_counts) == expected_abort_count
+
+
 @pytest.mark.parametrize("modulus_bits", [32, 21])
 def test_tensors_across_block_boundaries_are_decoded(modulus_bits):
     sizes = {"first": BLOCK_VALUES - 3, "second": 7, "third": 2 * BLOCK_VALUES + 11}

@@ -99,8 +99,9 @@ def plan_decoding(
     totals = upload_format.trailer.decode_totals(upload_format.trailer.to_bytes(trailer))
     if totals is None:
         return CHECKSUM_FAILURE
+    retry_scales = derive_scales(totals, len(survivor_positions), previous_scales)
     if names := _list_tensors_above(base, upload_format, totals, _MAX_SUMMED_STEPS):
-        return _create_scale_failure("large", names, totals, len(survivor_positions))
+        return _create_scale_failure("large", names, retry_scales)
     rounding = plan_rounding(
         base,
         upload_format,
@@ -110,9 +111,7 @@ def plan_decoding(
         has_slow_downloads=has_slow_downloads,
     )
     if rounding.coarse_tensor_names:
-        return _create_scale_failure(
-            "small", rounding.coarse_tensor_names, totals, len(survivor_positions)
-        )
+        return _create_scale_failure("small", rounding.coarse_tensor_names, retry_scales)
     return VersionDecoder(
         upload_format,
         base,
@@ -150,7 +149,7 @@ class VersionDecoder:
         self._dropped_bits = [dropped_bits[position] for position in survivor_positions]
         self._bias = get_narrowing_bias(self._dropped_bits)
         self._dither_width = get_dither_width(self._dropped_bits)
-        self._previous_amplitudes = previous_scales.amplitudes
+        self._previous_scales = previous_scales
         self._predictor = ChangePredictor(base, previous_scales.amplitudes, previous_delta)
         self._has_all_extensions = has_all_extensions
         # No site knows the summed checksum, and every leader derives the same seed from it.
@@ -238,11 +237,13 @@ class VersionDecoder:
         if sum(block.checksum for block in blocks) % CHECKSUM_PRIME != totals.vector_checksum:
             return self._explain_mismatch()
         changes = [change for block in blocks for change in block.changes]
-        amplitudes = update_history(self._previous_amplitudes, changes, totals.sample_count)
+        amplitudes = update_history(self._previous_scales.amplitudes, changes, totals.sample_count)
         return DecodedVersion(
             error_bounds=self._rounding.error_bounds,
             metrics={name: _round_metric(mean) for name, mean in totals.metrics.items()},
-            scales=derive_scales(totals, len(self._dropped_bits), amplitudes),
+            scales=derive_scales(
+                totals, len(self._dropped_bits), self._previous_scales, amplitudes
+            ),
         )
 
     def _explain_mismatch(self) -> DecodingFailure:
@@ -252,7 +253,8 @@ class VersionDecoder:
         modulus_bits = self._format.encoding.modulus_bits
         limit = 2.0 ** (modulus_bits - 1) - get_worst_noise(self._dropped_bits)
         if names := _list_tensors_above(self._base, self._format, totals, limit, _ROTATED_PEAK):
-            return _create_scale_failure("large", names, totals, survivor_count)
+            scales = derive_scales(totals, survivor_count, self._previous_scales)
+            return _create_scale_failure("large", names, scales)
         return CHECKSUM_FAILURE
 
 
@@ -270,14 +272,12 @@ def _list_tensors_above(
     ]
 
 
-def _create_scale_failure(
-    direction: str, names: Sequence[str], totals: Totals, survivor_count: int
-) -> DecodingFailure:
+def _create_scale_failure(direction: str, names: Sequence[str], scales: Scales) -> DecodingFailure:
     return DecodingFailure(
         AbortReason.UPDATE_SCALE_CHANGED,
         f"updates of tensors {list(names[:5])} are too {direction} for the steps of this "
         "attempt; no action is needed, the retry uses the measured size",
-        derive_scales(totals, survivor_count),
+        scales,
     )
 
 

@@ -25,6 +25,7 @@ _COUNT_VARIATION = 10.0
 _HEADROOM = 104.0
 REFERENCE_SAMPLE_SIZE = 600
 _MAX_STEP_ROUNDING = 1.125
+_UNFREEZING_RANGE = 4.0
 _INTEGER_NOISE = 2.0**-12
 _RELATIVE_NOISE_BY_ITEMSIZE = {2: 2.0**-20, 4: 2.0**-27, 8: 2.0**-56}
 
@@ -39,10 +40,16 @@ class Scales(Document, frozen=True, kw_only=True):
     """False if the totals come from a calibration or an aborted attempt."""
     amplitudes: AmplitudeHistory | None = None
     """Only of consecutive published versions."""
+    earlier_magnitudes: dict[int, float] = {}  # noqa: RUF012 - msgspec copies the default
+    """By tensor index: the last magnitude above 0, if the tensor is unchanged now."""
+
+    def get_last_magnitude(self, tensor_index: int) -> float:
+        """Return 0 only for a tensor that has not changed since the calibration."""
+        return self.magnitudes[tensor_index] or self.earlier_magnitudes.get(tensor_index, 0.0)
 
 
 def derive_scales(
-    totals: Totals, site_count: int, amplitudes: AmplitudeHistory | None = None
+    totals: Totals, site_count: int, previous: Scales, amplitudes: AmplitudeHistory | None = None
 ) -> Scales:
     """Only a published version has `amplitudes`."""
     return Scales(
@@ -51,6 +58,11 @@ def derive_scales(
         magnitudes=totals.magnitudes,
         is_published=amplitudes is not None,
         amplitudes=amplitudes,
+        earlier_magnitudes={
+            index: last_magnitude
+            for index, magnitude in enumerate(totals.magnitudes)
+            if magnitude == 0 and (last_magnitude := previous.get_last_magnitude(index))
+        },
     )
 
 
@@ -119,9 +131,17 @@ def plan_steps(
         if magnitude and not tensor.is_integer
     ]
     typical_magnitude = statistics.median(changed_magnitudes or [1e-2])
+    # A tensor that never changed may next change by a few ulps, or as much as the others. The
+    # finest step that holds the second case also comes closest to resolving the first.
+    headroom = get_headroom(modulus_bits, sample_size)
+    unfreezing_ratio = min(1 / 4, _UNFREEZING_RANGE / headroom)
+    # A step serves magnitudes from a third of the planned one up to the headroom. An earlier
+    # magnitude is no floor for the error, so it belongs in the middle of that range.
+    resuming_ratio = math.sqrt(3 / headroom)
 
     steps = []
-    for index, (tensor, magnitude) in enumerate(zip(base.tensors, scales.magnitudes, strict=True)):
+    for index, tensor in enumerate(base.tensors):
+        magnitude = scales.magnitudes[index] or scales.get_last_magnitude(index) * resuming_ratio
         if tensor.is_integer:
             # Powers of two up to 1 represent `sample_count * update` exactly.
             finest = round_step(_INTEGER_NOISE * step_per_error, 1, upward=False)
@@ -132,9 +152,6 @@ def plan_steps(
         # Only the smallest value's unit in the last place is spare precision for every value.
         smallest, _ = base.magnitude_ranges[index]
         finest = smallest * _RELATIVE_NOISE_BY_ITEMSIZE[tensor.dtype.itemsize] * step_per_error
-        finest_range = finest / sample_count * 2.0 ** (modulus_bits - 1)
-        if magnitude == 0 and finest_range < 4 * typical_magnitude:
-            # The dtype alone leaves too little range to unfreeze this tensor.
-            magnitude = typical_magnitude / 4
+        magnitude = magnitude or typical_magnitude * unfreezing_ratio
         steps.append(round_step(max(magnitude * step_per_magnitude, finest), 4, upward=True))
     return tuple(steps)
