@@ -26,7 +26,8 @@ range from its dtype.
 the full headroom above that. A bias before batch normalization changes by a few ulps in some rounds and
 not at all in others. That step could not resolve its small values, so the PyTorch example aborted, and
 would have after every unchanged round. An unchanged tensor now keeps its last nonzero M, and one that
-never changed gets a range of only 4 times the median.
+never changed gets a range of only 4 times the median. That left one abort in 40 runs of the example, for a
+first change below one ulp of every value; such a tensor is now copied.
 
 The bound of each tensor omits the rounding to the dtype; with it, the CRF tensor's bound would be 64.
 Measuring the actual rounding error would be tighter, but for a scalar it discloses the part of the mean

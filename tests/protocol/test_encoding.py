@@ -333,6 +333,17 @@ def test_tensor_resumes_near_its_last_magnitude_whatever_the_others_do(factor):
     aggregation.assert_accurate(version, 1e-5)
 
 
+def test_first_change_below_every_ulp_needs_no_retry():
+    active, bias = create_aggregation(3), np.float32([1e-5, -0.2])
+    base = {**active.base_arrays, "bias": bias}
+    results = [TrainResult({**item.model, "bias": bias.copy()}, 7) for item in active.results]
+    scales = Aggregation(base, results).aggregate().scales
+    results[0].model["bias"][0] += 2 * np.spacing(bias[0])
+    aggregation = Aggregation(base, results)
+
+    aggregation.assert_accurate(aggregation.aggregate(scales), 1e-5)
+
+
 def count_aborts_of_flickering_bias(smallest_value, ulp_counts):
     """A bias before batch normalization changes only by rounding: by a few ulps, or not at all."""
     active, scales, abort_count = create_aggregation(3), None, 0

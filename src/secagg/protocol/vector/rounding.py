@@ -33,6 +33,7 @@ class TensorRounding:
     """The defaults are for a tensor that no survivor changed."""
 
     delta_step: float = 0.0
+    """0 copies the base."""
     error_bound: float = 0.0
     storage_error: float = 0.0
     """What the rounding to a floating-point dtype adds to `error_bound`."""
@@ -135,11 +136,15 @@ class _Budget:
             item * unit for item in self._noises_by_rotation[index in self._rotated_indexes]
         )
         smallest, largest = base.magnitude_ranges[index]
-        spare_error = max_error + _get_ulp(tensor, max(0.0, smallest - magnitude)) * 0.49 - noise
+        min_ulp = _get_ulp(tensor, max(0.0, smallest - magnitude))
+        spare_error = max_error + min_ulp * 0.49 - noise
         delta_step = self._choose_delta_step(noise, magnitude, reference)
         if delta_step / 2 > spare_error:
             # Four more bits a value in this delta cost less than an abort.
             delta_step = round_step(noise / 32, 1, upward=False)
+        if delta_step / 2 > spare_error and magnitude <= min_ulp:
+            # No mean exceeds the magnitude, so the base meets the floor although the sum does not.
+            return TensorRounding(error_bound=magnitude)
         bound += delta_step / 2
         storage_error = _get_ulp(tensor, largest + magnitude + bound) * 0.51
         grid_step = fit_grid_step(tensor, delta_step)
