@@ -40,13 +40,14 @@ checks of P2 and P3 rest on the real masks and shares.
 ## What it found
 
 With the fixes absent or reverted, it finds the slow leader, the slow follower, the drifting clock, the retry
-rule's permanent block, and the diverged and the overweight site. The first few hundred schedules also found four new faults:
+rule's permanent block, and the diverged and the overweight site. About 2,500 schedules also found five new faults:
 
 | Schedule | Cause | State |
 | --- | --- | --- |
 | A node's link slows down while it sends a checkpoint | Its trickling request held the blob's lock on the receivers. The site moved, the next node built the identical blob, and waited for that lock until the deadline. | Fixed |
 | A node loses power for 0.5 s while a site awaits a reply | The control connection returned to the same node, so the half-open request waited for its 30 s timeout | Fixed |
 | The path from the leader to one follower is cut | A site moved to that follower, and got the short lease of a broken connection | Fixed |
+| One of a node's two workers hangs | The node counted as healthy. A site with its control connection on the other worker waited for the hung one until the deadline. | Fixed: a node that lacks any worker counts as lost |
 | The leader's CPU becomes 300 times slower | No probe measures the CPU, so it keeps leading and the attempt misses its deadline | Open: `slow_cpu` |
 
 A check of event loop lag was not built for the last one, because a healthy leader of a large round also lags more than

@@ -12,7 +12,9 @@ import pytest
 from secagg.concurrency import get_core_count
 from secagg.protocol.rounds.state import Phase
 from tests.deterministic import faults
+from tests.deterministic.federation import Layout
 from tests.deterministic.schedules import run_schedule
+from tests.deterministic.world import open_world
 
 FULL_CORE_COUNT = 32
 SHARD_SIZE = 10
@@ -59,6 +61,19 @@ def test_schedule_replays_exactly_in_another_process(kind):
         )
         assert output.splitlines()[-1] == f"passed; fingerprint: {fingerprint}"
     assert fingerprints[0] != fingerprints[1]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_one_hung_worker_of_two_costs_no_site(seed):
+    layout = Layout(worker_count=2, site_count=8, sample_size=8, min_survivors=5, round_seconds=20)
+    with open_world(seed, layout) as world:
+        world.wait_for_version(1, layout.round_seconds)
+        world.run_for(layout.round_seconds, lambda: world.phase == "upload")
+
+        world.nodes_by_site[world.sites[0]].loops["worker-0"].block_until(math.inf)
+        world.wait_for_version(3, 2 * layout.round_seconds)
+
+    assert [len(survivors) for survivors in world.checker.survivor_sets] == [8, 8, 8]
 
 
 def test_faults_reach_every_phase():

@@ -152,7 +152,7 @@ class World:
         await run_until_first_returns(
             run_worker(services)
             if is_worker
-            else run_core(services, MemberStore(self.store, node)),
+            else run_core(services, MemberStore(self.store, node), self.layout.worker_count),
             self._watch_state(services.follower),
         )
 

@@ -168,6 +168,10 @@ def test_restarted_replica_is_admitted_at_once_despite_stale_probes():
     [
         (NodeSample(None, [HealthReport()]), "its core process is not connected"),
         (NodeSample(HealthReport(), []), "none of its workers is connected"),
+        (
+            NodeSample(HealthReport(worker_count=2), [HealthReport()]),
+            "one of its workers is not connected",
+        ),
     ],
 )
 def test_node_without_a_core_or_a_worker_is_degraded(sample, expected_cause):

@@ -1,4 +1,4 @@
-"""A node's child processes: `python -m secagg.coordinator.process ROLE DIRECTORY`."""
+"""A node's children: `python -m secagg.coordinator.process ROLE DIRECTORY WORKER_COUNT`."""
 
 import asyncio
 import gc
@@ -6,6 +6,7 @@ import logging
 import resource
 import signal
 import sys
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -27,24 +28,24 @@ logger = logging.getLogger("secagg.coordinator")
 
 
 async def _run_role(
-    role: str, directory: NodeDirectory, on_publication_step: PublicationCallback
+    role: str, directory: NodeDirectory, worker_count: int, on_publication_step: PublicationCallback
 ) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(32))
     is_worker = role == "worker"
     services = NodeServices(directory, is_worker=is_worker, on_publication_step=on_publication_step)
     store = open_local_store(directory) if directory.config.is_replica and not is_worker else None
     await run_until_first_returns(
-        run_worker(services) if is_worker else run_core(services, store),
+        run_worker(services) if is_worker else run_core(services, store, worker_count),
         collect_garbage_forever(),
         send_heartbeats_forever(lambda: services.peers.degradations, services.follower.changed),
     )
 
 
 def run_child_process(
-    role: str,
-    directory: NodeDirectory,
-    on_publication_step: PublicationCallback = ignore_publication_step,
+    arguments: Sequence[str], on_publication_step: PublicationCallback = ignore_publication_step
 ) -> None:
+    role, path, worker_count = arguments
+    directory = NodeDirectory(Path(path))
     # The design is crash-only: a signal ends the process at once, like any other failure.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     configure_logging(f"{directory.config.name} {role}")
@@ -54,11 +55,11 @@ def run_child_process(
     gc.freeze()
     gc.set_threshold(20_000)
     try:
-        uvloop.run(_run_role(role, directory, on_publication_step))
+        uvloop.run(_run_role(role, directory, int(worker_count), on_publication_step))
     except SecaggError as error:
         logger.error("%s", error)
         sys.exit(1)
 
 
 if __name__ == "__main__":
-    run_child_process(sys.argv[1], NodeDirectory(Path(sys.argv[2])))
+    run_child_process(sys.argv[1:])

@@ -39,6 +39,8 @@ class HealthReport(Document, frozen=True, kw_only=True):
     received_rate: float = 0.0
     sent_rate: float = 0.0
     failure: str = ""
+    worker_count: int = 0
+    """That the supervisor started. Only a core reports it."""
     disk_seconds: float = 0.0
     store_seconds: float = 0.0
     probe_rates: dict[str, float] = {}  # noqa: RUF012 - msgspec copies the default
@@ -59,7 +61,11 @@ class NodeSample:
     def find_missing_process(self) -> str | None:
         if self.core is None:
             return "its core process is not connected" if self.workers else "it is not connected"
-        return None if self.workers else "none of its workers is connected"
+        if not self.workers:
+            return "none of its workers is connected"
+        # A hung worker keeps its share of the node's connections, so no site can avoid it.
+        is_complete = len(self.workers) >= self.core.worker_count
+        return None if is_complete else "one of its workers is not connected"
 
 
 @dataclass(frozen=True)

@@ -14,8 +14,9 @@ from secagg.coordinator.services import NodeServices
 from secagg.storage.store import Store
 
 
-async def run_core(services: NodeServices, store: Store | None) -> None:
+async def run_core(services: NodeServices, store: Store | None, worker_count: int) -> None:
     """`store` is None on an aggregator."""
+    services.health.set_measurements(worker_count=worker_count)
     config, ingest = services.config, IngestOwner(services)
     routes = ingest.list_routes()
     metrics = CoreMetrics(services)

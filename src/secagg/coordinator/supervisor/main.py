@@ -47,10 +47,11 @@ def select_worker_count(directory: NodeDirectory) -> int:
 def run_node(directory: NodeDirectory, core_program: Sequence[str] = _CHILD_PROGRAM) -> None:
     """Run until SIGINT or SIGTERM. `core_program` is a module and its first arguments."""
     command = [sys.executable, "-P", "-m"]
-    path = str(directory.path.resolve())
-    child_commands = {"core": [*command, *core_program, "core", path]}
-    for index in range(select_worker_count(directory)):
-        child_commands[f"worker-{index}"] = [*command, *_CHILD_PROGRAM, "worker", path]
+    worker_count = select_worker_count(directory)
+    arguments = [str(directory.path.resolve()), str(worker_count)]
+    child_commands = {"core": [*command, *core_program, "core", *arguments]}
+    for index in range(worker_count):
+        child_commands[f"worker-{index}"] = [*command, *_CHILD_PROGRAM, "worker", *arguments]
     # Neither process uses BLAS, whose idle threads would cost start-up time and memory.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     # By default glibc returns each freed transfer buffer to the kernel, and faults it in again.

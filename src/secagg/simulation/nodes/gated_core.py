@@ -1,15 +1,13 @@
 """A core that waits for the simulator at each step of a publication, so that a fault can hit it.
 
-Usage: `python -m secagg.simulation.nodes.gated_core GATE_SOCKET core DIRECTORY`.
+Usage: `python -m secagg.simulation.nodes.gated_core GATE_SOCKET core DIRECTORY WORKER_COUNT`.
 """
 
 import asyncio
 import contextlib
 import functools
 import sys
-from pathlib import Path
 
-from secagg.configuration import NodeDirectory
 from secagg.coordinator.process import run_child_process
 from secagg.protocol.rounds.view import RunView
 
@@ -28,8 +26,7 @@ async def wait_at_gate(gate_path: str, run: RunView, step: str) -> None:
 
 
 def main() -> None:
-    gate_path, role, path = sys.argv[1:]
-    run_child_process(role, NodeDirectory(Path(path)), functools.partial(wait_at_gate, gate_path))
+    run_child_process(sys.argv[2:], functools.partial(wait_at_gate, sys.argv[1]))
 
 
 if __name__ == "__main__":
