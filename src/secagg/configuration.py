@@ -141,8 +141,13 @@ class CredentialDirectory:
         return self.path / "node-ca.pem"
 
     @property
+    def revocation_directory(self) -> Path:
+        """Outside `data_directory`, so that a restore undoes no revocation."""
+        return self.path / "revocations"
+
+    @property
     def data_directory(self) -> Path:
-        """Everything that changes at run time."""
+        """Everything that changes at run time, except the certificate and the revocations."""
         return self.path / "data"
 
 

@@ -183,7 +183,8 @@ def test_killed_replace_can_be_repeated(tmp_path):
     federation = extract_archive(tmp_path, 1)
     [node] = federation.node_directories
     name, expected_names = node.config.name, {path.name for path in node.path.iterdir()} - {"data"}
-    arguments = ("coordinator", "replace", federation.path, name)
+    expected_names.add("revocations")
+    arguments = ("coordinator", "replace", federation.path, name, "--offline")
     files = hash_files(tmp_path)
     assert "already exists" in read_error_output(*arguments)
     assert files.items() <= hash_files(tmp_path).items()

@@ -3,75 +3,28 @@
 import json
 import shutil
 import signal
-import subprocess
 from pathlib import Path
 
 import numpy as np
 import psutil
 import pytest
 from msgspec.structs import replace
-from safetensors.numpy import load_file, save_file
+from safetensors.numpy import load_file
 
 from secagg.administration.client import ClusterClient
 from secagg.administration.directories import FederationDirectory
 from secagg.cli.session import run_with_client
 from secagg.cluster.status import read_supervisor_status
 from secagg.protocol.operations import ChangeSettings
-from tests.support.commands import COMMAND, read_error_output, read_json_output, run_command
+from tests.cli.steps import (
+    INIT,
+    publish_next_version,
+    start_sites,
+    wait_for_status,
+    wait_for_version,
+)
+from tests.support.commands import read_error_output, read_json_output, run_command
 from tests.support.replica_group import has_exited, wait_until
-
-TRAINER = """
-import numpy as np
-from secagg import TrainResult
-
-RESULTS = {"1": ([1, -2], 1000), "2": ([3, 0], 3000), "3": ([-1, 4], 6000), "4": ([7, 7], 5000)}
-
-def train(model, context):
-    values, sample_count = RESULTS[context.site_id[-1]]
-    model["weight"] += np.float32(values)
-    return TrainResult(model=model, sample_count=sample_count)
-"""
-INIT = ("init", "federation", "--model", "model.safetensors")
-INIT += ("--set", "round_seconds=60", "--set", "back_to_back=true", "--set", "max_versions=1")
-
-
-@pytest.fixture
-def start_command(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    save_file({"weight": np.zeros(2, np.float32)}, "model.safetensors")
-    Path("trainer.py").write_text(TRAINER)
-    processes = []
-
-    def start_process(*arguments, **options):
-        processes.append(subprocess.Popen([*COMMAND, *map(str, arguments)], **options))
-        return processes[-1]
-
-    yield start_process
-    for process in processes:
-        process.kill()
-        process.wait()
-
-
-def start_sites(start_command, paths):
-    return [start_command("site", "run", path, "--trainer", "trainer:train") for path in paths]
-
-
-def wait_for_status(predicate):
-    def read_matching_status():
-        report = read_json_output("status", "federation", expected_exit_code=None)
-        return report["leader"] and predicate(report) and report
-
-    return wait_until(read_matching_status, "the status matches")
-
-
-def wait_for_version(version):
-    wait_for_status(lambda report: report["head_version"] == version)
-    return read_json_output("model", "list", "federation")[version]
-
-
-def publish_next_version(version):
-    run_command("settings", "set", "federation", f"max_versions={version}")
-    return wait_for_version(version)
 
 
 def read_weight(directory, version):

@@ -59,7 +59,9 @@ async def get_departure(federation, data):
     admission = Admission(follower)
     admission.get_site_index = lambda request: 0
     application = web.Application()
-    application.router.add_get("/v1/session", SessionHub(follower, admission).handle_session)
+    application.router.add_get(
+        "/v1/session", SessionHub(follower, admission, credentials=None).handle_session
+    )
     runner = web.AppRunner(application, handler_cancellation=True, **HANDLER_OPTIONS)
     await runner.setup()
     node, site = federation.node_directories[0], federation.get_site_directory("site-1")

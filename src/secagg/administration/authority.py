@@ -13,29 +13,33 @@ from pathlib import Path
 from typing import Self
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
+from secagg.administration.authority_keys import read_keys
 from secagg.administration.directories import FederationDirectory
 from secagg.configuration import ClientConfig, NodeConfig
 from secagg.errors import ConfigurationError
 from secagg.identity.certificates import (
+    PUBLIC_FILE_MODE,
+    decode_private_key,
     encode_certificate,
     encode_private_key,
     load_certificate,
-    load_private_key,
-    load_signing_key,
+    require_signing_key,
 )
 from secagg.identity.issuance import CertificateAuthority
 from secagg.protocol import wire
+from secagg.protocol.credentials import Revocation, verify_revocation
 from secagg.protocol.membership import Policy, Roster, verify_policy, verify_roster
 from secagg.storage.files import acquire_lock, write_durably
-
-PUBLIC_FILE_MODE = 0o644
 
 
 class NodeRecord(wire.Document, frozen=True):
     config: NodeConfig
     certificate: bytes | None = None
-    """The newest certificate, as PEM; None until the node has enrolled."""
+    """The newest certificate, as PEM; None until the node has enrolled, and once it is revoked."""
+    earlier_serial_numbers: tuple[str, ...] = ()
+    """Of the other certificates for the same key, in hexadecimal."""
 
 
 class AuthorityState(wire.Document, frozen=True, kw_only=True):
@@ -48,6 +52,18 @@ class AuthorityState(wire.Document, frozen=True, kw_only=True):
     invited_sites: dict[str, str]
     """The organization of each site ID that `init` listed for later enrollment."""
     nodes: dict[str, NodeRecord]
+    operators: dict[str, bytes] = {}  # noqa: RUF012 - msgspec copies the default
+    """The newest certificate of each unrevoked operator, as PEM."""
+    signed_revocations: tuple[bytes, ...] = ()
+    signed_renewals: bytes | None = None
+
+    @cached_property
+    def revocations(self) -> list[Revocation]:
+        key = self.operator_config.authority_key
+        return [verify_revocation(key, entry) for entry in self.signed_revocations]
+
+    def list_revoked_names(self, role: str) -> list[str]:
+        return [revocation.name for revocation in self.revocations if revocation.role == role]
 
     @cached_property
     def roster(self) -> Roster:
@@ -77,8 +93,13 @@ class Authority:
 
     @classmethod
     def load(cls, path: Path) -> Self:
-        signing_key = load_signing_key(path / "signing-key.pem")
-        return cls(path, signing_key, _load_ca(path, "node"), _load_ca(path, "client"))
+        keys = {name: decode_private_key(pem, path / name) for name, pem in read_keys(path).items()}
+        signing_key = require_signing_key(keys["signing-key.pem"], path / "signing-key.pem")
+        node_ca, client_ca = (
+            CertificateAuthority(keys[f"{kind}-key.pem"], load_certificate(path / f"{kind}.pem"))
+            for kind in ("node-ca", "client-ca")
+        )
+        return cls(path, signing_key, node_ca, client_ca)
 
     @cached_property
     def node_ca_pem(self) -> bytes:
@@ -88,11 +109,19 @@ class Authority:
         return read_authority_state(self.path)
 
     def write_state(self, state: AuthorityState) -> None:
-        write_durably(self.path / "state.bin", wire.encode(state))
+        write_authority_state(self.path, state)
+
+
+def write_authority_state(path: Path, state: AuthorityState) -> None:
+    write_durably(path / "state.bin", wire.encode(state))
 
 
 def read_authority_state(path: Path) -> AuthorityState:
-    return wire.decode((path / "state.bin").read_bytes(), AuthorityState)
+    state = wire.decode((path / "state.bin").read_bytes(), AuthorityState)
+    certificate_path = FederationDirectory(path.parent).operator_directory.certificate_path
+    if not state.operators and certificate_path.exists():  # Release 0.1.0 recorded no operator.
+        return replace(state, operators={state.operator_config.name: certificate_path.read_bytes()})
+    return state
 
 
 def _create_ca(path: Path, kind: str, suffix: str) -> CertificateAuthority:
@@ -102,14 +131,15 @@ def _create_ca(path: Path, kind: str, suffix: str) -> CertificateAuthority:
     return ca
 
 
-def _load_ca(path: Path, kind: str) -> CertificateAuthority:
-    key = load_private_key(path / f"{kind}-ca-key.pem")
-    return CertificateAuthority(key, load_certificate(path / f"{kind}-ca.pem"))
+@contextlib.contextmanager
+def lock_authority(directory: FederationDirectory) -> Iterator[Authority]:
+    with lock_authority_path(directory) as path:
+        yield Authority.load(path)
 
 
 @contextlib.contextmanager
-def lock_authority(directory: FederationDirectory) -> Iterator[Authority]:
-    """Load the authority and exclude every other command that changes its state."""
+def lock_authority_path(directory: FederationDirectory) -> Iterator[Path]:
+    """Exclude every other command that changes the authority's state. Needs no passphrase."""
     path = directory.authority_path
     if not path.is_dir():
         raise ConfigurationError(
@@ -120,4 +150,4 @@ def lock_authority(directory: FederationDirectory) -> Iterator[Authority]:
         acquire_lock(
             lock_file.fileno(), f"another command is changing {path}; retry when it has finished"
         )
-        yield Authority.load(path)
+        yield path

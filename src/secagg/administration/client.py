@@ -21,11 +21,12 @@ from secagg.administration.failover import (
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.administration.watermark import Watermark
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
+from secagg.identity.renewal import apply_credentials
 from secagg.protocol import chain, wire
 from secagg.protocol.manifest import Evidence, Manifest
 from secagg.protocol.membership import Roster, verify_roster
-from secagg.protocol.messages import Endpoint
-from secagg.protocol.operations import AttemptRecord, ClusterStatus, OperatorCommand
+from secagg.protocol.messages import Credentials, Endpoint
+from secagg.protocol.operations import AttemptRecord, AuditRecord, ClusterStatus, OperatorCommand
 from secagg.protocol.storage_status import StorageStatus
 from secagg.storage.files import TEMPORARY_SUFFIX, sync_directory
 from secagg.transport.client import NodeClient, Params
@@ -115,6 +116,7 @@ class ClusterClient:
 
         status = await self._get_document("/v1/status", parse_status)
         self.watermark.record_version(status.head_version)
+        await apply_credentials(self.directory, Credentials(status.signed_revocations))
         return status
 
     async def get_replica_head(self, endpoint: Endpoint) -> EncodedManifest:
@@ -251,6 +253,27 @@ class ClusterClient:
         return await self._get_document(
             "/v1/attempts", parse_records, {"start": start, "limit": limit}
         )
+
+    async def list_audit_records(self) -> list[AuditRecord]:
+        def parse_page(data: bytes) -> list[AuditRecord]:
+            page = wire.decode(data, list[AuditRecord])
+            if page and page[-1].sequence_number < start:
+                raise ProtocolError(f"a page of the audit log ends before start={start}")
+            return page
+
+        records: list[AuditRecord] = []
+        start = 0
+        while page := await self._get_document("/v1/audit", parse_page, {"start": start}):
+            records += page
+            start = page[-1].sequence_number + 1
+        return records
+
+    async def install_renewal(self) -> None:
+        """Install this directory's renewed certificate, if the cluster has one."""
+        credentials = await self._get_document(
+            "/v1/credentials", lambda data: wire.decode(data, Credentials)
+        )
+        await apply_credentials(self.directory, credentials)
 
     async def send_command(self, command: OperatorCommand) -> None:
         """Send `command` to one replica at a time, and only to one that has just answered.

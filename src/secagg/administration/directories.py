@@ -39,6 +39,12 @@ class FederationDirectory:
     def get_node_directory(self, name: str) -> NodeDirectory:
         return NodeDirectory(self.path / "coordinators" / name)
 
+    def get_operator_directory(self, name: str) -> ClientDirectory:
+        is_first = name == self.operator_directory.path.name
+        return (
+            self.operator_directory if is_first else ClientDirectory(self.path / "operators" / name)
+        )
+
     def get_site_directory(self, site_id: str) -> ClientDirectory:
         return ClientDirectory(self.path / "sites" / site_id)
 

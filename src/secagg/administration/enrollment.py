@@ -7,7 +7,6 @@ from pathlib import Path
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 
-from secagg.administration.authority import PUBLIC_FILE_MODE
 from secagg.administration.directories import FederationDirectory, create_directory_atomically
 from secagg.administration.roster import validate_site_id
 from secagg.configuration import (
@@ -21,6 +20,7 @@ from secagg.configuration import (
 )
 from secagg.errors import ConfigurationError
 from secagg.identity.certificates import (
+    PUBLIC_FILE_MODE,
     Role,
     compute_fingerprint,
     encode_certificate,
@@ -140,7 +140,7 @@ def deliver_certificate(
     directories: dict[Role, ClientDirectory | NodeDirectory] = {
         "site": federation.get_site_directory(name),
         "node": federation.get_node_directory(name),
-        "operator": federation.operator_directory,
+        "operator": federation.get_operator_directory(name),
     }
     directory = directories[role]
     if (

@@ -13,17 +13,19 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from msgspec.structs import replace
 
 from secagg.administration.authority import Authority, AuthorityState, NodeRecord
-from secagg.administration.nodes import get_node_record
+from secagg.administration.credentials import get_node_record, get_operator_certificate, revoke_node
 from secagg.administration.policy import (
     MAX_DEFAULT_SAMPLE_SIZE,
     derive_policy,
     describe_shortfall,
     list_policy_notes,
 )
-from secagg.administration.roster import RosterRow, normalize_rows
+from secagg.administration.roster import RosterRow, fold_organization, normalize_rows
 from secagg.errors import ConfigurationError
-from secagg.identity.certificates import PublicKey, Role, encode_certificate
+from secagg.identity.certificates import PublicKey, Role, compute_key_digest, encode_certificate
 from secagg.identity.issuance import CertificateRequest
+from secagg.identity.renewal import sign_renewal
+from secagg.protocol.credentials import format_holder, sign_renewals, verify_renewals
 from secagg.protocol.membership import Roster, RosterEntry, sign_document
 
 
@@ -115,6 +117,22 @@ def revoke_sites(
     return _sign_membership(authority, state, entries, policy_changes, allow_stall=allow_stall)
 
 
+def list_organization_sites(roster: Roster, organization: str) -> list[str]:
+    """The spelling may differ as it may between the rows of a roster file."""
+    folded_name = fold_organization(organization)
+    site_ids = [
+        entry.site_id
+        for entry in roster.sites
+        if fold_organization(entry.organization) == folded_name
+    ]
+    if not site_ids:
+        raise ConfigurationError(
+            f"organization={organization!r} has no site in the roster; "
+            "`secagg authority list` prints the roster"
+        )
+    return site_ids
+
+
 def approve_requests(
     authority: Authority,
     state: AuthorityState,
@@ -154,6 +172,7 @@ def _validate_requests(
     state: AuthorityState, requests: Sequence[CertificateRequest], replace_key: bool
 ) -> None:
     key_by_name: dict[tuple[Role, str], PublicKey] = {}
+    revoked_keys = {revocation.key_digest for revocation in state.revocations}
     for request in requests:
         if request.role == "operator":
             raise ConfigurationError(
@@ -165,6 +184,11 @@ def _validate_requests(
         ):
             raise ConfigurationError(
                 f"two requests for {request.name} have different keys; ask its owner for one"
+            )
+        if request.role == "node" and compute_key_digest(request.public_key) in revoked_keys:
+            raise ConfigurationError(
+                f"this key of {request.name} is revoked; create a new directory with "
+                "`secagg coordinator replace`"
             )
         if request.role == "node" and not replace_key:
             certificate = get_node_record(state, request.name).certificate
@@ -231,9 +255,9 @@ def renew_certificates(
     state: AuthorityState,
     site_ids: Iterable[str],
     node_names: Iterable[str],
-    operator_key: Ed25519PublicKey | None = None,
+    operator_names: Iterable[str] = (),
 ) -> Decision:
-    """Issue new certificates for the enrolled keys. The roster does not change."""
+    """Issue new certificates for the enrolled keys, and sign them for delivery by the cluster."""
     requests = []
     for site_id in site_ids:
         entry = state.roster.sites[_get_site_index(state.roster, site_id)]
@@ -245,31 +269,58 @@ def renew_certificates(
         certificate = get_node_record(state, name).certificate
         if certificate is None:
             raise ConfigurationError(
-                f"node {name} has not enrolled; run `secagg coordinator request`"
+                f"node {name} has not enrolled, or is revoked; run `secagg coordinator request` "
+                "or `secagg coordinator replace`"
             )
         requests.append(CertificateRequest("node", name, _read_public_key(certificate)))
-    if operator_key:
-        requests.append(CertificateRequest("operator", state.operator_config.name, operator_key))
-    return _issue_certificates(authority, state, requests)
+    for name in operator_names:
+        public_key = _read_public_key(get_operator_certificate(state, name))
+        requests.append(CertificateRequest("operator", name, public_key))
+    issued = _issue_certificates(authority, state, requests)
+    authority_key, signed_renewals = state.operator_config.authority_key, state.signed_renewals
+    renewals = verify_renewals(authority_key, signed_renewals) if signed_renewals else {}
+    for request, renewed in zip(requests, issued.certificates, strict=True):
+        holder = format_holder(request.role, request.name)
+        renewals[holder] = sign_renewal(authority.signing_key, renewed)
+    signed_renewals = sign_renewals(authority.signing_key, renewals)
+    return Decision(replace(issued.state, signed_renewals=signed_renewals), issued.certificates)
 
 
 def _read_public_key(certificate_pem: bytes) -> PublicKey:
     key = x509.load_pem_x509_certificate(certificate_pem).public_key()
     if not isinstance(key, PublicKey):
-        raise ConfigurationError("a recorded node certificate has an unsupported key type")
+        raise ConfigurationError("a recorded certificate has an unsupported key type")
     return key
 
 
 def _issue_certificates(
     authority: Authority, state: AuthorityState, requests: Iterable[CertificateRequest]
 ) -> Decision:
-    nodes, certificates = dict(state.nodes), []
+    certificates = []
     for request in requests:
         if request.role == "node":
-            config = get_node_record(state, request.name).config
-            certificate = authority.node_ca.issue_certificate(request, config.address.host)
-            nodes[request.name] = NodeRecord(config, encode_certificate(certificate))
+            host = get_node_record(state, request.name).config.address.host
+            certificate = authority.node_ca.issue_certificate(request, host)
+            state = _record_node_certificate(authority, state, request.name, certificate)
         else:
             certificate = authority.client_ca.issue_certificate(request)
+        if request.role == "operator":
+            operators = {**state.operators, request.name: encode_certificate(certificate)}
+            state = replace(state, operators=operators)
         certificates.append(certificate)
-    return Decision(replace(state, nodes=nodes), certificates)
+    return Decision(state, certificates)
+
+
+def _record_node_certificate(
+    authority: Authority, state: AuthorityState, name: str, certificate: x509.Certificate
+) -> AuthorityState:
+    """A certificate for another key revokes the previous key."""
+    record, serial_numbers = state.nodes[name], []
+    if record.certificate is not None:
+        previous = x509.load_pem_x509_certificate(record.certificate)
+        if previous.public_key() == certificate.public_key():
+            serial_numbers = [*record.earlier_serial_numbers, f"{previous.serial_number:x}"]
+        else:
+            state = revoke_node(authority, state, name)
+    record = NodeRecord(record.config, encode_certificate(certificate), tuple(serial_numbers))
+    return replace(state, nodes={**state.nodes, name: record})

@@ -4,13 +4,8 @@ from pathlib import Path
 
 import msgspec
 
-from secagg.administration.authority import (
-    PUBLIC_FILE_MODE,
-    Authority,
-    AuthorityState,
-    NodeRecord,
-    lock_authority,
-)
+from secagg.administration.authority import Authority, AuthorityState, NodeRecord, lock_authority
+from secagg.administration.credentials import get_node_record, revoke_node
 from secagg.administration.directories import FederationDirectory, create_directory_atomically
 from secagg.administration.ports import (
     LOOPBACK_HOST,
@@ -30,8 +25,14 @@ from secagg.configuration import (
     encode_config,
 )
 from secagg.errors import ConfigurationError
-from secagg.identity.certificates import encode_certificate, encode_private_key, generate_key
+from secagg.identity.certificates import (
+    PUBLIC_FILE_MODE,
+    encode_certificate,
+    encode_private_key,
+    generate_key,
+)
 from secagg.identity.issuance import CertificateRequest
+from secagg.identity.revocations import store_revocations
 from secagg.storage.files import write_durably
 
 
@@ -88,12 +89,6 @@ def write_node_directory(
     return NodeRecord(config, public_files.get(directory.certificate_path))
 
 
-def get_node_record(state: AuthorityState, name: str) -> NodeRecord:
-    if name not in state.nodes:
-        raise ConfigurationError(f"node {name!r} is unknown: expected one of {list(state.nodes)}")
-    return state.nodes[name]
-
-
 def add_aggregator(
     path: Path,
     name: str | None = None,
@@ -142,7 +137,7 @@ def _read_replica_config(federation: FederationDirectory, state: AuthorityState)
 def recreate_node(
     path: Path, name: str, output_path: Path | None = None, *, enroll_by_request: bool = False
 ) -> NodeDirectory:
-    """Create a directory without data for a node whose machine was lost.
+    """Create a directory without data for a node whose machine was lost, and revoke its key.
 
     It is not prepared for a first boot, so a replica catches up from its peers before it votes.
     """
@@ -151,6 +146,7 @@ def recreate_node(
         state = authority.read_state()
         config = get_node_record(state, name).config
         output_path = output_path or federation.get_node_directory(name).path
+        state = revoke_node(authority, state, name)
         return _create_node(authority, state, config, output_path, enroll_by_request)
 
 
@@ -168,6 +164,9 @@ def _create_node(
             config,
             state.genesis,
             has_key=not enroll_by_request,
+        )
+        store_revocations(
+            NodeDirectory(staging_path).revocation_directory, state.signed_revocations
         )
         nodes = {**state.nodes, config.name: record}
         authority.write_state(msgspec.structs.replace(state, nodes=nodes))

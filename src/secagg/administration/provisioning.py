@@ -14,7 +14,7 @@ import safetensors.numpy
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from numpy.typing import NDArray
 
-from secagg.administration.authority import PUBLIC_FILE_MODE, Authority, AuthorityState
+from secagg.administration.authority import Authority, AuthorityState
 from secagg.administration.directories import FederationDirectory, create_directory_atomically
 from secagg.administration.enrollment import encode_invitation
 from secagg.administration.nodes import create_node_config, write_node_directory
@@ -31,7 +31,12 @@ from secagg.cluster.etcd_binary import require_etcd
 from secagg.cluster.guarded_disk import prepare_first_boot
 from secagg.configuration import ClientConfig, ClientDirectory, Genesis, NodeAddress, encode_config
 from secagg.errors import ConfigurationError, ProtocolError
-from secagg.identity.certificates import Role, encode_certificate, encode_private_key
+from secagg.identity.certificates import (
+    PUBLIC_FILE_MODE,
+    Role,
+    encode_certificate,
+    encode_private_key,
+)
 from secagg.identity.issuance import CertificateRequest
 from secagg.protocol import wire
 from secagg.protocol.manifest import create_genesis_manifest
@@ -118,6 +123,9 @@ def create_federation(
             policy_values=policy_values,
             invited_sites={row.site_id: row.organization for row in rows if enroll_by_request},
             nodes=nodes,
+            operators={
+                operator_config.name: staging.operator_directory.certificate_path.read_bytes()
+            },
         )
         authority.write_state(state)
     site_ids = tuple(row.site_id for row in rows)

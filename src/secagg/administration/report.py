@@ -22,6 +22,7 @@ from secagg.administration.synchronization import is_synchronized
 from secagg.cluster.status import read_supervisor_status
 from secagg.errors import SecaggError, UnavailableError
 from secagg.identity.certificates import get_expiry
+from secagg.identity.renewal import is_expiring
 from secagg.protocol.membership import Roster, verify_policy
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.operations import AttemptRecord, AttemptStatus, ClusterStatus, Exclusion
@@ -29,7 +30,6 @@ from secagg.protocol.storage_status import StorageStatus
 from secagg.protocol.wire import unpack_indexes
 from secagg.storage.history import format_versions
 
-EXPIRY_WARNING_PERIOD = timedelta(days=30)
 DISK_WARNING_PERIOD = timedelta(days=14)
 PROBE_GRACE_SECONDS = 1.0
 """How long a replica may take to answer after the leader's status has arrived."""
@@ -154,7 +154,7 @@ async def collect_report(client: ClusterClient, path: Path) -> StatusReport:
     report.warnings += [
         f"the certificate of {name} ends on {expiry:%Y-%m-%d}; run `secagg authority renew`"
         for name, expiry in expiries
-        if expiry - datetime.now(UTC) < EXPIRY_WARNING_PERIOD
+        if is_expiring(expiry)
     ]
     return report
 
@@ -207,6 +207,16 @@ async def _add_leader_status(
         if node_status.degradation:
             report.warnings.append(f"{node.name} counts as lost, because {node_status.degradation}")
     _get_node_report(report, status.leader).state = "leader"
+    if status.renewals_digest is not None:
+        await client.install_renewal()
+        report.certificate_expiry = get_expiry(client.directory)
+    if status.first_site_expiry is not None:
+        expires_at, site_id = status.first_site_expiry
+        report.warnings.append(
+            f"the certificates of {status.expiring_site_count} site(s) end within 30 days, first "
+            f"that of {site_id} on {datetime.fromtimestamp(expires_at, UTC):%Y-%m-%d}; "
+            "run `secagg authority renew --all`"
+        )
     roster = await client.get_roster(status.roster_digest)
     organizations = [entry.organization for entry in roster.sites if not entry.is_revoked]
     report.enrolled_site_count = len(organizations)
@@ -224,7 +234,7 @@ async def _add_leader_status(
     path = federation.authority_path
     if os.access(path, os.R_OK) and not is_synchronized(read_authority_state(path), status):
         report.warnings.append(
-            "the cluster lacks the latest roster or policy; run `secagg authority sync`"
+            "the cluster lacks the authority's latest changes; run `secagg authority sync`"
         )
 
 

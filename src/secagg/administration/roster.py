@@ -42,7 +42,7 @@ def _normalize_text(text: str) -> str:
     return " ".join(text.split())
 
 
-def _fold_organization(name: str) -> str:
+def fold_organization(name: str) -> str:
     folded = unicodedata.normalize("NFKC", unicodedata.normalize("NFKC", name).casefold())
     return "".join(folded.replace("\N{RIGHT SINGLE QUOTATION MARK}", "'").split())
 
@@ -66,7 +66,7 @@ def normalize_rows(
 
     Privacy limits count organizations, so two spellings of one name must not count twice.
     """
-    spellings = {_fold_organization(name): name for name in set(known_organizations)}
+    spellings = {fold_organization(name): name for name in set(known_organizations)}
     row_number_by_site_id: dict[str, int] = {}
     normalized_rows, errors = [], []
     for index, row in enumerate(rows):
@@ -85,7 +85,7 @@ def normalize_rows(
                 f"row {row_number}: organization={organization!r} of {row.site_id} is invalid: "
                 f"expected 1 to {MAX_ORGANIZATION_LENGTH} printable characters"
             )
-        spelling = spellings.setdefault(_fold_organization(organization), organization)
+        spelling = spellings.setdefault(fold_organization(organization), organization)
         normalized_rows.append(RosterRow(row.site_id, spelling, row.row_number))
     if errors:
         header = f"the roster has {len(errors)} invalid row(s):"

@@ -1,4 +1,4 @@
-"""Keeps the authority's record and the cluster's roster and policy equal.
+"""Keeps the authority's record and the cluster's roster, policy and credentials equal.
 
 A change is stored first and sent second. If sending fails, the record is ahead of the cluster, and
 the next change or `secagg authority sync` sends it.
@@ -8,14 +8,22 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from secagg.administration.authority import Authority, AuthorityState, lock_authority
+from secagg.administration.authority import (
+    Authority,
+    AuthorityState,
+    lock_authority,
+    lock_authority_path,
+    read_authority_state,
+    write_authority_state,
+)
 from secagg.administration.client import ClusterClient
+from secagg.administration.credentials import adopt_revocations
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.membership import Decision
 from secagg.administration.settings import POLICY_KEYS
 from secagg.errors import ConfigurationError, SecaggError, UnavailableError
 from secagg.protocol.membership import Roster, verify_policy, verify_roster
-from secagg.protocol.operations import ChangeMembership, ClusterStatus
+from secagg.protocol.operations import ChangeCredentials, ChangeMembership, ClusterStatus
 from secagg.protocol.wire import compute_digest
 
 Decide = Callable[[Authority, AuthorityState], Decision]
@@ -26,6 +34,19 @@ _FORK_REMEDY = (
 
 
 def is_synchronized(state: AuthorityState, status: ClusterStatus) -> bool:
+    return _has_membership(state, status) and _find_new_credentials(state, status) is None
+
+
+def _find_new_credentials(state: AuthorityState, status: ClusterStatus) -> ChangeCredentials | None:
+    renewals = state.signed_renewals
+    command = ChangeCredentials(
+        tuple(item for item in state.signed_revocations if item not in status.signed_revocations),
+        renewals if renewals and compute_digest(renewals) != status.renewals_digest else None,
+    )
+    return None if command == ChangeCredentials() else command
+
+
+def _has_membership(state: AuthorityState, status: ClusterStatus) -> bool:
     roster_digest = compute_digest(state.signed_roster)
     return (status.signed_policy, status.roster_digest) == (state.signed_policy, roster_digest)
 
@@ -60,11 +81,25 @@ async def commit_decision(
         return decision
 
 
+async def synchronize_cluster(
+    directory: FederationDirectory, timeout_seconds: float
+) -> AuthorityState:
+    """Send what is recorded. It signs nothing, so it needs no passphrase."""
+    with lock_authority_path(directory) as path:
+        async with ClusterClient(directory.path, timeout_seconds=timeout_seconds) as client:
+            status = await client.get_status()
+            state = await _adopt_later_documents(client, status, read_authority_state(path))
+            write_authority_state(path, state)
+            await _send_documents(client, status, state)
+        return state
+
+
 async def _adopt_later_documents(
     client: ClusterClient, status: ClusterStatus, state: AuthorityState
 ) -> AuthorityState:
     """Catch up after the authority directory was restored from a backup."""
-    if is_synchronized(state, status):
+    state = adopt_revocations(state, status.signed_revocations)
+    if _has_membership(state, status):
         return state
     authority_key = state.operator_config.authority_key
     signed_roster = await client.get_signed_roster(status.roster_digest)
@@ -106,15 +141,16 @@ def _is_successor(roster: Roster, earlier_roster: Roster) -> bool:
 async def _send_documents(
     client: ClusterClient, status: ClusterStatus, state: AuthorityState
 ) -> None:
-    if is_synchronized(state, status):
-        return
     has_roster = status.roster_digest == compute_digest(state.signed_roster)
     command = ChangeMembership(
         None if has_roster else state.signed_roster,
         None if status.signed_policy == state.signed_policy else state.signed_policy,
     )
     try:
-        await client.send_command(command)
+        if not _has_membership(state, status):
+            await client.send_command(command)
+        if credentials := _find_new_credentials(state, status):
+            await client.send_command(credentials)
     except SecaggError as error:
         raise UnavailableError(
             f"the change is signed and recorded, but the cluster did not confirm it: {error}. "

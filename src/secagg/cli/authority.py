@@ -1,6 +1,8 @@
 """`secagg authority`: enrollment, revocation and renewal."""
 
+import itertools
 import shutil
+from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -17,7 +19,7 @@ from secagg.cli.options import (
     create_group,
 )
 from secagg.cli.output import print_json, print_line, print_notes, print_table, quote_path
-from secagg.errors import ConfigurationError
+from secagg.errors import ConfigurationError, UnavailableError
 
 if TYPE_CHECKING:
     from secagg.administration.authority import Authority, AuthorityState
@@ -25,7 +27,12 @@ if TYPE_CHECKING:
     from secagg.administration.synchronization import Decide
     from secagg.identity.issuance import CertificateRequest
 
-app = create_group("Approve, revoke and renew sites and nodes. Needs DIRECTORY/authority.")
+app = create_group(
+    "Approve, revoke and renew sites, nodes and operators. Needs DIRECTORY/authority."
+)
+
+OPTIONAL_SYNC_SECONDS = 5.0
+"""The default timeout of commands that also work while the cluster is down."""
 
 CertificateOutput = Annotated[
     Path | None,
@@ -56,6 +63,31 @@ def commit_and_report(
     return decision
 
 
+def _synchronize(directory: Path, timeout_seconds: float) -> "AuthorityState":
+    import asyncio
+
+    from secagg.administration.directories import FederationDirectory
+    from secagg.administration.synchronization import synchronize_cluster
+
+    return asyncio.run(synchronize_cluster(FederationDirectory(directory), timeout_seconds))
+
+
+def send_if_reachable(
+    directory: Path, change: str, timeout_seconds: float, *, is_offline: bool
+) -> None:
+    """For changes that a cluster may need before it can run, so that a failure is only a note."""
+    cause = "--offline was passed"
+    if not is_offline:
+        try:
+            _synchronize(directory, timeout_seconds)
+            print_line(f"The cluster has {change}.")
+            return
+        except UnavailableError as error:
+            cause = str(error)
+    command = f"secagg authority sync {quote_path(directory)}"
+    print_notes([f"The cluster lacks {change} until you run `{command}`: {cause}"])
+
+
 def _parse_policy_values(assignments: list[str] | None) -> dict[str, Any]:
     from secagg.administration.settings import POLICY_KEYS, parse_settings, split_assignments
 
@@ -68,7 +100,12 @@ def _parse_policy_values(assignments: list[str] | None) -> dict[str, Any]:
     return values
 
 
-def _deliver_and_report(directory: Path, decision: "Decision", output_path: Path | None) -> None:
+def _deliver_and_report(
+    directory: Path,
+    decision: "Decision",
+    output_path: Path | None,
+    next_step: str = "send it to its owner",
+) -> None:
     from secagg.administration.directories import FederationDirectory
     from secagg.administration.enrollment import deliver_certificate
 
@@ -76,7 +113,7 @@ def _deliver_and_report(directory: Path, decision: "Decision", output_path: Path
     rows = []
     for certificate in decision.certificates:
         path, is_installed = deliver_certificate(federation, certificate, output_path)
-        rows.append((path, "installed" if is_installed else "send it to its owner"))
+        rows.append((path, "installed" if is_installed else next_step))
     print_table(("CERTIFICATE", "NEXT"), rows)
 
 
@@ -133,6 +170,8 @@ def approve_enrollment(
     _print_requests(requests, decision)
     if not dry_run:
         _deliver_and_report(directory, decision, output)
+        if replace_key and not decision.needs_cluster and not offline:
+            send_if_reachable(directory, "the old key's revocation", timeout, is_offline=False)
 
 
 def _print_requests(requests: "list[CertificateRequest]", decision: "Decision") -> None:
@@ -192,28 +231,66 @@ def add_site(
     _deliver_and_report(directory, decision, None)
 
 
+@app.command("add-operator")
+def add_operator(
+    directory: FederationPath,
+    name: str,
+    replace_key: Annotated[
+        bool, typer.Option("--replace-key", help="Revoke the key that NAME has now.")
+    ] = False,
+    output: Annotated[Path | None, typer.Option(help="Default: DIRECTORY/operators/NAME.")] = None,
+    offline: Offline = False,
+    timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Create an operator directory for one person. The audit log shows NAME."""
+    from secagg.administration.directories import FederationDirectory
+    from secagg.administration.operators import create_operator
+
+    operator = create_operator(
+        FederationDirectory(directory), name, output, replace_key=replace_key
+    )
+    print_line(f"Wrote {operator.path}. It holds the private key of {name}.")
+    if replace_key:
+        send_if_reachable(directory, "the old key's revocation", timeout, is_offline=offline)
+
+
 @app.command("revoke")
 def revoke_enrollment(
     directory: FederationPath,
-    site_ids: Annotated[list[str], typer.Argument(metavar="SITE_ID...")],
+    site_ids: Annotated[list[str] | None, typer.Argument(metavar="[SITE_ID...]")] = None,
+    organizations: Annotated[
+        list[str] | None, typer.Option("--organization", help="All of its sites. Repeatable.")
+    ] = None,
+    operator_names: Annotated[
+        list[str] | None, typer.Option("--operator", help="Repeatable.")
+    ] = None,
+    node_names: Annotated[list[str] | None, typer.Option("--node", help="Repeatable.")] = None,
     assignments: Assignments = None,
     allow_stall: AllowStall = False,
     offline: Offline = False,
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
-    """Revoke sites. --set changes policy keys, such as sample_size, in the same step."""
-    from secagg.administration.membership import revoke_sites
+    """Revoke sites, operators or nodes. --set changes policy keys in the same step."""
+    from secagg.administration.credentials import revoke_keys
+    from secagg.administration.membership import list_organization_sites, revoke_sites
 
+    if not (site_ids or organizations or operator_names or node_names):
+        raise ConfigurationError("pass a SITE_ID, --organization, --operator or --node")
     values = _parse_policy_values(assignments)
-    commit_and_report(
-        directory,
-        lambda authority, state: revoke_sites(
-            authority, state, site_ids, values, allow_stall=allow_stall
-        ),
-        timeout,
-        is_offline=offline,
-    )
-    print_line(f"Revoked {', '.join(site_ids)}.")
+
+    def list_site_ids(state: "AuthorityState") -> list[str]:
+        groups = (list_organization_sites(state.roster, name) for name in organizations or ())
+        return list(dict.fromkeys(itertools.chain(site_ids or (), *groups)))
+
+    def decide(authority: "Authority", state: "AuthorityState") -> "Decision":
+        state = revoke_keys(
+            authority, state, operator_names or (), node_names or (), allow_stall=allow_stall
+        )
+        return revoke_sites(authority, state, list_site_ids(state), values, allow_stall=allow_stall)
+
+    state = commit_and_report(directory, decide, timeout, is_offline=offline).state
+    names = [*list_site_ids(state), *(operator_names or ()), *(node_names or ())]
+    print_line(f"Revoked {', '.join(names)}.")
 
 
 @app.command("renew")
@@ -221,53 +298,79 @@ def renew_enrollment(
     directory: FederationPath,
     site_ids: Annotated[list[str] | None, typer.Option("--site", help="Repeatable.")] = None,
     node_names: Annotated[list[str] | None, typer.Option("--node", help="Repeatable.")] = None,
-    operator: Annotated[bool, typer.Option("--operator", help="DIRECTORY/operator.")] = False,
+    operator: Annotated[bool, typer.Option("--operator", help="Every operator.")] = False,
     renew_all: Annotated[bool, typer.Option("--all", help="Every unrevoked certificate.")] = False,
     output: CertificateOutput = None,
+    offline: Offline = False,
+    timeout: Timeout = OPTIONAL_SYNC_SECONDS,
 ) -> None:
-    """Issue new certificates for enrolled keys. Needs no request and no running cluster."""
+    """Issue new certificates for enrolled keys. The cluster delivers them to their holders."""
     from secagg.administration.authority import lock_authority
     from secagg.administration.directories import FederationDirectory
     from secagg.administration.membership import renew_certificates
-    from secagg.identity.certificates import load_identity_key
 
     if not (site_ids or node_names or operator or renew_all):
         raise ConfigurationError("pass --site, --node, --operator or --all")
-    federation = FederationDirectory(directory)
-    with lock_authority(federation) as authority:
+    with lock_authority(FederationDirectory(directory)) as authority:
         state = authority.read_state()
         if renew_all:
             site_ids = [entry.site_id for entry in state.roster.sites if not entry.is_revoked]
             node_names = [name for name, node in state.nodes.items() if node.certificate]
-        operator_key = None
-        if operator or renew_all:
-            operator_key = load_identity_key(federation.operator_directory).public_key()
+        operator_names = state.operators if operator or renew_all else ()
         decision = renew_certificates(
-            authority, state, site_ids or (), node_names or (), operator_key
+            authority, state, site_ids or (), node_names or (), operator_names
         )
         authority.write_state(decision.state)
-    _deliver_and_report(directory, decision, output)
+    # First, because the operator's own certificate may have expired.
+    _deliver_and_report(directory, decision, output, "the cluster delivers it")
+    send_if_reachable(directory, "the renewed certificates", timeout, is_offline=offline)
 
 
 @app.command("sync")
 def synchronize_membership(
     directory: FederationPath, timeout: Timeout = DEFAULT_TIMEOUT_SECONDS
 ) -> None:
-    """Send the newest signed roster and policy to the cluster."""
-    from secagg.administration.membership import Decision
-
-    state = commit_and_report(directory, lambda authority, state: Decision(state), timeout).state
+    """Send the newest roster, policy, revocations and renewed certificates to the cluster."""
+    state = _synchronize(directory, timeout)
     print_line(f"The cluster has roster {state.roster.serial} and policy {state.policy.serial}.")
+
+
+@app.command("passphrase")
+def change_passphrase(
+    directory: FederationPath,
+    remove: Annotated[bool, typer.Option("--remove", help="Store the keys unencrypted.")] = False,
+) -> None:
+    """Encrypt the authority's keys, or change their passphrase."""
+    from secagg.administration.authority import lock_authority_path
+    from secagg.administration.authority_keys import read_keys, read_new_passphrase, write_keys
+    from secagg.administration.directories import FederationDirectory
+
+    with lock_authority_path(FederationDirectory(directory)) as path:
+        write_keys(path, read_keys(path), None if remove else read_new_passphrase())
+    print_line(f"The keys in {path} are {'unencrypted' if remove else 'encrypted'}.")
+
+
+def _read_state(directory: Path) -> "AuthorityState":
+    from secagg.administration.authority import lock_authority_path, read_authority_state
+    from secagg.administration.directories import FederationDirectory
+
+    with lock_authority_path(FederationDirectory(directory)) as path:
+        return read_authority_state(path)
+
+
+@app.command("keys")
+def list_keys(directory: FederationPath, as_json: AsJson = False) -> None:
+    """List the current and the revoked keys of operators and nodes."""
+    from secagg.administration.credentials import describe_keys
+
+    columns = ("role", "name", "fingerprint", "state")
+    _print_rows(columns, describe_keys(_read_state(directory)), as_json)
 
 
 @app.command("list")
 def list_sites(directory: FederationPath, as_json: AsJson = False) -> None:
     """List the enrolled, revoked and invited sites."""
-    from secagg.administration.authority import lock_authority
-    from secagg.administration.directories import FederationDirectory
-
-    with lock_authority(FederationDirectory(directory)) as authority:
-        state = authority.read_state()
+    state = _read_state(directory)
     rows = [
         (entry.site_id, "revoked" if entry.is_revoked else "enrolled", entry.organization)
         for entry in state.roster.sites
@@ -276,7 +379,10 @@ def list_sites(directory: FederationPath, as_json: AsJson = False) -> None:
         for site_id, organization in state.invited_sites.items()
         if site_id not in state.roster.index_by_site_id
     ]
-    columns = ("site_id", "state", "organization")
+    _print_rows(("site_id", "state", "organization"), rows, as_json)
+
+
+def _print_rows(columns: Sequence[str], rows: Sequence[Sequence[str]], as_json: bool) -> None:
     if as_json:
         print_json([dict(zip(columns, row, strict=True)) for row in rows])
     else:

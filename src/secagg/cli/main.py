@@ -24,6 +24,7 @@ from secagg.cli import (
     status,
     trainer_config,
 )
+from secagg.cli.audit import show_audit_log
 from secagg.cli.backup import accept_loss, back_up_cluster, restore_cluster
 from secagg.cli.options import LogFormat, LogLevel, create_group
 from secagg.cli.output import print_error
@@ -39,6 +40,7 @@ app.command("dashboard")(dashboard.run_dashboard)
 app.command("simulate")(simulate.simulate_scenario)
 app.command("pause")(control.pause_training)
 app.command("resume")(control.resume_training)
+app.command("audit")(show_audit_log)
 app.command("backup")(back_up_cluster)
 app.command("restore")(restore_cluster)
 app.command("accept-loss")(accept_loss)

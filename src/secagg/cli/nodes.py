@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from secagg.cli.authority import OPTIONAL_SYNC_SECONDS, send_if_reachable
 from secagg.cli.backup import LastVersion, print_restart_steps
 from secagg.cli.enrollment import install_and_report, write_request
 from secagg.cli.options import (
@@ -15,7 +16,9 @@ from secagg.cli.options import (
     LogFormat,
     LogLevel,
     NodePath,
+    Offline,
     RequestOutput,
+    Timeout,
     create_group,
 )
 from secagg.cli.output import print_line, quote_path
@@ -83,11 +86,15 @@ def replace_node(
         Path | None, typer.Option(help="Default: DIRECTORY/coordinators/NAME.")
     ] = None,
     enroll: Enroll = False,
+    offline: Offline = False,
+    timeout: Timeout = OPTIONAL_SYNC_SECONDS,
 ) -> None:
-    """Create a new directory for a lost node, with the same name and address."""
+    """Revoke a lost node, and create a new directory with the same name and address."""
     from secagg.administration.nodes import recreate_node
 
-    _print_next_step(recreate_node(directory, name, output, enroll_by_request=enroll))
+    node = recreate_node(directory, name, output, enroll_by_request=enroll)
+    send_if_reachable(directory, f"the revocation of the old {name}", timeout, is_offline=offline)
+    _print_next_step(node)
 
 
 @coordinator_app.command("recover")

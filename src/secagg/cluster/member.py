@@ -99,7 +99,7 @@ class ReplicaMember:
         self._disk = GuardedDisk(directory)
         self._witness = Witness(config, self._disk, self._gateway)
         self._restart_causes = RestartCauses(
-            config.name, self._gateways, self._disk, lambda: self._reports
+            directory, self._gateways, self._disk, lambda: self._reports
         )
         self._reports: Mapping[str, Report] = {}
         self._is_running = self._is_verified = self._is_rejoining = False
@@ -277,7 +277,7 @@ class ReplicaMember:
             command = build_etcd_command(
                 self._directory,
                 self._disk.etcd_directory,
-                flags,
+                [*flags, *await self._restart_causes.revocation_list.prepare_flags()],
                 self._restart_causes.election_timeout.milliseconds,
             )
             start_time = time.monotonic()

@@ -13,9 +13,11 @@ from dataclasses import dataclass
 from secagg.cluster import membership
 from secagg.cluster.admission import Report, get_quorum_size
 from secagg.cluster.election_timeout import ElectionTimeout
+from secagg.cluster.etcd_revocations import EtcdRevocationList
 from secagg.cluster.guarded_disk import GuardedDisk
 from secagg.cluster.heartbeats import HEARTBEAT_SECONDS, HangDetector
 from secagg.concurrency import run_until_first_returns
+from secagg.configuration import NodeDirectory
 from secagg.errors import UnavailableError
 from secagg.storage.etcd_gateway import REQUEST_TIMEOUT_SECONDS, EtcdGateway
 
@@ -49,24 +51,35 @@ def find_resignation_cause(
 class RestartCauses:
     def __init__(
         self,
-        name: str,
+        directory: NodeDirectory,
         gateways: Mapping[str, EtcdGateway],
         disk: GuardedDisk,
         get_reports: Callable[[], Mapping[str, Report]],
     ) -> None:
+        name = directory.config.name
+        self.revocation_list = EtcdRevocationList(directory, disk.path / "revoked.crl")
         self.election_timeout = ElectionTimeout(name, gateways, disk.path / "fsync-probe")
         self._name, self._gateway, self._replica_count = name, gateways[name], len(gateways)
         self._disk, self._get_reports = disk, get_reports
         self._hang_detector = HangDetector()
 
     async def wait_for_any(self, is_new_learner: bool) -> Restart:
-        causes = [self._wait_for_new_timeout(), self._wait_for_hang(), self._wait_for_resignation()]
+        causes = [
+            self._wait_for_new_timeout(),
+            self._wait_for_hang(),
+            self._wait_for_resignation(),
+            self._wait_for_revocation(),
+        ]
         if is_new_learner:
             causes.append(self._wait_for_lost_announcement())
         return await run_until_first_returns(*causes)
 
     async def _wait_for_new_timeout(self) -> Restart:
         return Restart(await self.election_timeout.wait_for_change())
+
+    async def _wait_for_revocation(self) -> Restart:
+        await self.revocation_list.wait_for_change()
+        return Restart("a node was revoked")
 
     async def _wait_for_lost_announcement(self) -> Restart:
         await membership.wait_for_lost_announcement(self._gateway, self._disk.etcd_directory)

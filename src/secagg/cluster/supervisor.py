@@ -4,6 +4,7 @@ import asyncio
 import signal
 import socket
 from collections.abc import Mapping, Sequence
+from typing import NoReturn
 
 from secagg.cluster.data_replacement import finish_replacement
 from secagg.cluster.etcd_binary import require_etcd
@@ -15,8 +16,10 @@ from secagg.cluster.status import StatusWriter, SupervisorState
 from secagg.concurrency import run_until_first_returns, wait_until_cancelled
 from secagg.configuration import NodeConfig, NodeDirectory
 from secagg.errors import ConfigurationError
+from secagg.identity.revocations import load_revocations
 
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+_REVOCATION_POLL_SECONDS = 0.5
 
 
 def _reserve_site_port(config: NodeConfig) -> socket.socket:
@@ -31,6 +34,15 @@ def _reserve_site_port(config: NodeConfig) -> socket.socket:
             f"another node already listens on {address}; stop it, or give this node other ports"
         ) from None
     return reservation
+
+
+async def _follow_revocations(directory: NodeDirectory) -> NoReturn:
+    """Adopt the revocations that the children store. Raises once this node's own is among them."""
+    revocations = load_revocations(directory)
+    while not (refusal := revocations.describe_own_revocation()):
+        await asyncio.sleep(_REVOCATION_POLL_SECONDS)
+        revocations.reload_files()
+    raise ConfigurationError(f"{refusal}; create a new directory with `secagg coordinator replace`")
 
 
 async def run_supervisor(
@@ -64,6 +76,7 @@ async def run_supervisor(
             status.set_status(SupervisorState.STARTING)
             await run_until_first_returns(
                 wait_for_stop(),
+                _follow_revocations(directory),
                 ReplicaMember(
                     directory, status, run_children, lambda: collect_degradations(children)
                 ).run_forever()

@@ -39,6 +39,7 @@ from secagg.protocol.rounds.view import StateView
 from secagg.protocol.settings import Settings
 from secagg.protocol.wire import decode, encode
 from secagg.transport.client import translate_network_errors
+from secagg.transport.errors import RequestError
 from secagg.transport.websocket import Watchdog
 
 logger = logging.getLogger(__name__)
@@ -202,7 +203,7 @@ class Follower:
                 failure_count = 0
                 with translate_network_errors(endpoint):
                     await self._use_link(_Link(replica, websocket))
-            except UnavailableError as error:
+            except (UnavailableError, RequestError) as error:
                 logger.debug("link failed: %s", error)
             failure_count += 1
             await asyncio.sleep(_RECONNECT_SECONDS * (1 if failure_count < 50 else 5))

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Iterable
+from operator import methodcaller
 from typing import Any, NoReturn, cast
 
 import aiohttp
@@ -11,6 +12,7 @@ from aiohttp.typedefs import Handler, Middleware
 
 from secagg.coordinator.request_body import close_after_bypass
 from secagg.errors import ConfigurationError, SecaggError, UnavailableError
+from secagg.identity.revocations import RevocationSet
 from secagg.identity.server_tls import ServerCredentials
 from secagg.protocol.wire import DIGEST_BYTES, BytesLike, encode
 from secagg.storage.blobs import PIECE_BYTES
@@ -49,6 +51,19 @@ async def _render_errors(request: web.Request, handler: Handler) -> web.StreamRe
     return web.json_response({"code": code, "message": message}, status=HTTP_STATUS_BY_CODE[code])
 
 
+def _create_revocation_check(revocations: RevocationSet) -> Middleware:
+    @web.middleware
+    async def refuse_revoked_key(request: web.Request, handler: Handler) -> web.StreamResponse:
+        if (transport := request.transport) is None:
+            raise ConnectionResetError("the client has disconnected")
+        certificate = transport.get_extra_info("peer_certificate")
+        if refusal := revocations.admit_connection(transport, certificate, methodcaller("abort")):
+            raise RequestError(ErrorCode.FORBIDDEN, refusal)
+        return await handler(request)
+
+    return refuse_revoked_key
+
+
 async def serve_forever(
     routes: Iterable[web.AbstractRouteDef],
     host: str,
@@ -59,7 +74,13 @@ async def serve_forever(
     create_protocol: Callable[[web.Server], asyncio.Protocol] = lambda server: server(),
 ) -> NoReturn:
     """All workers of a node listen on the same ports."""
-    application = web.Application(middlewares=[_render_errors, *middlewares])
+    application = web.Application(
+        middlewares=[
+            _render_errors,
+            _create_revocation_check(credentials.revocations),
+            *middlewares,
+        ]
+    )
     application.add_routes(routes)
     application.on_response_prepare.append(close_after_bypass)
     runner = web.AppRunner(application, handler_cancellation=True, **HANDLER_OPTIONS)

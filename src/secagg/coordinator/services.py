@@ -7,6 +7,7 @@ from typing import Any
 from secagg.concurrency import get_core_count
 from secagg.configuration import NodeDirectory
 from secagg.coordinator.catalog import Catalog
+from secagg.coordinator.credentials import CredentialCache
 from secagg.coordinator.follower import Follower
 from secagg.coordinator.ingest.staging import Staging
 from secagg.coordinator.peers import Peers
@@ -45,6 +46,9 @@ class NodeServices:
         )
         self.follower = Follower(self.peers, self.blobs, is_worker=is_worker)
         self.health = self.follower.health
+        self.credentials = CredentialCache(
+            directory, self.follower, self.blobs, is_worker=is_worker
+        )
         self.catalog = Catalog(self.peers, self.follower)
         self.staging = Staging(directory.staging_directory)
         self.compute_pool = ThreadPoolExecutor(get_core_count())
@@ -54,5 +58,6 @@ class NodeServices:
         contexts = [self.peers.client.ssl_context]
         return [
             self.follower.run(),
+            self.credentials.run(),
             reload_certificates_forever(self.directory, contexts),
         ]

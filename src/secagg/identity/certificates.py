@@ -14,11 +14,14 @@ from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
 from cryptography.x509.oid import NameOID
 
 from secagg.configuration import NAME_PATTERN, ClientDirectory, CredentialDirectory
 from secagg.errors import ConfigurationError, ProtocolError
-from secagg.protocol.wire import compute_digest
+from secagg.protocol.wire import compute_digest, format_fingerprint
+
+PUBLIC_FILE_MODE = 0o644
 
 Role = Literal["site", "operator", "node"]
 PrivateKey = Ed25519PrivateKey | ec.EllipticCurvePrivateKey
@@ -30,6 +33,11 @@ class ClientIdentity:
     role: Literal["site", "operator"]
     name: str
     public_key: bytes
+
+    @property
+    def fingerprint(self) -> str:
+        key = Ed25519PublicKey.from_public_bytes(self.public_key)
+        return format_fingerprint(compute_key_digest(key))
 
 
 def generate_key(role: Role) -> PrivateKey:
@@ -50,9 +58,15 @@ def encode_certificate(certificate: x509.Certificate) -> bytes:
 
 def load_private_key(path: Path) -> PrivateKey:
     try:
-        key = serialization.load_pem_private_key(path.read_bytes(), password=None)
+        return decode_private_key(path.read_bytes(), path)
     except OSError as error:
         raise ConfigurationError(f"cannot read private key {path}: {error.strerror}") from None
+
+
+def decode_private_key(pem: bytes, path: Path) -> PrivateKey:
+    """`path` names the key in errors."""
+    try:
+        key = serialization.load_pem_private_key(pem, password=None)
     except (ValueError, TypeError, UnsupportedAlgorithm):
         raise ConfigurationError(f"{path} is not an unencrypted PEM private key") from None
     if not isinstance(key, PrivateKey):
@@ -60,15 +74,14 @@ def load_private_key(path: Path) -> PrivateKey:
     return key
 
 
-def load_signing_key(path: Path) -> Ed25519PrivateKey:
-    key = load_private_key(path)
+def require_signing_key(key: PrivateKey, path: Path) -> Ed25519PrivateKey:
     if not isinstance(key, Ed25519PrivateKey):
         raise ConfigurationError(f"{path} is not an Ed25519 private key")
     return key
 
 
 def load_identity_key(directory: ClientDirectory) -> Ed25519PrivateKey:
-    return load_signing_key(directory.key_path)
+    return require_signing_key(load_private_key(directory.key_path), directory.key_path)
 
 
 def load_certificate(path: Path) -> x509.Certificate:
@@ -85,8 +98,12 @@ def get_expiry(directory: CredentialDirectory) -> datetime:
 
 
 def compute_fingerprint(data: bytes) -> str:
-    """Return 128 bits of the digest, in groups that two people can compare by telephone."""
-    return compute_digest(data)[:16].hex("-", 2)
+    return format_fingerprint(compute_digest(data))
+
+
+def compute_key_digest(key: CertificatePublicKeyTypes) -> bytes:
+    encoding = (serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo)
+    return compute_digest(key.public_bytes(*encoding))
 
 
 def create_subject(role: Role, name: str) -> x509.Name:

@@ -22,10 +22,11 @@ from secagg.identity.certificates import (
     PrivateKey,
     PublicKey,
     Role,
-    compute_fingerprint,
+    compute_key_digest,
     create_subject,
     parse_subject,
 )
+from secagg.protocol.wire import format_fingerprint
 
 BACKDATING = timedelta(hours=25)
 """A certificate is valid from this long before it was issued, to tolerate a day of clock skew."""
@@ -42,11 +43,7 @@ class CertificateRequest:
 
     @property
     def fingerprint(self) -> str:
-        return compute_fingerprint(
-            self.public_key.public_bytes(
-                serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo
-            )
-        )
+        return format_fingerprint(compute_key_digest(self.public_key))
 
 
 @dataclass(frozen=True)

@@ -7,6 +7,7 @@ from OpenSSL import SSL, crypto
 
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
+from secagg.identity.revocations import load_revocations
 
 logger = logging.getLogger(__name__)
 
@@ -19,6 +20,7 @@ class ServerCredentials:
 
     def __init__(self, directory: NodeDirectory, ca_path: Path) -> None:
         self._directory, self._ca_path = directory, ca_path
+        self.revocations = load_revocations(directory)
         self._modified_at = self._get_modification_time()
         self._context = self._create_context()
 

@@ -5,14 +5,44 @@ import logging
 import ssl
 from collections.abc import Iterable
 from pathlib import Path
-from typing import NoReturn
+from typing import Any, NoReturn, cast
 
 from secagg.configuration import ClientDirectory, CredentialDirectory, NodeDirectory
 from secagg.errors import ConfigurationError
+from secagg.identity.revocations import RevocationSet, load_revocations
 
 logger = logging.getLogger(__name__)
 
 RELOAD_INTERVAL_SECONDS = 2.0
+
+
+class _RevocableConnection(ssl.SSLObject):
+    incoming: ssl.MemoryBIO
+
+    def do_handshake(self) -> None:
+        super().do_handshake()
+        revocations = cast(_RevocationContext, self.context).revocations
+        certificate = self.getpeercert(binary_form=True) or b""
+        if refusal := revocations.admit_connection(
+            self, certificate, _RevocableConnection.end_input
+        ):
+            raise ssl.SSLCertVerificationError(ssl.SSL_ERROR_SSL, refusal)
+
+    def end_input(self) -> None:
+        """The event loop closes the connection when the peer next sends anything."""
+        self.incoming.write_eof()
+
+
+class _RevocationContext(ssl.SSLContext):
+    """Refuses a revoked key on the event loop's connections. OpenSSL can refuse only serials."""
+
+    sslobject_class = _RevocableConnection
+    revocations: RevocationSet
+
+    def wrap_bio(self, incoming: ssl.MemoryBIO, *arguments: Any, **options: Any) -> ssl.SSLObject:
+        connection = cast(_RevocableConnection, super().wrap_bio(incoming, *arguments, **options))
+        connection.incoming = incoming
+        return connection
 
 
 def create_peer_server_context(directory: NodeDirectory) -> ssl.SSLContext:
@@ -28,9 +58,10 @@ def create_client_context(directory: ClientDirectory) -> ssl.SSLContext:
 
 
 def _create_context(
-    directory: CredentialDirectory, ca_path: Path, *, is_server: bool
+    directory: ClientDirectory | NodeDirectory, ca_path: Path, *, is_server: bool
 ) -> ssl.SSLContext:
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+    context = _RevocationContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+    context.revocations = load_revocations(directory)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.verify_mode = ssl.CERT_REQUIRED
     context.verify_flags |= ssl.VERIFY_X509_STRICT

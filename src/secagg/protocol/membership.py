@@ -1,14 +1,13 @@
 """The roster and the privacy policy. The authority signs both; a coordinator cannot alter them."""
 
 from functools import cached_property
-from typing import Literal
 
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from numpy.typing import NDArray
 
 from secagg.protocol.parameters import Parameters, ThreatModel, compute_parameters
-from secagg.protocol.signatures import sign_payload, verify_signature
+from secagg.protocol.signatures import Purpose, sign_payload, verify_signature
 from secagg.protocol.wire import Count, Digest, Document, decode, encode
 
 ConfigValue = bool | int | float | str
@@ -68,15 +67,17 @@ class _Signed(Document, frozen=True):
     signature: bytes
 
 
-def sign_document(authority_key: Ed25519PrivateKey, document: Roster | Policy) -> bytes:
-    payload = encode(document)
-    purpose: Literal["roster", "policy"] = "roster" if isinstance(document, Roster) else "policy"
+def sign_bytes(authority_key: Ed25519PrivateKey, purpose: Purpose, payload: bytes) -> bytes:
     return encode(_Signed(payload, sign_payload(authority_key, purpose, payload)))
 
 
-def _verify_document(
-    authority_key: bytes, purpose: Literal["roster", "policy"], data: bytes
-) -> bytes:
+def sign_document(authority_key: Ed25519PrivateKey, document: Roster | Policy) -> bytes:
+    purpose: Purpose = "roster" if isinstance(document, Roster) else "policy"
+    return sign_bytes(authority_key, purpose, encode(document))
+
+
+def verify_bytes(authority_key: bytes, purpose: Purpose, data: bytes) -> bytes:
+    """Inverse of `sign_bytes`."""
     signed = decode(data, _Signed)
     verify_signature(
         authority_key, purpose, signed.payload, signed.signature, signer="the authority"
@@ -85,8 +86,8 @@ def _verify_document(
 
 
 def verify_roster(authority_key: bytes, signed_roster: bytes) -> Roster:
-    return decode(_verify_document(authority_key, "roster", signed_roster), Roster)
+    return decode(verify_bytes(authority_key, "roster", signed_roster), Roster)
 
 
 def verify_policy(authority_key: bytes, signed_policy: bytes) -> Policy:
-    return decode(_verify_document(authority_key, "policy", signed_policy), Policy)
+    return decode(verify_bytes(authority_key, "policy", signed_policy), Policy)

@@ -70,6 +70,14 @@ class Endpoints(Message, frozen=True):
     """The site must move to another node at once."""
 
 
+class Credentials(Message, frozen=True):
+    """Sent when a session opens and whenever it changes, unless it is empty."""
+
+    signed_revocations: tuple[bytes, ...] = ()
+    signed_renewal: bytes | None = None
+    """The receiver's newest renewed certificate."""
+
+
 class KeysRequest(Message, frozen=True):
     descriptor: bytes
     signed_policy: bytes
@@ -132,6 +140,8 @@ class Report(Message, frozen=True, kw_only=True):
     peak_download_rate: Count = 0
     peak_upload_rate: Count = 0
     """The best rate that the link is expected to sustain."""
+    certificate_expires_at: Annotated[int, msgspec.Meta(ge=0, le=2**36)] | None = None
+    """Unix seconds. None until the site's certificate is in its warning period."""
 
 
 class KeysAnswer(Message, frozen=True):
@@ -171,7 +181,7 @@ class Withdrawal(Message, frozen=True):
 
 Request = KeysRequest | SharesRequest | MemberKeys | UploadRequest | ConfirmRequest | RevealRequest
 Answer = KeysAnswer | SharesAnswer | Confirmation | RevealAnswer | Withdrawal
-NodeMessage = Status | Endpoints | Request
+NodeMessage = Status | Endpoints | Credentials | Request
 SiteMessage = Report | Answer
 
 MAX_PROBE_BYTES = 2**20

@@ -91,7 +91,24 @@ class ChangeBase(Command, frozen=True):
     signed_base: SignedBase
 
 
-OperatorCommand = ChangeSettings | ChangeMembership | AllowRetry | ChangeBase
+class ChangeCredentials(Command, frozen=True):
+    """Adds revocations, and replaces the renewed certificates that nodes deliver."""
+
+    signed_revocations: tuple[bytes, ...] = ()
+    signed_renewals: bytes | None = None
+
+
+OperatorCommand = ChangeSettings | ChangeMembership | ChangeCredentials | AllowRetry | ChangeBase
+
+
+class AuditRecord(Document, frozen=True, kw_only=True):
+    sequence_number: int
+    """Of the state that the command changed. It increases, with gaps."""
+    time: float
+    operator: str
+    key_fingerprint: str
+    command: str
+    values: dict[str, object]
 
 
 class NodeStatus(Document, frozen=True, kw_only=True):
@@ -132,4 +149,10 @@ class ClusterStatus(Document, frozen=True, kw_only=True):
     attempt: AttemptStatus | None
     waiting_reason: str | None
     """Why no attempt is open."""
+    signed_revocations: tuple[bytes, ...] = ()
+    renewals_digest: bytes | None = None
+    expiring_site_count: int = 0
+    """Sites that last reported a certificate in its warning period."""
+    first_site_expiry: tuple[int, str] | None = None
+    """The earliest expiry among them, in Unix seconds, and its site ID."""
     last_attempt: AttemptRecord | None

@@ -9,7 +9,9 @@ from nacl.signing import VerifyKey
 from secagg.errors import ProtocolError
 
 SIGNATURE_BYTES = 64
-Purpose = Literal["policy", "roster", "base", "keys", "statement"]
+Purpose = Literal[
+    "policy", "roster", "base", "keys", "statement", "revocation", "renewal", "renewals"
+]
 
 
 def _label_payload(purpose: Purpose, payload: bytes) -> bytes:

@@ -82,6 +82,11 @@ def compute_digest(data: BytesLike) -> bytes:
     return blake3(data, max_threads=thread_count).digest()
 
 
+def format_fingerprint(digest: bytes) -> str:
+    """Return 128 bits of the digest, in groups that two people can compare by telephone."""
+    return digest[:16].hex("-", 2)
+
+
 def verify_digest(data: BytesLike, expected_digest: bytes, description: str) -> None:
     if compute_digest(data) != expected_digest:
         raise ProtocolError(f"{description} does not match digest {expected_digest.hex()}")

@@ -12,6 +12,7 @@ from secagg.identity.tls import reload_certificates_forever
 from secagg.protocol.messages import Report
 from secagg.protocol.signed_base import SignedBase, verify_base
 from secagg.site.connection import Connection
+from secagg.site.credentials import CredentialUpdater
 from secagg.site.downloads import Downloader
 from secagg.site.guard import Guard, open_guard
 from secagg.site.link import Link
@@ -63,6 +64,7 @@ class SiteAgent:
                 await run_until_first_returns(
                     self._connection.run(),
                     self._runs.run(),
+                    self._credentials.run(),
                     reload_certificates_forever(
                         self._directory, [client.ssl_context], _CERTIFICATE_POLL_SECONDS
                     ),
@@ -77,6 +79,7 @@ class SiteAgent:
         self._connection = connection = Connection(
             config.name, client, guard, observer, self._build_report
         )
+        self._credentials = CredentialUpdater(directory, connection)
         self._versions = VersionTracker(
             config,
             data_directory / "roster.bin",
@@ -119,6 +122,7 @@ class SiteAgent:
             target_version=self._downloader.target_version,
             download_bytes_left=self._downloader.bytes_left,
             upload_bytes_left=self._runs.upload_bytes_left,
+            certificate_expires_at=self._credentials.expires_at,
             **self._link.get_report_fields(),
         )
 

@@ -13,7 +13,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime
 from enum import StrEnum
 from pathlib import Path
 
@@ -21,6 +21,7 @@ from secagg.concurrency import get_monotonic_time
 from secagg.configuration import ClientDirectory
 from secagg.errors import ConfigurationError, FormatVersionError, ProtocolError, SecaggError
 from secagg.identity.certificates import load_certificate, parse_subject
+from secagg.identity.renewal import EXPIRY_WARNING_PERIOD
 from secagg.identity.tls import create_client_context
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import TrainerConfig, verify_policy
@@ -42,7 +43,6 @@ from secagg.transport.client import NodeClient
 from secagg.transport.errors import ErrorCode, RequestError
 from secagg.transport.proxy import select_proxy
 
-_EXPIRY_WARNING_PERIOD = timedelta(days=30)
 _RENEWAL_REMEDY = "ask the authority for `secagg authority renew`, then run `secagg site install`"
 
 
@@ -121,7 +121,7 @@ class SiteCheck:
             detail = f"the certificate expired on {expiry:%Y-%m-%d}"
             raise _CheckFailedError("credentials", detail, _RENEWAL_REMEDY)
         detail = f"site {name}; the certificate expires on {expiry:%Y-%m-%d}"
-        is_expiring = expiry - now < _EXPIRY_WARNING_PERIOD
+        is_expiring = expiry - now < EXPIRY_WARNING_PERIOD
         self._report_result("credentials", detail, _RENEWAL_REMEDY if is_expiring else None)
 
     def _report_result(self, check: str, detail: str, remedy: str | None = None) -> None:

@@ -16,6 +16,7 @@ from secagg.concurrency import (
 )
 from secagg.errors import ProtocolError, UnavailableError
 from secagg.protocol.messages import (
+    Credentials,
     Endpoint,
     Endpoints,
     NodeMessage,
@@ -55,6 +56,7 @@ class Connection:
     ) -> None:
         self.client = client
         self.status: Status | None = None
+        self.credentials = Credentials()
         self.changed = Notifier()
         self.requests: asyncio.Queue[Request] = asyncio.Queue(_MAX_QUEUED_REQUESTS)
         self._guard, self._observer = guard, observer
@@ -236,6 +238,9 @@ class Connection:
                 self._apply_status(message)
             elif isinstance(message, Endpoints):
                 self._apply_endpoints(message)
+            elif isinstance(message, Credentials):
+                self.credentials = message
+                self.changed.notify()
             else:
                 await self.requests.put(message)
 

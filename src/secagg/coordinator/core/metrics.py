@@ -151,6 +151,11 @@ def _list_status_gauges(status: ClusterStatus | None) -> Iterator[Metric]:
         "connected_sites", "Sites connected to any node.", status.connected_site_count
     )
     yield create_gauge(
+        "expiring_site_certificates",
+        "Sites whose certificates end within 30 days.",
+        status.expiring_site_count,
+    )
+    yield create_gauge(
         "connected_replicas",
         "Replicas that follow the leader, itself included.",
         sum(node.is_replica and node.is_connected for node in status.nodes),

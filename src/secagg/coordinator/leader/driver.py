@@ -4,7 +4,7 @@ import asyncio
 import logging
 import random
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NoReturn
 
 from secagg.concurrency import retry_until_available, wait_for_event
@@ -16,7 +16,8 @@ from secagg.coordinator.link_messages import Hints
 from secagg.coordinator.services import NodeServices
 from secagg.errors import SecaggError, UnavailableError
 from secagg.protocol.operations import ChangeBase, OperatorCommand
-from secagg.protocol.rounds.commands import apply_command, change_base
+from secagg.protocol.rounds.audit import add_audit_record
+from secagg.protocol.rounds.commands import apply_command, change_base, require_unrevoked_key
 from secagg.protocol.rounds.leader import Leader
 from secagg.protocol.rounds.phases.planner import UnmaskJob
 from secagg.protocol.rounds.scheduling import get_idle_seconds
@@ -52,18 +53,29 @@ class Driver:
         self._publication: Publication | None = None
         self._has_stopped = False
 
-    async def execute_command(self, command: OperatorCommand) -> None:
+    async def execute_command(
+        self, command: OperatorCommand, operator: str, key_fingerprint: str
+    ) -> None:
+        revealed_sets: Sequence[bytes] = ()
         if isinstance(command, ChangeBase):
-            base = command.signed_base
             revealed_sets = await prepare_base(
-                self._services, self._store, self.leader.view.state, base
+                self._services, self._store, self.leader.view.state, command.signed_base
             )
-            await self._submit(
-                lambda view: change_base(view, base, revealed_sets, self._get_time())
+
+        def propose_command(view: StateView) -> Proposal | None:
+            require_unrevoked_key(view, key_fingerprint)
+            now = self._get_time()
+            proposal = (
+                change_base(view, command.signed_base, revealed_sets, now)
+                if isinstance(command, ChangeBase)
+                else apply_command(view, command)
             )
-        else:
-            await self._submit(lambda view: apply_command(view, command))
-        logger.info("executed operator command %s", type(command).__name__)
+            if proposal is None:
+                return None
+            return add_audit_record(proposal, view, command, operator, key_fingerprint, now)
+
+        await self._submit(propose_command)
+        logger.info("executed command %s of operator %s", type(command).__name__, operator)
 
     async def commit_checkpoint(self, checkpoint: Checkpoint) -> None:
         """The sender learns from the committed state whether the checkpoint was refused."""

@@ -29,14 +29,17 @@ from secagg.coordinator.link_messages import LINK_PATH, MAX_MISSED_TICKS
 from secagg.coordinator.services import NodeServices
 from secagg.errors import UnavailableError
 from secagg.protocol.health import Degradations, Judge
-from secagg.protocol.operations import OperatorCommand
-from secagg.protocol.rounds.state import Checkpoint
+from secagg.protocol.operations import AuditRecord, OperatorCommand
+from secagg.protocol.rounds.state import Checkpoint, get_audit_key
 from secagg.protocol.rounds.transitions import claim_leadership, create_initial_state
 from secagg.protocol.wire import decode
 from secagg.storage.store import Store
 from secagg.transport.websocket import Watchdog
 
 logger = logging.getLogger(__name__)
+
+_AUDIT_PAGE_SIZE = 100
+_MAX_SEQUENCE_NUMBER = 2**62
 
 
 class Leadership:
@@ -52,6 +55,7 @@ class Leadership:
             web.get(LINK_PATH, self._hub.handle_link),
             web.get("/v1/records", self.send_records),
             web.get("/v1/status", self.send_status),
+            web.get("/v1/audit", self.send_audit_records),
             web.post("/v1/commands", self.execute_command),
             web.post("/v1/checkpoints", self.commit_checkpoint),
         ]
@@ -62,6 +66,14 @@ class Leadership:
             request.query["start"], request.query["end"], limit=limit, linearizable=False
         )
         return create_response([record.value for record in records])
+
+    async def send_audit_records(self, request: web.Request) -> web.Response:
+        """The read is linearizable, so that a page omits no confirmed command."""
+        start = parse_integer(request, "start", default=0, maximum=_MAX_SEQUENCE_NUMBER)
+        records = await self._store.list_range(
+            get_audit_key(start), get_audit_key(_MAX_SEQUENCE_NUMBER), limit=_AUDIT_PAGE_SIZE
+        )
+        return create_response([decode(record.value, AuditRecord) for record in records])
 
     def _get_driver(self) -> Driver:
         if self._driver is None:
@@ -74,7 +86,9 @@ class Leadership:
 
     async def execute_command(self, request: web.Request) -> web.Response:
         command = decode(await read_body(request, MAX_COMMAND_BYTES), OperatorCommand)
-        await self._get_driver().execute_command(command)
+        await self._get_driver().execute_command(
+            command, request.query["operator"], request.query["key"]
+        )
         return create_response(None)
 
     async def commit_checkpoint(self, request: web.Request) -> web.Response:
@@ -133,6 +147,10 @@ class Leadership:
         if follower.degradation:
             return
         record = await read_state(self._store) or await self._create_state()
+        if record is not None:  # No leader links to a revoked replica, so it learns that here.
+            await self._services.credentials.revocations.add_entries(
+                record.state.signed_revocations
+            )
         if record is None or self._has_healthy_leader() or follower.degradation:
             return
         if not follower.reaches_majority:

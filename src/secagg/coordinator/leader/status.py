@@ -35,6 +35,12 @@ def build_status(leader: Leader, hub: LinkHub, peers: Peers, now: float) -> Clus
         )
         for name in sorted(replica_names | connected_names | peers.degradations.keys())
     )
+    sites = leader.view.roster.sites
+    expiries = [
+        (expires_at, sites[index].site_id)
+        for index, expires_at in leader.certificate_expiries.items()
+        if not sites[index].is_revoked
+    ]
     return ClusterStatus(
         time=now,
         leader=state.leader,
@@ -49,4 +55,8 @@ def build_status(leader: Leader, hub: LinkHub, peers: Peers, now: float) -> Clus
         attempt=attempt_status,
         waiting_reason=None if attempt_status else leader.scheduler.waiting_reason,
         last_attempt=state.last_attempt,
+        signed_revocations=state.signed_revocations,
+        renewals_digest=state.renewals.digest if state.renewals else None,
+        expiring_site_count=len(expiries),
+        first_site_expiry=min(expiries, default=None),
     )

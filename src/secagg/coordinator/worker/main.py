@@ -68,7 +68,7 @@ async def run_worker(services: NodeServices) -> None:
     admission = Admission(services.follower)
     ingest = IngestClient(services)
     recovery = MirrorRecovery(services)
-    hub = SessionHub(services.follower, admission)
+    hub = SessionHub(services.follower, admission, services.credentials)
     peer_server = serve_forever(
         [
             web.get("/v1/ready", hub.confirm_readiness),

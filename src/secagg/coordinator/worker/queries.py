@@ -29,6 +29,7 @@ from secagg.protocol.operations import AttemptRecord
 from secagg.protocol.rounds.state import get_attempt_key
 from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, decode
 from secagg.storage.blobs import BlobReader
+from secagg.transport.client import Params
 from secagg.transport.errors import ErrorCode, RequestError
 
 MAX_EVIDENCE_PAGE_SIZE = 100
@@ -75,6 +76,8 @@ class QueryHandlers:
             web.get("/v1/attempts", _pace_queries(self.send_attempts)),
             web.get("/v1/status", _pace_queries(self.send_status)),
             web.get("/v1/storage", _pace_queries(self.send_storage_status)),
+            web.get("/v1/audit", _pace_queries(self.send_audit_records)),
+            web.get("/v1/credentials", self.send_credentials),
             web.post("/v1/commands", self.forward_command),
         ]
 
@@ -179,6 +182,15 @@ class QueryHandlers:
     async def send_status(self, request: web.Request) -> web.Response:
         return await self._forward(request, None, 5.0)
 
+    async def send_audit_records(self, request: web.Request) -> web.Response:
+        return await self._forward(request, None, 5.0, {"start": request.query.get("start", "0")})
+
+    async def send_credentials(self, request: web.Request) -> web.Response:
+        identity = get_connection(request).identity
+        return create_response(
+            self._services.credentials.create_message(identity.role, identity.name)
+        )
+
     async def send_storage_status(self, request: web.Request) -> web.Response:
         if not self._services.config.is_replica:
             raise RequestError(ErrorCode.NOT_FOUND, "an aggregator stores no history")
@@ -186,15 +198,23 @@ class QueryHandlers:
 
     async def forward_command(self, request: web.Request) -> web.Response:
         _require_operator(request)
-        return await self._forward(request, await read_body(request, MAX_COMMAND_BYTES), 30.0)
+        identity = get_connection(request).identity
+        body = await read_body(request, MAX_COMMAND_BYTES)
+        params = {"operator": identity.name, "key": identity.fingerprint}
+        return await self._forward(request, body, 30.0, params)
 
     async def _forward(
-        self, request: web.Request, body: bytes | None, timeout_seconds: float
+        self,
+        request: web.Request,
+        body: bytes | None,
+        timeout_seconds: float,
+        params: Params = None,
     ) -> web.Response:
         answer = await self._services.peers.client.request(
             self._services.follower.get_leader_endpoint(),
             request.method,
             request.path,
+            params=params,
             body=body,
             timeout_seconds=timeout_seconds,
         )

@@ -9,12 +9,14 @@ from typing import NoReturn, cast
 import numpy as np
 from aiohttp import WSCloseCode, WSMsgType, web
 
+from secagg.coordinator.credentials import CredentialCache
 from secagg.coordinator.follower import Follower
 from secagg.coordinator.link_messages import Hints, SiteEvent
 from secagg.coordinator.worker.admission import Admission, find_site_index, get_connection
 from secagg.errors import SecaggError, UnavailableError
 from secagg.logs import warn_once
 from secagg.protocol.messages import (
+    Credentials,
     Endpoints,
     MemberKeys,
     NodeMessage,
@@ -56,6 +58,7 @@ class _Session:
         # What this connection has carried.
         self.status: Status | None = None
         self.endpoints: Endpoints | None = None
+        self.credentials = Credentials()
         self.step: tuple[bytes, Phase] | None = None
         self.member_keys_run = b""
 
@@ -74,7 +77,10 @@ class _Session:
 
 
 class SessionHub:
-    def __init__(self, follower: Follower, admission: Admission) -> None:
+    def __init__(
+        self, follower: Follower, admission: Admission, credentials: CredentialCache
+    ) -> None:
+        self._credentials = credentials
         self._follower, self._admission = follower, admission
         self._sessions: dict[int, _Session] = {}
         self._endpoints = Endpoints(())
@@ -128,7 +134,10 @@ class SessionHub:
     def _receive_message(self, session: _Session, message: SiteMessage) -> None:
         if isinstance(message, Report):
             previous, session.report = session.report, message
-            if session.is_reporting and message != previous:
+            expires_at = previous.certificate_expires_at if previous else None
+            # A first report also clears the expiry of a certificate that was replaced offline.
+            has_new_expiry = previous is None or message.certificate_expires_at != expires_at
+            if has_new_expiry or (session.is_reporting and message != previous):
                 event = SiteEvent(session.index, message)
                 self._follower.send_event(event, is_urgent=False)
             self._schedule_reply(session)
@@ -205,6 +214,10 @@ class SessionHub:
             messages.append(status)
         if self._endpoints is not session.endpoints and self._endpoints.endpoints:
             messages.append(self._endpoints)
+        credentials = self._credentials.create_message("site", session.connection.identity.name)
+        if credentials != session.credentials:
+            session.credentials = credentials
+            messages.append(credentials)
         session.status, session.endpoints = status, self._endpoints
         if run and position is not None and session.step != run.step:
             session.step = run.step

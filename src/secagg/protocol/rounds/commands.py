@@ -6,19 +6,26 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from secagg.errors import ConfigurationError
+from secagg.protocol.credentials import verify_renewals, verify_revocation
 from secagg.protocol.membership import verify_policy, verify_roster
-from secagg.protocol.operations import AbortReason, AllowRetry, ChangeMembership, ChangeSettings
+from secagg.protocol.operations import (
+    AbortReason,
+    AllowRetry,
+    ChangeCredentials,
+    ChangeMembership,
+    ChangeSettings,
+)
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.state import get_roster_key
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import StateView
 from secagg.protocol.settings import Settings
 from secagg.protocol.signed_base import SignedBase, verify_base
-from secagg.protocol.wire import compute_digest, create_blob_ref, encode
+from secagg.protocol.wire import compute_digest, create_blob_ref, encode, format_fingerprint
 
 
 def apply_command(
-    view: StateView, command: ChangeSettings | ChangeMembership | AllowRetry
+    view: StateView, command: ChangeSettings | ChangeMembership | ChangeCredentials | AllowRetry
 ) -> Proposal:
     match command:
         case ChangeSettings():
@@ -33,6 +40,28 @@ def apply_command(
             return Proposal(replace(view.state, revealed_sets=(), abort_count=abort_count))
         case ChangeMembership():
             return _change_membership(view, command)
+        case ChangeCredentials():
+            return _change_credentials(view, command)
+
+
+def require_unrevoked_key(view: StateView, key_fingerprint: str) -> None:
+    """The node that forwarded a command may not have applied the latest revocation yet."""
+    for signed_revocation in view.state.signed_revocations:
+        revocation = verify_revocation(view.authority_key, signed_revocation)
+        if format_fingerprint(revocation.key_digest) == key_fingerprint:
+            raise ConfigurationError(revocation.describe_refusal())
+
+
+def _change_credentials(view: StateView, command: ChangeCredentials) -> Proposal:
+    for signed_revocation in command.signed_revocations:
+        verify_revocation(view.authority_key, signed_revocation)
+    revocations = dict.fromkeys((*view.state.signed_revocations, *command.signed_revocations))
+    state = replace(view.state, signed_revocations=tuple(revocations))
+    if command.signed_renewals is None:
+        return Proposal(state)
+    verify_renewals(view.authority_key, command.signed_renewals)
+    blob = create_blob_ref(0, command.signed_renewals)
+    return Proposal(replace(state, renewals=blob), [(blob, command.signed_renewals)])
 
 
 def change_base(

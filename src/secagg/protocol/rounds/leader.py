@@ -27,6 +27,8 @@ class Leader:
         self.scheduler = Scheduler(self.presence, generator)
         self._generator = generator
         self._planned_at = now
+        self.certificate_expiries: dict[int, int] = {}
+        """`Report.certificate_expires_at` by roster index. It outlasts the site's connection."""
         self.planner = self._create_planner(now)
 
     @property
@@ -61,6 +63,10 @@ class Leader:
     def receive_message(self, site_index: int, message: SiteMessage) -> None:
         if isinstance(message, Report):
             self.presence.set_report(site_index, message)
+            if message.certificate_expires_at is None:
+                self.certificate_expiries.pop(site_index, None)
+            else:
+                self.certificate_expiries[site_index] = message.certificate_expires_at
         elif self.collection is not None:
             position = self.collection.view.context.position_by_index.get(site_index)
             if position is not None:

@@ -115,6 +115,8 @@ class ClusterState(Document, frozen=True, kw_only=True):
     typical_sizes: TypicalSizes = TypicalSizes()
     revealed_sets: tuple[bytes, ...] = ()
     """Roster indexes of each survivor set whose sum on the base model may be known."""
+    signed_revocations: tuple[bytes, ...] = ()
+    renewals: BlobRef | None = None
 
     @cached_property
     def head_manifest(self) -> Manifest:
@@ -160,3 +162,7 @@ def get_revealed_set_key(model_digest: bytes, attempt: int) -> str:
 
 def get_roster_key(digest: bytes) -> str:
     return f"secagg/rosters/{digest.hex()}"
+
+
+def get_audit_key(sequence_number: int) -> str:
+    return f"secagg/audit/{sequence_number:020d}"

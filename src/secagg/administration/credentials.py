@@ -1,0 +1,136 @@
+"""The authority's record of operators' and nodes' keys, and their revocation."""
+
+from collections.abc import Iterable
+from typing import Literal
+
+from cryptography import x509
+from msgspec.structs import replace
+
+from secagg.administration.authority import Authority, AuthorityState, NodeRecord
+from secagg.errors import ConfigurationError
+from secagg.identity.certificates import compute_key_digest
+from secagg.protocol.credentials import Revocation, sign_revocation
+from secagg.protocol.wire import format_fingerprint
+
+
+def get_node_record(state: AuthorityState, name: str) -> NodeRecord:
+    if name not in state.nodes:
+        raise ConfigurationError(f"node {name!r} is unknown: expected one of {list(state.nodes)}")
+    return state.nodes[name]
+
+
+def get_operator_certificate(state: AuthorityState, name: str) -> bytes:
+    if name not in state.operators:
+        raise ConfigurationError(
+            f"operator {name!r} is unknown or revoked: expected one of {list(state.operators)}"
+        )
+    return state.operators[name]
+
+
+def _add_revocation(
+    authority: Authority,
+    state: AuthorityState,
+    role: Literal["operator", "node"],
+    name: str,
+    certificate_pem: bytes,
+    earlier_serial_numbers: Iterable[str] = (),
+) -> AuthorityState:
+    certificate = x509.load_pem_x509_certificate(certificate_pem)
+    revocation = Revocation(
+        role,
+        name,
+        compute_key_digest(certificate.public_key()),
+        (*earlier_serial_numbers, f"{certificate.serial_number:x}"),
+    )
+    signed_revocation = sign_revocation(authority.signing_key, revocation)
+    return replace(state, signed_revocations=(*state.signed_revocations, signed_revocation))
+
+
+def revoke_node(authority: Authority, state: AuthorityState, name: str) -> AuthorityState:
+    """The name stays, for a replacement. A node without a key is left as it is."""
+    record = get_node_record(state, name)
+    if record.certificate is None:
+        return state
+    state = _add_revocation(
+        authority, state, "node", name, record.certificate, record.earlier_serial_numbers
+    )
+    return replace(state, nodes={**state.nodes, name: NodeRecord(record.config)})
+
+
+def revoke_operator(authority: Authority, state: AuthorityState, name: str) -> AuthorityState:
+    if name not in state.operators and name in state.list_revoked_names("operator"):
+        return state
+    state = _add_revocation(
+        authority, state, "operator", name, get_operator_certificate(state, name)
+    )
+    return replace(
+        state, operators={key: pem for key, pem in state.operators.items() if key != name}
+    )
+
+
+def revoke_keys(
+    authority: Authority,
+    state: AuthorityState,
+    operator_names: Iterable[str],
+    node_names: Iterable[str],
+    *,
+    allow_stall: bool = False,
+) -> AuthorityState:
+    for name in operator_names:
+        if name == state.operator_config.name:
+            raise ConfigurationError(
+                f"the authority's commands connect as {name}; revoke its key with "
+                f"`secagg authority add-operator DIRECTORY {name} --replace-key`"
+            )
+        state = revoke_operator(authority, state, name)
+    for name in node_names:
+        state = revoke_node(authority, state, name)
+        replicas = [record for record in state.nodes.values() if record.config.is_replica]
+        enrolled_count = sum(record.certificate is not None for record in replicas)
+        has_majority = 2 * enrolled_count > len(replicas)
+        if state.nodes[name].config.is_replica and not (has_majority or allow_stall):
+            raise ConfigurationError(
+                f"revoking {name} would leave {enrolled_count} of {len(replicas)} replicas, which "
+                "is no majority. Nothing was changed; use `secagg coordinator replace`, or pass "
+                "--allow-stall"
+            )
+    return state
+
+
+def describe_keys(state: AuthorityState) -> list[tuple[str, str, str, str]]:
+    """Return the role, name, fingerprint and state of each operator's and node's key."""
+    holders = [("operator", name, pem) for name, pem in state.operators.items()]
+    holders += [
+        ("node", name, node.certificate) for name, node in state.nodes.items() if node.certificate
+    ]
+    rows = []
+    for role, name, pem in holders:
+        certificate = x509.load_pem_x509_certificate(pem)
+        fingerprint = format_fingerprint(compute_key_digest(certificate.public_key()))
+        rows.append((role, name, fingerprint, f"ends {certificate.not_valid_after_utc:%Y-%m-%d}"))
+    return rows + [
+        (entry.role, entry.name, format_fingerprint(entry.key_digest), "revoked")
+        for entry in state.revocations
+    ]
+
+
+def adopt_revocations(state: AuthorityState, signed_revocations: Iterable[bytes]) -> AuthorityState:
+    """Add those that a restored record lacks, so that it renews no revoked key."""
+    entries = tuple(dict.fromkeys((*state.signed_revocations, *signed_revocations)))
+    state = replace(state, signed_revocations=entries)
+    revoked_keys = {revocation.key_digest for revocation in state.revocations}
+
+    def is_revoked(certificate_pem: bytes | None) -> bool:
+        return certificate_pem is not None and (
+            compute_key_digest(x509.load_pem_x509_certificate(certificate_pem).public_key())
+            in revoked_keys
+        )
+
+    return replace(
+        state,
+        operators={name: pem for name, pem in state.operators.items() if not is_revoked(pem)},
+        nodes={
+            name: NodeRecord(record.config) if is_revoked(record.certificate) else record
+            for name, record in state.nodes.items()
+        },
+    )

@@ -1,0 +1,55 @@
+"""The certificate revocation list (CRL) of an etcd member.
+
+etcd compares the serial number of each incoming connection's certificate with the file, and
+verifies neither the file's signature nor its dates. So a node builds its own from the revocations
+that the authority signed. etcd keeps open connections, so a new list needs a restart.
+"""
+
+import asyncio
+from datetime import UTC, datetime
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+
+from secagg.configuration import NodeDirectory
+from secagg.identity.certificates import create_subject, generate_key
+from secagg.identity.issuance import CA_LIFETIME
+from secagg.identity.revocations import load_revocations
+from secagg.storage.files import write_durably
+
+POLL_SECONDS = 0.5
+RESTART_STAGGER_SECONDS = 2.0
+"""Between the replicas, which all learn of a revocation at the same time."""
+
+
+class EtcdRevocationList:
+    def __init__(self, directory: NodeDirectory, path: Path) -> None:
+        self._config, self._path = directory.config, path
+        self._revocations = load_revocations(directory)
+        self._serial_numbers: list[int] = []
+
+    async def prepare_flags(self) -> list[str]:
+        """Write the current list, and return the flags that make etcd use it."""
+        self._serial_numbers = self._revocations.list_serial_numbers()
+        if not self._serial_numbers:
+            return []
+        await asyncio.to_thread(write_durably, self._path, self._encode_list())
+        return [f"--client-crl-file={self._path}", f"--peer-crl-file={self._path}"]
+
+    def _encode_list(self) -> bytes:
+        now = datetime.now(UTC)
+        entries = [
+            x509.RevokedCertificateBuilder(number, now).build() for number in self._serial_numbers
+        ]
+        builder = x509.CertificateRevocationListBuilder(
+            create_subject("node", self._config.name), now, now + CA_LIFETIME, [], entries
+        )
+        signed_list = builder.sign(generate_key("node"), hashes.SHA256())
+        return signed_list.public_bytes(serialization.Encoding.DER)
+
+    async def wait_for_change(self) -> None:
+        while self._revocations.list_serial_numbers() == self._serial_numbers:
+            await asyncio.sleep(POLL_SECONDS)
+        names = [replica.name for replica in self._config.replicas]
+        await asyncio.sleep(RESTART_STAGGER_SECONDS * names.index(self._config.name))

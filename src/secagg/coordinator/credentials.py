@@ -1,0 +1,69 @@
+"""Applies the replicated revocations and renewals to this node, and holds them for its clients."""
+
+from typing import NoReturn
+
+from secagg.concurrency import repeat_forever, run_until_first_raises
+from secagg.configuration import NodeDirectory
+from secagg.coordinator.follower import Follower
+from secagg.coordinator.replication import BlobReplicator
+from secagg.identity.renewal import apply_credentials
+from secagg.identity.revocations import load_revocations
+from secagg.protocol.credentials import Renewals, format_holder, verify_renewals
+from secagg.protocol.messages import Credentials
+from secagg.protocol.wire import BlobRef
+
+_RETRY_SECONDS = 1.0
+
+
+class CredentialCache:
+    def __init__(
+        self,
+        directory: NodeDirectory,
+        follower: Follower,
+        blobs: BlobReplicator,
+        *,
+        is_worker: bool,
+    ) -> None:
+        self._directory, self._follower, self._blobs = directory, follower, blobs
+        self._is_worker = is_worker
+        self.revocations = load_revocations(directory)
+        self._renewals: Renewals = {}
+        self._loaded_blob: BlobRef | None = None
+
+    def create_message(self, role: str, name: str) -> Credentials:
+        """A client connects only to nodes, so it needs no other revocations."""
+        entries = self.revocations.entries
+        return Credentials(
+            tuple(signed for signed, entry in entries.items() if entry.role == "node"),
+            self._renewals.get(format_holder(role, name)),
+        )
+
+    async def run(self) -> NoReturn:
+        await run_until_first_raises(
+            self._apply_revocations_forever(), repeat_forever(self._load_renewals, _RETRY_SECONDS)
+        )
+
+    async def _apply_revocations_forever(self) -> NoReturn:
+        follower = self._follower
+        while True:
+            state = follower.state
+            await self.revocations.add_entries(state.signed_revocations if state else ())
+            if follower.state is state:
+                await follower.changed.wait()
+
+    def _get_pending_blob(self) -> BlobRef | None:
+        state = self._follower.state
+        return state.renewals if state and state.renewals != self._loaded_blob else None
+
+    async def _load_renewals(self) -> None:
+        await self._follower.changed.wait_until(self._get_pending_blob)
+        if (blob := self._get_pending_blob()) is None:
+            return
+        signed_renewals = bytes(await self._blobs.load_blob(blob))
+        renewals = verify_renewals(self._directory.config.authority_key, signed_renewals)
+        self._loaded_blob = blob
+        if self._is_worker:
+            self._renewals = renewals
+        else:
+            renewal = renewals.get(format_holder("node", self._directory.config.name))
+            await apply_credentials(self._directory, Credentials((), renewal))

@@ -1,0 +1,58 @@
+"""Installation of the certificates that the cluster delivers, and the expiry warning."""
+
+import asyncio
+import logging
+from datetime import UTC, datetime, timedelta
+
+from cryptography import x509
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from secagg.configuration import ClientDirectory, NodeDirectory
+from secagg.errors import SecaggError
+from secagg.identity.certificates import PUBLIC_FILE_MODE, encode_certificate, load_certificate
+from secagg.identity.revocations import load_revocations
+from secagg.protocol.membership import sign_bytes, verify_bytes
+from secagg.protocol.messages import Credentials
+from secagg.storage.files import write_durably
+
+logger = logging.getLogger(__name__)
+
+EXPIRY_WARNING_PERIOD = timedelta(days=30)
+
+
+def is_expiring(expiry: datetime) -> bool:
+    return expiry - datetime.now(UTC) < EXPIRY_WARNING_PERIOD
+
+
+def sign_renewal(authority_key: Ed25519PrivateKey, certificate: x509.Certificate) -> bytes:
+    """A site does not hold the client CA, so it verifies this signature instead."""
+    der = certificate.public_bytes(serialization.Encoding.DER)
+    return sign_bytes(authority_key, "renewal", der)
+
+
+def install_renewal(directory: ClientDirectory | NodeDirectory, signed_renewal: bytes) -> bool:
+    """Return False for a certificate of another key, or one that does not end later."""
+    der = verify_bytes(directory.config.authority_key, "renewal", signed_renewal)
+    renewed = x509.load_der_x509_certificate(der)
+    current = load_certificate(directory.certificate_path)
+    if (renewed.subject, renewed.public_key()) != (
+        current.subject,
+        current.public_key(),
+    ) or renewed.not_valid_after_utc <= current.not_valid_after_utc:
+        return False
+    write_durably(directory.certificate_path, encode_certificate(renewed), PUBLIC_FILE_MODE)
+    logger.info("installed a renewed certificate, valid until %s", renewed.not_valid_after_utc)
+    return True
+
+
+async def apply_credentials(
+    directory: ClientDirectory | NodeDirectory, credentials: Credentials
+) -> None:
+    """A failure is only logged, because the installed certificate still works."""
+    try:
+        await load_revocations(directory).add_entries(credentials.signed_revocations)
+        if credentials.signed_renewal is not None:
+            await asyncio.to_thread(install_renewal, directory, credentials.signed_renewal)
+    except (OSError, SecaggError) as error:
+        logger.error("cannot install the cluster's credentials in %s: %s", directory.path, error)
