@@ -94,6 +94,7 @@ the last three changes, at a load of 96. These are single runs, and the later on
 
 - Costs that do not depend on bytes. Supervisors and etcd used 0.16 to 0.2 cores, or 70 to 90 s of a 450 s round. Each process also
   exchanges two heartbeats a second with each replica. These rates set the detection time, so they were not changed.
-- The kernel's zeroing of new pages was the largest single symbol, 11 to 16% of the samples. Most of it is staging, and on this virtual machine it
+- The kernel's zeroing of new pages was 8 to 18% of the samples. Most of it is staging, and on this virtual machine it
   probably includes the host's page faults.
+- Sites' heartbeats, about 480 a second. The Python profile of the scaled alliance is flat: no function of ours has 6% of it.
 - Mirrors and checkpoints are sent through the system's OpenSSL, which is slower than the server's.
