@@ -94,3 +94,30 @@ A pipe with `F_SETOWN` and `F_SETSIG` now makes the kernel kill the group.
 Letting a relaunched rank train once would not do: Lightning starts its ranks in the first `fit` only, and
 expects them in every later one. A rank therefore follows all calls. With two ranks whose gradients are 1
 and 2, three versions each moved by 1.5, under `site run` and under `Site.run`.
+
+## CPU
+
+The target is 1.3 s a round at 20M parameters. It was measured only on a loaded machine, where it is missed:
+alternating runs gave 1.26, 1.06 and 0.83 s for 0.1.0, and 1.84, 2.02 and 1.37 s now. Other runs of the new code
+gave 1.29 to 1.73 s. The trainer's process takes 0.24 s, half of its page faults for the benchmark's own arrays.
+Shares of the agent's samples:
+
+| Work | Share |
+| --- | --- |
+| Applying the delta; a third of it is the first touch of the new model's pages | 26% |
+| Quantizing and masking | 22% |
+| Writing the model's file | 16% |
+| TLS and HTTP | 9% |
+| Magnitudes and norms | 7% |
+| Filling the call's shared memory | 5% |
+
+- Decoding the delta in tiles of 65,536 values halved its time in a separate process (504 to 254 ms), but gained
+  nothing in the agent. The gain came from malloc, not the cache: with high trim and mmap thresholds it is 252 to 238 ms. Not kept.
+- Joining byte planes by shifts instead of strided writes gained nothing.
+- Not tried: alternating between two model files, whose cached pages an overwrite reuses, and decoding in the C kernel.
+
+## Random bugs
+
+The first run of `benchmarks/site_bugs` published 509 correct versions without an abort, and had one violation: `status`
+listed the ten sites with the most exclusions, and so omitted the one that had just failed. It now lists the most recent first.
+The second run, with the same seed, had none.
