@@ -62,7 +62,13 @@ The old budget was 42 MB/s for each worker, whatever the link. Options for follo
 | The same, with an unmeasured site counted at 14 MB/s | Up to 17 times the minimum |
 
 An unmeasured site therefore counts as fast. If all sites are unmeasured and slow, a 10 Gbps link stays mostly idle; sites probe before an attempt
-opens, so that is rare. The budget has not run on a real link that is saturated.
+opens, so that is rare.
+
+That design was wrong on real machines. Three 2-core replicas had links that dropped packets above about 200 MB/s. When 540 sites began
+to download, the budget rose until the links lost heartbeats and probes, verdicts flapped, and the keys phase took 72 s, although these sites had
+minutes of slack. Finding a link's limit means exceeding it. So while a slow link is known, the other transfers are now paced to what it
+leaves time for, and count at their whole rate, because six 1 Gbps sites alone filled such a link. The budget rises only in rounds that the
+node itself limits. It still does not react to loss there, and the pacing has not run on those machines.
 
 The first rule for urgency was the definition of a slow link, a third of the time left. A 2 Mbps site's delta is below that, so the round's
 critical path could have waited behind faster downloads. It is now a ninth, and a download counts with the size of the model.

@@ -73,6 +73,31 @@ def test_only_urgent_transfers_pass_a_waiting_one(obstacle, options, is_urgent):
     assert asyncio.run(check()) == ["second"] * is_urgent
 
 
+@pytest.mark.parametrize(
+    ("slow_rate", "rate", "request_count", "expected_count"),
+    [
+        pytest.param(250_000, FAST_RATE, 30, 1, id="one_fast_site_fills_the_first_budget"),
+        pytest.param(250_000, 12_500_000, 90, 7, id="first_budget_suffices"),
+        pytest.param(250_000, 12_500_000, 300, 18, id="more_is_required"),
+        pytest.param(10_000, 12_500_000, 90, 68, id="slow_site_cannot_finish"),
+        pytest.param(FAST_RATE, 12_500_000, 90, 62, id="no_slow_site"),
+    ],
+)
+def test_transfers_are_paced_while_the_round_waits_for_a_slow_link(
+    slow_rate, rate, request_count, expected_count
+):
+    async def count_started_requests():
+        budget = BandwidthBudget()
+        budget.worker_count, budget._fast_rate = 2, 140e6  # It has risen to 840 MB/s.
+        queue = TransferQueue(budget)
+        await queue.acquire_transfer_slot(create_request("slow", slow_rate), 120)
+        requests = [create_request(key, rate) for key in range(request_count)]
+        await enqueue_requests(queue, requests)
+        return len(list_started_keys(requests))
+
+    assert abs(asyncio.run(count_started_requests()) - expected_count) <= 0.1 * expected_count
+
+
 def test_fast_transfer_passes_slow_ones_that_wait_for_disk_space():
     async def check():
         queue = TransferQueue(BandwidthBudget())

@@ -62,8 +62,16 @@ class BandwidthBudget:
     def end_transfer(self, key: Hashable) -> None:
         self._transfers.pop(key, None)
 
-    def request_capacity(self) -> bool:
-        """Whether one more transfer may start. Urgent ones use at most half of the budget."""
+    def request_capacity(self, required_rate: float = math.inf) -> bool:
+        """Whether one more transfer may start. Urgent ones use at most half of the budget.
+
+        The others get only `required_rate`, or the first budget, at their uncapped rates. A link
+        is thus never filled, nor its limit probed, for transfers that can wait.
+        """
+        paced_rate = max(required_rate, _INITIAL_FAST_RATE * self._max_fast_count)
+        rates = (item.rate for item in self._transfers.values() if not item.is_urgent)
+        if math.isfinite(paced_rate) and sum(rates) >= paced_rate:
+            return False
         load_by_urgency = {False: 0.0, True: 0.0}
         for transfer in self._transfers.values():
             load_by_urgency[transfer.is_urgent] += min(1.0, transfer.rate / self._fast_rate)

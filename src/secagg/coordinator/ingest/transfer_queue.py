@@ -14,6 +14,7 @@ from secagg.protocol.rounds.pacing import (
     SLOW_FRACTION,
     Transfer,
     get_slack_seconds,
+    get_transfer_seconds,
     is_slow,
 )
 from secagg.transport.errors import ErrorCode, RequestError
@@ -54,7 +55,14 @@ class TransferQueue:
     ) -> None:
         self._budget, self._has_backlog = budget, has_backlog
         self._requests: list[TransferRequest] = []
+        self._critical_end = -math.inf
+        """The round lasts at least until then, whatever the other transfers do."""
         self.is_waiting_for_disk = False
+
+    def _get_required_rate(self) -> float:
+        """Return the rate at which no waiting transfer is slow compared with the critical ones."""
+        seconds = SLOW_FRACTION * (self._critical_end - get_monotonic_time())
+        return sum(item.size for item in self._requests) / seconds if seconds > 0 else math.inf
 
     @property
     def is_waiting_for_bandwidth(self) -> bool:
@@ -62,6 +70,11 @@ class TransferQueue:
 
     async def acquire_transfer_slot(self, request: TransferRequest, timeout_seconds: float) -> None:
         """Raise RequestError with the code BUSY if the site must ask again."""
+        transfer, seconds_left = (request.size, request.rate), request.seconds_left
+        can_finish = get_slack_seconds(seconds_left, transfer) >= 0
+        if can_finish and is_critical(seconds_left, transfer) and not request.is_resumed:
+            end_time = get_monotonic_time() + get_transfer_seconds(transfer)
+            self._critical_end = max(self._critical_end, end_time)
         bisect.insort(self._requests, request, key=lambda item: item.priority)
         try:
             self.start_transfers()
@@ -81,7 +94,7 @@ class TransferQueue:
             index = -1 if self.is_waiting_for_disk else 0
             request = self._requests[index]
             if not request.is_urgent and (
-                self._has_backlog() or not self._budget.request_capacity()
+                self._has_backlog() or not self._budget.request_capacity(self._get_required_rate())
             ):
                 return
             if request.reserve_disk():
