@@ -32,6 +32,10 @@ Healthy replicas depose a degraded leader; it does not step down. So there is no
   settings, 3 s later. The judge, with the real settings, confirmed after 2.5 s. It appeared in 7 of about 30 short simulations. Probes now follow a change of the interval.
 - **Random overload gave verdicts.** With every probe drawn from a third to three times its limit, 3 of 10 simulated hours had one. Comparing with the peers' worst value
   of the last three probes leaves none in 10.
+- **Saturation on separate machines moved the verdict from node to node.** Three replicas of 2 cores dropped packets under 540 downloads of 80 MB. Throughput excused a probe only up to
+  16 times its limit, and a probe that delivered nothing is infinitely slow. So nodes that sent about 100 MB/s counted as lost in turn: 800 sites moved, and etcd restarted four times in 80 s.
+  CPU overload on one machine had shown nothing (200 sites and 4M parameters on 2 cores: four rounds, no verdict), because loopback loses no packets. Throughput in either direction now excuses
+  any probe, and an etcd leader that still commits stays. Unit tests cover this change; the separate machines were not yet run again.
 - **A site that was changing nodes got the lease of a broken connection**, and was left out if its new node could not reach the leader. The deterministic simulation
   found this, and also a request that stayed half open after a node lost power for 0.5 s.
 - **Probes every 3 s were too slow.** In 600 s rounds without dropouts, at a load average above 100, a round of 1 to 6 s took 10 to 13 s with a slow disk and 12 to 28 s

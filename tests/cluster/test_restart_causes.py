@@ -2,14 +2,16 @@
 
 import asyncio
 import contextlib
+from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
-from secagg.cluster import election_timeout
+from secagg.cluster import election_timeout, restart_causes
 from secagg.cluster.admission import DiskCondition, GuardState, Report
 from secagg.cluster.election_timeout import ElectionTimeout
-from secagg.cluster.restart_causes import find_resignation_cause
+from secagg.cluster.restart_causes import RestartCauses, find_resignation_cause
 from secagg.errors import UnavailableError
 from secagg.storage.etcd_gateway import MemberStatus
 
@@ -43,6 +45,24 @@ def test_resignation(degradations_by_reporter, verified_names, isolated_seconds,
     }
 
     assert find_resignation_cause("a", reports, 3, isolated_seconds) == expected_cause
+
+
+def test_degraded_leader_resigns_only_once_a_commit_fails(monkeypatch):
+    monkeypatch.setattr(restart_causes, "_RESIGNATION_POLL_SECONDS", 0)
+    monkeypatch.setattr(restart_causes, "PROBE_SECONDS", 0)
+    monkeypatch.setattr(restart_causes, "find_resignation_cause", lambda *_: "its link is slow")
+    gateway = SimpleNamespace(
+        get_status=AsyncMock(return_value=MemberStatus(leader=1, header={"member_id": 1})),
+        call_method=AsyncMock(side_effect=[{}, {}, UnavailableError("no reply")]),
+    )
+    monkeypatch.setattr(restart_causes, "EtcdRevocationList", lambda *_: None)
+    directory = SimpleNamespace(config=SimpleNamespace(name="a"))
+    causes = RestartCauses(directory, {"a": gateway}, SimpleNamespace(path=Path()), dict)
+
+    restart = asyncio.run(causes._wait_for_resignation())
+
+    assert restart.reason == "it leads etcd, but its link is slow"
+    assert gateway.call_method.await_count == 3
 
 
 def run_probes(monkeypatch, milliseconds, fsync_seconds, names_with_leader):

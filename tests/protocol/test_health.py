@@ -81,9 +81,7 @@ class JudgeRun:
         pytest.param(throttle(a=1) | {"total": {"a": 100}}, "at 1 Mbps", id="link_below_its_share"),
         pytest.param({"send": {"a": 0}}, "sends to other nodes at 0 Mbps", id="large_packet_loss"),
         pytest.param({"receive": {"a": 10}}, "receives from other nodes at 10", id="inbound_only"),
-        pytest.param(
-            throttle(a=0) | {"total": {"a": 900}}, "at 0 Mbps", id="reaches_sites_but_no_peer"
-        ),
+        pytest.param(throttle(a=0) | {"total": {"a": 20}}, "at 0 Mbps", id="reaches_no_peer"),
         pytest.param(
             {"disk_seconds": {"a": 2.0}, "store_seconds": {"a": 2.0}, "total": {"a": 50}},
             "an fsync takes 2.0 s",
@@ -107,6 +105,10 @@ def test_only_the_faulty_node_is_slow(names, faults, expected_cause):
         pytest.param(throttle(a=100), id="slower_but_sufficient"),
         pytest.param(throttle(a=5) | {"total": {"a": 950}}, id="saturated_by_its_sites"),
         pytest.param({"disk_seconds": {"a": 3.0}, "total": {"a": 950}}, id="busy_disk"),
+        pytest.param(throttle(a=0) | {"total": {"a": 800}}, id="saturation_fails_its_probes"),
+        pytest.param(
+            throttle(a=0) | {"total": {"a": 100, "b": 150, "c": 150}}, id="as_busy_as_its_peers"
+        ),
         pytest.param(throttle(a=5, b=10, c=15), id="all_links_slow"),
         pytest.param(throttle(a=10, b=10), id="majority_slow"),
         pytest.param({"disk_seconds": {"a": 9.0, "b": 3.0, "c": 0.5}}, id="overloaded_disks"),
@@ -230,3 +232,18 @@ def test_one_replica_cannot_degrade_a_node():
 
     verdicts_by_replica["c"] = {"a": "slow"}
     assert combine_verdicts(verdicts_by_replica, THREE) == {"a": "slow"}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_saturated_nodes_whose_probes_fail_for_long_periods_get_no_verdict(seed):
+    """Downloads fill every link, so a node's probes in either direction may all be lost."""
+    generator, judge = random.Random(seed), Judge(THREE)
+    for step in range(1000):
+        if step % 30 == 0:
+            lost_probes = {generator.choice(["send", "receive"]): {generator.choice(THREE): 0}}
+        samples = {
+            name: NodeSample(sample.core, [HealthReport(sent_rate=generator.uniform(50e6, 200e6))])
+            for name, sample in create_samples(THREE, **lost_probes).items()
+        }
+        judge.update(samples, WORKLOAD, step * TICK_SECONDS)
+        assert judge.verdicts == {}

@@ -1,8 +1,8 @@
 """Why a supervisor stops an etcd member that is still running.
 
 etcd keeps a leader for as long as its small heartbeats arrive, even if no entry does. A transfer
-needs a follower with the whole log, so a degraded leader is stopped instead: etcd then tries the
-transfer, and the others elect a leader if it fails.
+needs a follower with the whole log, so a degraded leader that cannot commit is stopped instead:
+etcd then tries the transfer, and the others elect a leader if it fails.
 """
 
 import asyncio
@@ -19,10 +19,14 @@ from secagg.cluster.heartbeats import HEARTBEAT_SECONDS, HangDetector
 from secagg.concurrency import run_until_first_returns
 from secagg.configuration import NodeDirectory
 from secagg.errors import UnavailableError
+from secagg.protocol.health import PROBE_SECONDS
 from secagg.storage.etcd_gateway import REQUEST_TIMEOUT_SECONDS, EtcdGateway
 
 MAX_ISOLATED_SECONDS = 10.0
 _RESIGNATION_POLL_SECONDS = 0.5
+_PROBE_KEY = b"cluster/probe"
+_PROBE_BYTES = 16 * 1024
+"""Several packets, like a state record."""
 
 
 @dataclass(frozen=True)
@@ -105,10 +109,20 @@ class RestartCauses:
             cause = find_resignation_cause(
                 self._name, reports, self._replica_count, isolated_seconds
             )
-            if cause and await self._is_leader():
+            if cause and await self._is_leader() and not await self._can_commit():
                 # Its longer log would win the election, so it stays out for the whole of it.
                 delay_seconds = 3 * self.election_timeout.milliseconds / 1000
                 return Restart(f"it leads etcd, but {cause}", delay_seconds)
+
+    async def _can_commit(self) -> bool:
+        """An election would only add to the load that may have caused the verdict."""
+        request = {"key": _PROBE_KEY, "value": bytes(_PROBE_BYTES)}
+        try:
+            await self._gateway.call_method("kv/put", request, PROBE_SECONDS)
+        except UnavailableError:
+            return False
+        await asyncio.sleep(PROBE_SECONDS)
+        return True
 
     async def _is_leader(self) -> bool:
         try:

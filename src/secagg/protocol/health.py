@@ -7,6 +7,7 @@ judges all nodes, and a node is degraded once a majority of the replicas agrees.
 """
 
 import math
+import statistics
 from collections import defaultdict, deque
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -20,10 +21,8 @@ PROBE_SECONDS = 1.0
 MAX_PROBE_BYTES = 8 * 2**20
 _MIN_PROBE_BYTES = 16 * 1024
 _MIN_PEER_RATIO = 4.0
-_MAX_BUSY_SLOWNESS = 16.0
-"""Up to this slowness, a node that moves its share of the round's bytes is busy, not degraded."""
 _MIN_BUSY_DISK_RATE = 20e6
-"""Bytes a second. Fewer received bytes explain no slow fsync, however small that share is."""
+"""Bytes a second. Fewer bytes explain no slow fsync, however small that share is."""
 _CONFIRMATION_INTERVALS = 2.5
 """Of the probe interval, so that three consecutive probes must agree."""
 _HOLD_GROWTH_FACTOR = 4
@@ -57,6 +56,14 @@ class NodeSample:
     @property
     def reports(self) -> list[HealthReport]:
         return [self.core, *self.workers] if self.core else list(self.workers)
+
+    @property
+    def total_rate(self) -> float:
+        """Of all connections, in the busier direction."""
+        return max(
+            sum(report.received_rate for report in self.reports),
+            sum(report.sent_rate for report in self.reports),
+        )
 
     def find_missing_process(self) -> str | None:
         if self.core is None:
@@ -103,15 +110,13 @@ def _divide(required: float, actual: float) -> float:
 
 
 def _measure_slowness(
-    name: str, samples: Mapping[str, NodeSample], workload: Workload
+    name: str, samples: Mapping[str, NodeSample], workload: Workload, busy_rate: float
 ) -> dict[str, tuple[float, str]]:
     """Return the slowness and its description for each task, the most specific cause first.
 
     A direction counts by its fastest path, so a slow node or one broken path implicates no other.
     """
     reports, core = samples[name].reports, samples[name].core or HealthReport()
-    received_rate = sum(report.received_rate for report in reports)
-    sent_rate = sum(report.sent_rate for report in reports)
     failure = next((report.failure for report in reports if report.failure), "")
     cores = (sample.core for sample in samples.values() if sample.core)
     outbound_rate = max(
@@ -119,9 +124,9 @@ def _measure_slowness(
     )
     inbound_rate = max(core.probe_rates.values(), default=math.inf)
 
-    def excuse_load(slowness: float, total_rate: float, min_busy_rate: float = 0.0) -> float:
-        total_slowness = _divide(max(workload.node_rate, min_busy_rate), total_rate)
-        return max(slowness / _MAX_BUSY_SLOWNESS, min(slowness, total_slowness))
+    def excuse_load(slowness: float, min_busy_rate: float = 0.0) -> float:
+        """Saturation in either direction can fail any probe, so total throughput decides."""
+        return min(slowness, _divide(max(busy_rate, min_busy_rate), samples[name].total_rate))
 
     def describe_rate(rate: float) -> str:
         return f"{rate * 8e-6:.3g} Mbps, expected at least {workload.flow_rate * 8e-6:.3g}"
@@ -129,19 +134,19 @@ def _measure_slowness(
     return {
         "failure": (math.inf if failure else 0.0, failure),
         "disk": (
-            excuse_load(core.disk_seconds / PROBE_SECONDS, received_rate, _MIN_BUSY_DISK_RATE),
+            excuse_load(core.disk_seconds / PROBE_SECONDS, _MIN_BUSY_DISK_RATE),
             f"an fsync takes {core.disk_seconds:.1f} s or more",
         ),
         "outbound": (
-            excuse_load(_divide(workload.flow_rate, outbound_rate), sent_rate),
+            excuse_load(_divide(workload.flow_rate, outbound_rate)),
             f"it sends to other nodes at {describe_rate(outbound_rate)}",
         ),
         "inbound": (
-            excuse_load(_divide(workload.flow_rate, inbound_rate), received_rate),
+            excuse_load(_divide(workload.flow_rate, inbound_rate)),
             f"it receives from other nodes at {describe_rate(inbound_rate)}",
         ),
         "store": (
-            excuse_load(core.store_seconds / PROBE_SECONDS, received_rate, _MIN_BUSY_DISK_RATE),
+            excuse_load(core.store_seconds / PROBE_SECONDS, _MIN_BUSY_DISK_RATE),
             f"its etcd member answers no read within {PROBE_SECONDS:g} s",
         ),
     }
@@ -162,8 +167,9 @@ class PeerComparison:
         self, samples: Mapping[str, NodeSample], workload: Workload, now: float
     ) -> Degradations:
         """A node that lacks a process is neither compared nor a reference."""
+        busy_rate = self._get_busy_rate(samples, workload)
         tasks_by_name = {
-            name: _measure_slowness(name, samples, workload)
+            name: _measure_slowness(name, samples, workload, busy_rate)
             for name, sample in samples.items()
             if not sample.find_missing_process()
         }
@@ -186,6 +192,14 @@ class PeerComparison:
                 ):
                     causes.setdefault(name, description)
         return causes
+
+    def _get_busy_rate(self, samples: Mapping[str, NodeSample], workload: Workload) -> float:
+        """A node is busy if it moves its share of the bytes, or half as much as loaded peers."""
+        peer_rate = statistics.median(
+            samples.get(name, NodeSample()).total_rate for name in self._replica_names
+        )
+        is_loaded = peer_rate / 2 >= workload.flow_rate
+        return min(workload.node_rate, peer_rate / 2) if is_loaded else workload.node_rate
 
 
 @dataclass
