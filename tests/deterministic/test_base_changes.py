@@ -165,3 +165,16 @@ def test_survivor_set_of_an_aborted_attempt_counts_as_revealed():
 
         assert len(world.checker.state.revealed_sets) == 2
         assert aborted_set in world.checker.state.revealed_sets
+
+
+def test_slow_site_is_counted_across_a_replacement():
+    layout = Layout(parameter_count=2**19, round_seconds=120)
+    with open_world(0, layout) as world:
+        world.checker.max_error = 2e-4
+        world.sites[0].set_link_rate(4 * layout.parameter_count / 30)
+        world.wait_for_version(2, 600)
+
+        version = set_base(world, write_model(world, layout.parameter_count + 1000))
+        world.wait_for_version(version + 2, 600)
+
+        assert all(0 in survivors for survivors in world.checker.survivor_sets)

@@ -1,10 +1,18 @@
 """The authority's control of training, through the command line."""
 
+import asyncio
+
 import numpy as np
 import pytest
 from safetensors.numpy import save_file
 
 from secagg import TrainResult
+from secagg.administration.client import ClusterClient
+from secagg.protocol.operations import ChangeBase
+from secagg.protocol.signed_base import SignedBase
+from secagg.protocol.wire import create_blob_ref
+from secagg.storage.blobs import BlobStore
+from secagg.transport.errors import RequestError
 from tests.integration.base_case import SITE_A
 from tests.integration.deployment import REPOSITORY_PATH
 from tests.support.commands import COMMAND, read_error_output, read_json_output, run_command
@@ -85,6 +93,25 @@ def test_revert_replace_and_restore(create_deployment, tmp_path):
     assert (report["model_count"], report["signed_base_count"]) == (7, 2)
 
 
+def test_recovery_keeps_a_pending_base_and_needs_its_file(create_deployment, tmp_path):
+    deployment, file = start_deployment(create_deployment), tmp_path / "model.safetensors"
+    save_file({"weight": np.full(3, 10, np.float32)}, file)
+    run_command("model", "replace", deployment.path, file)
+    digest = deployment.get_status().signed_base.model_digest
+    [(name, node)] = deployment.cluster.nodes.items()
+    deployment.cluster.kill_nodes(name)
+
+    (blob_path := BlobStore(node.blob_directory).get_path(0, digest)).unlink()
+    assert "next round's base" in read_error_output("coordinator", "recover", node.path, "--yes")
+    blob_path.write_bytes(file.read_bytes())
+    run_command("coordinator", "recover", node.path, "--yes")
+    deployment.cluster.start_nodes(name)
+    deployment.wait_for_connected_sites(4)
+    deployment.change_settings(paused=False)
+
+    assert train_until(deployment, 2)["weight"] == pytest.approx([11] * 3, abs=1e-4)
+
+
 def test_invalid_base_is_refused_and_changes_nothing(create_deployment, tmp_path):
     deployment = create_deployment()
     path, file = deployment.path, tmp_path / "model.safetensors"
@@ -101,6 +128,16 @@ def test_invalid_base_is_refused_and_changes_nothing(create_deployment, tmp_path
     assert "cannot use" in read_error_output("model", "replace", path, file)
     save_file({"weight": np.float32([np.nan])}, file)
     assert "NaN" in read_error_output("model", "replace", path, file)
+
+    async def upload_as_site():
+        async with ClusterClient(site_path) as client:
+            await client.upload_base(create_blob_ref(0, b"model"), b"model")
+
+    with pytest.raises(RequestError, match="only an operator"):
+        asyncio.run(upload_as_site())
+    command = ChangeBase(SignedBase(bytes(32), bytes(32), 1, None, bytes(64)))
+    with pytest.raises(RequestError, match="invalid base signature"):
+        deployment.call_client(lambda client: client.send_command(command))
 
     assert deployment.get_status().signed_base is None
     assert set(node.blob_directory.rglob("*")) == blob_paths

@@ -14,7 +14,9 @@ from secagg.protocol.rounds.retry_rule import RetryRule
 from secagg.protocol.rounds.scheduling import get_opening_time
 from secagg.protocol.rounds.transitions import CheckpointRejectedError
 from secagg.protocol.signatures import sign_payload
+from secagg.protocol.signed_base import sign_base
 from secagg.protocol.vector.error_bounds import ErrorBounds
+from secagg.protocol.wire import create_blob_ref, encode
 from tests.protocol.membership_fixtures import derive_signing_key, get_membership
 from tests.protocol.memory_run import MemoryCoordinator, create_checkpoint
 
@@ -61,6 +63,23 @@ def test_abort_after_certificate_restricts_later_survivor_sets(coordinator):
     assert rule.list_exposed_sites({0, 1, 3, 4}) == []
     coordinator.commit(apply_command(coordinator.view, AllowRetry()))
     assert RetryRule(coordinator.view).list_exposed_sites({0, 1, 2, 4}) == []
+
+
+def test_header_is_kept_only_along_a_known_line_of_training(coordinator):
+    states = [coordinator.state]
+    for _ in range(2):
+        coordinator.complete_round()
+        states.append(coordinator.state)
+    first, second, third = states
+    model = create_blob_ref(0, b"other tensors")
+    base = sign_base(coordinator.membership.signing_key, first.head_digest, model, None)
+    pending = replace(first, signed_base=base)
+    trained = replace(second, head=encode(replace(second.head_manifest, signed_base=base)))
+
+    assert first.keeps_header(first) and second.keeps_header(first)
+    assert trained.keeps_header(pending)
+    assert not pending.keeps_header(first)
+    assert not trained.keeps_header(first) and not third.keeps_header(first)
 
 
 def test_waiver_after_a_publication_keeps_the_cadence(coordinator):
