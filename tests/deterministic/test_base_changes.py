@@ -88,7 +88,7 @@ def test_open_attempt_is_aborted_and_its_updates_are_discarded():
         world.workload.max_training_seconds = 8.0
         assert world.run_for(30, lambda: world.phase == "upload")
 
-        assert set_base(world, 0) == 3
+        assert set_base(world, write_model(world, 9)) == 3
         world.wait_for_version(3, 100)
 
         assert list_abort_reasons(world) == [AbortReason.BASE_CHANGED]
