@@ -65,7 +65,7 @@ def test_sites_train_through_proxy(source, federation, proxy_credentials, monkey
         if source == "environment":
             monkeypatch.setenv("HTTPS_PROXY", address)
             # The agents are child processes, which inherit `sys.path`.
-            statement = "from secagg.transport import proxy; proxy._LOOPBACK_HOSTS = ()"
+            statement = "from secagg.transport import proxy; proxy._LOOPBACK_NETWORKS = ()"
             (federation.path / "sitecustomize.py").write_text(statement)
             monkeypatch.syspath_prepend(federation.path)
         url = None if source == "environment" else f"{source}://{address}"
@@ -125,6 +125,15 @@ def test_refused_site_logs_cause_without_password(tmp_path, caplog):
         ("one.example.org", "one.example.org:1", None, "environment.example"),
         ("one.example.org", "*", "http://argument.example:1", "argument.example"),
         ("127.0.0.1", "", None, None),
+        ("127.0.0.2", "", None, None),
+        ("::1", "", None, None),
+        ("localhost", "", None, None),
+        ("10.1.2.3", "other.example, 10.0.0.0/8", None, None),
+        ("10.1.2.3", "10.1.2.9/24", None, None),
+        ("10.1.2.3", "10.2.0.0/16,fd00::/8,10.0.0.0/99,", None, "environment.example"),
+        ("fd00::7", "10.0.0.0/8,fd00::/8", None, None),
+        ("fd00::7", "[fd00:0::7]", None, None),
+        ("one.example.org", "0.0.0.0/0", None, "environment.example"),
     ],
 )
 def test_select_proxy_follows_environment(host, no_proxy, argument, expected_host, monkeypatch):

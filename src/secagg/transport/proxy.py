@@ -1,5 +1,7 @@
 """Proxy selection. A proxy URL may hold a password, so no message contains one."""
 
+import contextlib
+import ipaddress
 import ssl
 import urllib.request
 from functools import cached_property
@@ -11,7 +13,7 @@ from secagg.errors import ConfigurationError
 from secagg.protocol.messages import Endpoint
 from secagg.transport.pool import LifoConnector
 
-_LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
+_LOOPBACK_NETWORKS = ("127.0.0.0/8", "::1")
 
 
 def parse_proxy_url(text: str) -> URL:
@@ -31,12 +33,21 @@ def parse_proxy_url(text: str) -> URL:
 
 def select_proxy(endpoint: Endpoint, proxy: str | None) -> URL | None:
     """Return `proxy`, or else HTTPS_PROXY unless the host is loopback or in NO_PROXY."""
-    is_exempt = endpoint.host in _LOOPBACK_HOSTS or urllib.request.proxy_bypass(
-        f"{endpoint.host}:{endpoint.port}"
-    )
-    if not proxy and not is_exempt:
+    if not proxy and not _is_exempt(endpoint):
         proxy = urllib.request.getproxies().get("https")
     return parse_proxy_url(proxy) if proxy else None
+
+
+def _is_exempt(endpoint: Endpoint) -> bool:
+    """urllib matches the names in NO_PROXY, but no networks. As in curl, no name is resolved."""
+    host = endpoint.host
+    if host == "localhost" or urllib.request.proxy_bypass(f"{host}:{endpoint.port}"):
+        return True
+    for entry in (*_LOOPBACK_NETWORKS, *urllib.request.getproxies().get("no", "").split(",")):
+        with contextlib.suppress(ValueError):  # `host` or `entry` is a name.
+            if ipaddress.ip_address(host) in ipaddress.ip_network(entry.strip(" []"), strict=False):
+                return True
+    return False
 
 
 class ProxyConnector(LifoConnector):
