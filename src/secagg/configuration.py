@@ -1,5 +1,6 @@
 """The layout and the JSON configuration file of node, site and operator directories."""
 
+import json
 import re
 from dataclasses import dataclass
 from functools import cached_property
@@ -18,6 +19,8 @@ CONFIG_FORMAT_VERSION = 1
 NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 """Site IDs and node names: safe as a file name, a URL segment and a certificate name."""
 MAX_WORKER_COUNT = 256
+MAX_TEXT_FILE_BYTES = 256 * 2**20
+"""Enough for a roster of a million sites."""
 
 Port = Annotated[int, msgspec.Meta(ge=1, le=65_535)]
 
@@ -25,7 +28,7 @@ Port = Annotated[int, msgspec.Meta(ge=1, le=65_535)]
 class Config(Document, frozen=True, kw_only=True, forbid_unknown_fields=True):
     format_version: int = CONFIG_FORMAT_VERSION
     federation_id: str
-    authority_key: bytes
+    authority_key: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
     """The Ed25519 public key that signs rosters and policies."""
 
 
@@ -102,14 +105,30 @@ def encode_config(config: Config) -> bytes:
     return msgspec.json.format(msgspec.json.encode(config)) + b"\n"
 
 
+def read_text_file(path: Path, encoding_name: str = "UTF-8") -> str:
+    """Read a file that a user may have saved. `encoding_name` is UTF-8 in their editor's terms."""
+    if (size := path.stat().st_size) > MAX_TEXT_FILE_BYTES:
+        raise ConfigurationError(
+            f"{path} has {size} bytes, expected a text file of at most {MAX_TEXT_FILE_BYTES}"
+        )
+    try:
+        return path.read_text(encoding="utf-8-sig")
+    except UnicodeDecodeError as error:
+        line_number = error.object.count(b"\n", 0, error.start) + 1
+        raise ConfigurationError(
+            f'{path}: line {line_number} is not UTF-8 text; save the file as "{encoding_name}"'
+        ) from None
+
+
 def read_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
     try:
-        config = msgspec.json.decode(path.read_bytes(), type=config_type)
+        # Unlike msgspec, json names the line and the column of a syntax error.
+        config = msgspec.convert(json.loads(read_text_file(path)), config_type, str_keys=True)
     except OSError as error:
         raise ConfigurationError(
             f"cannot read {path}: {error.strerror}; pass a directory that `secagg init` created"
         ) from None
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (ValueError, msgspec.ValidationError) as error:
         raise ConfigurationError(f"invalid configuration in {path}: {error}") from None
     if config.format_version != CONFIG_FORMAT_VERSION:
         raise ConfigurationError(

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from secagg.configuration import NAME_PATTERN
+from secagg.configuration import NAME_PATTERN, read_text_file
 from secagg.errors import ConfigurationError
 
 MAX_ORGANIZATION_LENGTH = 200
@@ -95,14 +95,11 @@ def normalize_rows(
 
 def read_roster(path: Path) -> list[RosterRow]:
     try:
-        return parse_roster(path.read_text(encoding="utf-8-sig"))
+        text = read_text_file(path, "CSV UTF-8")
     except OSError as error:
         raise ConfigurationError(f"cannot read roster {path}: {error.strerror}") from None
-    except UnicodeDecodeError as error:
-        line_number = error.object.count(b"\n", 0, error.start) + 1
-        raise ConfigurationError(
-            f'{path}: line {line_number} is not UTF-8 text; save the roster as "CSV UTF-8"'
-        ) from None
+    try:
+        return parse_roster(text)
     except ConfigurationError as error:
         raise ConfigurationError(f"{path}: {error}") from None
 

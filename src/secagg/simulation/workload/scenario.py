@@ -10,6 +10,7 @@ import msgspec
 
 from secagg.administration.policy import MAX_DEFAULT_SAMPLE_SIZE
 from secagg.administration.settings import parse_settings
+from secagg.configuration import read_text_file
 from secagg.errors import ConfigurationError
 from secagg.protocol.vector.model import MAX_TENSOR_COUNT
 from secagg.protocol.vector.update import MAX_SAMPLE_COUNT
@@ -195,10 +196,12 @@ def round_to_count(fraction: float, total: int) -> int:
 
 def read_scenario(path: Path) -> Scenario:
     try:
-        return parse_scenario(path.read_text(encoding="utf-8"))
+        text = read_text_file(path)
     except OSError as error:
         raise ConfigurationError(f"cannot read scenario {path}: {error.strerror}") from None
-    except (ConfigurationError, UnicodeDecodeError) as error:
+    try:
+        return parse_scenario(text)
+    except ConfigurationError as error:
         raise ConfigurationError(f"invalid scenario {path}: {error}") from None
 
 
