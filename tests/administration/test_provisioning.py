@@ -91,7 +91,7 @@ def test_enrollment_by_request_generates_no_site_or_node_key(tmp_path):
     ("options", "expected_message"),
     [
         ({"model": {"w": np.array([np.nan], ml_dtypes.bfloat16)}}, "'w' .* contains NaN"),
-        ({"model": {"w": np.array([np.inf])}}, "'w' .* contains NaN or infinity"),
+        ({"model": {"w": np.array([np.inf])}}, r"'w' .* or infinity.* exclude=\['w'\]"),
         ({"model": {"w": np.zeros(0)}}, "0 parameters"),
         ({"model": {"w": np.zeros(1, np.complex64)}}, "dtype complex64"),
         ({"site_count": 2}, "exceeds the 2 sites"),

@@ -153,10 +153,15 @@ def load_model(source: Path | Mapping[str, NDArray[Any]]) -> bytes:
     try:
         data = source.read_bytes() if isinstance(source, Path) else _serialize_arrays(source)
         model = Model(data)
+        np.empty(len(data), np.uint8)  # The library panics if it cannot allocate its copy.
         # Later versions keep this header, and the library's JSON parser is stricter than Python's.
         safetensors.deserialize(data)  # type: ignore[no-untyped-call]
     except OSError as error:
         raise ConfigurationError(f"cannot read {description}: {error.strerror}") from None
+    except MemoryError:
+        raise ConfigurationError(
+            f"{description} does not fit in memory: checking it takes twice its size"
+        ) from None
     except (ProtocolError, safetensors.SafetensorError) as error:
         raise ConfigurationError(
             f"cannot use {description}: {error}; save it with safetensors.numpy.save_file "
@@ -168,7 +173,8 @@ def load_model(source: Path | Mapping[str, NDArray[Any]]) -> bytes:
         if not np.isfinite(model.get_values(index)).all():
             raise ConfigurationError(
                 f"tensor {tensor.name!r} of {description} contains NaN or infinity, "
-                "expected finite values"
+                "expected finite values; omit a constant such as an attention mask from the model, "
+                f"in PyTorch with exclude=[{tensor.name!r}]"
             )
     return data
 

@@ -90,6 +90,9 @@ def main() -> None:
     except SecaggError as error:
         print_error(str(error))
         sys.exit(1)
+    except MemoryError:
+        print_error("out of memory: the model or another input is too large for this process")
+        sys.exit(1)
     except OSError as error:
         print_error(f"{error.filename}: {error.strerror}" if error.filename else str(error))
         sys.exit(1)
