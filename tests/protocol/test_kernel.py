@@ -285,3 +285,16 @@ def test_wide_mask_sum_carries_between_words(seed_count):
     expected = sum(int.from_bytes(encrypt_counters(seed, 4 * 1001, 36), "little") for seed in seeds)
 
     assert kernel.sum_wide_masks(9, 1001, b"".join(seeds)) == expected
+
+
+@pytest.mark.parametrize(
+    ("machine", "is_installed", "has_warning"),
+    [("x86_64", False, True), ("x86_64", True, False), ("aarch64", False, False)],
+)
+def test_fallback_is_reported_where_a_compiler_would_avoid_it(
+    monkeypatch, machine, is_installed, has_warning
+):
+    monkeypatch.setattr(backends.platform, "machine", lambda: machine)
+    monkeypatch.setattr(backends, "find_spec", lambda name: is_installed)
+
+    assert ("gcc python3-dev" in (backends.describe_fallback() or "")) == has_warning

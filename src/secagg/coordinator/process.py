@@ -23,6 +23,7 @@ from secagg.coordinator.worker.main import run_worker
 from secagg.core_dumps import disable_core_dumps
 from secagg.errors import SecaggError
 from secagg.logs import configure_logging
+from secagg.protocol.kernel.backends import describe_fallback
 
 logger = logging.getLogger("secagg.coordinator")
 
@@ -49,6 +50,8 @@ def run_child_process(
     # The design is crash-only: a signal ends the process at once, like any other failure.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     configure_logging(f"{directory.config.name} {role}")
+    if role == "core" and (fallback := describe_fallback()):
+        logger.warning("%s", fallback)
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
     disable_core_dumps()

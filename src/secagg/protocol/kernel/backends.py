@@ -1,5 +1,6 @@
 """Discovery and selection of the kernel implementations that can run on this machine."""
 
+import platform
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -10,6 +11,8 @@ from numpy.typing import NDArray
 
 from secagg.errors import ConfigurationError
 from secagg.protocol.kernel import library
+
+_NATIVE_MODULE = "secagg.protocol.kernel._native"
 
 
 @dataclass(frozen=True)
@@ -25,7 +28,7 @@ class Backend:
 def list_backends() -> dict[str, Backend]:
     """Return the usable backends by name, fastest first. The C extension is optional."""
     backends = {}
-    if find_spec("secagg.protocol.kernel._native"):
+    if find_spec(_NATIVE_MODULE):
         from secagg.protocol.kernel import _native
 
         for name in _native.list_variants():
@@ -46,6 +49,16 @@ def list_backends() -> dict[str, Backend]:
         library.apply_hadamard,
     )
     return backends
+
+
+def describe_fallback() -> str | None:
+    """Return a warning if the C extension is missing although this machine could run it."""
+    if platform.machine() != "x86_64" or find_spec(_NATIVE_MODULE):
+        return None
+    return (
+        "the C mask kernel is not installed, so masks take several times the CPU time; "
+        "install gcc and Python's headers (Debian: gcc python3-dev), and reinstall secagg"
+    )
 
 
 def select_backend(name: str | None) -> Backend:
