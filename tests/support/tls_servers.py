@@ -9,7 +9,8 @@ import termios
 import time
 
 from secagg.identity.server_tls import ServerCredentials
-from secagg.transport.tls_server import accept_forever, create_listener
+from secagg.transport.listeners import create_listener
+from secagg.transport.tls_server import accept_forever
 
 
 @contextlib.asynccontextmanager

@@ -2,11 +2,9 @@
 
 import asyncio
 import contextlib
-import ipaddress
 import logging
 import logging.handlers
 import os
-import socket
 import ssl
 from collections import deque
 from collections.abc import AsyncIterator, Sequence
@@ -16,6 +14,7 @@ from secagg.cluster.etcd_binary import require_etcd
 from secagg.cluster.processes import start_process
 from secagg.configuration import NodeAddress, NodeConfig, NodeDirectory, format_url
 from secagg.identity.tls import create_peer_client_context
+from secagg.transport.listeners import resolve_listen_host, resolve_local_host
 
 HEARTBEAT_MILLISECONDS = 50
 MIN_ELECTION_MILLISECONDS = 500
@@ -39,17 +38,8 @@ def get_client_url(address: NodeAddress) -> str:
     return format_url(address.host, address.ports.etcd_client)
 
 
-def _resolve_listen_host(config: NodeConfig) -> str:
-    """etcd binds only to IP addresses."""
-    addresses = socket.getaddrinfo(config.listen_host or "0.0.0.0", None, type=socket.SOCK_STREAM)
-    return str(min(addresses)[4][0])
-
-
 def get_local_gateway_url(config: NodeConfig) -> str:
-    host = _resolve_listen_host(config)
-    if ipaddress.ip_address(host).is_unspecified:
-        host = "127.0.0.1"
-    return format_url(host, config.listen_ports.etcd_client)
+    return format_url(resolve_local_host(config.listen_host), config.listen_ports.etcd_client)
 
 
 def create_local_gateway_context(directory: NodeDirectory) -> ssl.SSLContext:
@@ -66,7 +56,7 @@ def build_etcd_command(
     election_milliseconds: int,
 ) -> list[str]:
     config = directory.config
-    listen_host = _resolve_listen_host(config)
+    listen_host = resolve_listen_host(config.listen_host)  # etcd binds only to IP addresses.
     tls_flags = [
         f"--{prefix}{flag}"
         for prefix in ("", "peer-")

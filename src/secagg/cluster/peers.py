@@ -13,6 +13,7 @@ from aiohttp import web
 from secagg.cluster.admission import Report
 from secagg.configuration import NodeAddress, NodeConfig, format_url
 from secagg.errors import ConfigurationError, UnavailableError
+from secagg.transport.listeners import create_listener
 
 REPORT_TIMEOUT_SECONDS = 1.0
 LOG_REPORT_TIMEOUT_SECONDS = 3.0
@@ -59,11 +60,12 @@ async def serve_peers(
     try:
         port = config.listen_ports.supervisor
         try:
-            await web.TCPSite(runner, config.listen_host, port, ssl_context=ssl_context).start()
+            listener = create_listener(config.listen_host, port, reuse_port=False)
         except OSError as error:
             raise ConfigurationError(
                 f"cannot listen on supervisor port {config.listen_host}:{port}: {error.strerror}"
             ) from None
+        await web.SockSite(runner, listener, ssl_context=ssl_context).start()
         yield
     finally:
         await runner.cleanup()

@@ -17,6 +17,7 @@ from secagg.concurrency import run_until_first_returns, wait_until_cancelled
 from secagg.configuration import NodeConfig, NodeDirectory
 from secagg.errors import ConfigurationError
 from secagg.identity.revocations import load_revocations
+from secagg.transport.listeners import resolve_listen_host
 
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 _REVOCATION_POLL_SECONDS = 0.5
@@ -24,7 +25,7 @@ _REVOCATION_POLL_SECONDS = 0.5
 
 def _reserve_site_port(config: NodeConfig) -> socket.socket:
     """Workers bind with SO_REUSEPORT, so a second node could silently share their connections."""
-    address = f"{config.listen_host}:{config.listen_ports.site}"
+    address = f"{resolve_listen_host(config.listen_host)}:{config.listen_ports.site}"
     reservation = socket.socket(socket.AF_UNIX)
     try:
         reservation.bind(f"\0secagg/{address}")

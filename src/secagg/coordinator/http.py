@@ -18,7 +18,8 @@ from secagg.protocol.wire import DIGEST_BYTES, BytesLike, encode
 from secagg.storage.blobs import PIECE_BYTES
 from secagg.transport.client import CHUNK_BYTES, read_limited
 from secagg.transport.errors import HTTP_STATUS_BY_CODE, ErrorCode, RequestError
-from secagg.transport.tls_server import accept_forever, create_listener
+from secagg.transport.listeners import create_listener
+from secagg.transport.tls_server import accept_forever
 
 logger = logging.getLogger(__name__)
 

@@ -1,11 +1,13 @@
 """Addresses of the other nodes, and requests to them."""
 
 from collections.abc import Sequence
+from functools import cached_property
 
 from secagg.configuration import NodeAddress, NodeConfig
 from secagg.protocol.health import Degradations
 from secagg.protocol.messages import Endpoint
-from secagg.transport.client import HttpClient
+from secagg.transport.client import HttpClient, LocalEndpoint
+from secagg.transport.listeners import resolve_local_host
 
 
 class Peers:
@@ -28,9 +30,15 @@ class Peers:
     def get_core_endpoint(self, node: NodeAddress) -> Endpoint:
         if node.name != self.config.name:
             return Endpoint(node.name, node.host, node.ports.core)
-        host = self.config.listen_host
-        loopback_host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host)
-        return Endpoint(node.name, loopback_host, self.config.listen_ports.core)
+        return self.get_local_endpoint(self.config.listen_ports.core)
+
+    def get_local_endpoint(self, port: int) -> Endpoint:
+        """Return one of this node's `listen_ports`, without any port forwarding."""
+        return LocalEndpoint(self.config.name, self._local_host, port, self.config.address.host)
+
+    @cached_property
+    def _local_host(self) -> str:
+        return resolve_local_host(self.config.listen_host)
 
     def list_replicas(self) -> list[NodeAddress]:
         """In this order: this node, the leader, connected ones, the rest, degraded ones."""

@@ -40,6 +40,16 @@ def _should_log_record(record: logging.LogRecord) -> bool:
 logging.getLogger("asyncio").addFilter(_should_log_record)
 
 
+class LocalEndpoint(Endpoint, frozen=True):
+    """A port of this node. Its certificate names the advertised host, not the listen address."""
+
+    certificate_host: str
+
+
+def _get_server_hostname(endpoint: Endpoint) -> str | None:
+    return endpoint.certificate_host if isinstance(endpoint, LocalEndpoint) else None
+
+
 class _ErrorBody(msgspec.Struct):
     code: ErrorCode
     message: str
@@ -186,6 +196,7 @@ class HttpClient:
                 headers=headers,
                 data=body,
                 proxy=self._get_proxy(endpoint),
+                server_hostname=_get_server_hostname(endpoint),
                 timeout=aiohttp.ClientTimeout(connect=timeout_seconds, sock_read=timeout_seconds),
             )
             async with write_timeout, request as response:
@@ -230,6 +241,7 @@ class HttpClient:
                     return await self._session.ws_connect(
                         format_url(endpoint.host, endpoint.port) + path,
                         proxy=self._get_proxy(endpoint),
+                        server_hostname=_get_server_hostname(endpoint),
                         max_msg_size=max_message_bytes,
                         timeout=aiohttp.ClientWSTimeout(ws_close=0.1),
                     )

@@ -38,7 +38,6 @@ _HIGH_WATER_BYTES = 2**16
 _HANDSHAKE_SECONDS = 30.0
 _CLOSE_SECONDS = 30.0
 _TIMER_RESOLUTION_SECONDS = 0.001
-_BACKLOG = 4096
 _MAX_HANDSHAKE_COUNT = 4096
 
 
@@ -295,14 +294,6 @@ class TlsTransport(asyncio.Transport):
         protocol, self._protocol = self._protocol, None
         if protocol is not None:
             self._loop.call_soon(protocol.connection_lost, error)
-
-
-def create_listener(host: str, port: int) -> socket.socket:
-    """Several processes may listen on one port; the kernel spreads the connections."""
-    family, _, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
-    listener = socket.create_server(address, family=family, backlog=_BACKLOG, reuse_port=True)
-    listener.setblocking(False)
-    return listener
 
 
 async def accept_forever(

@@ -58,8 +58,9 @@ class _CachedProbe:
 class _Handlers:
     def __init__(self, directory: NodeDirectory, client: HttpClient) -> None:
         self._directory, config = directory, directory.config
-        core = Peers(config, client).get_core_endpoint(config.address)
-        worker = Endpoint(core.name, core.host, config.listen_ports.peer)
+        peers = Peers(config, client)
+        core = peers.get_local_endpoint(config.listen_ports.core)
+        worker = peers.get_local_endpoint(config.listen_ports.peer)
         self._core_probe = _CachedProbe(client, core, "/v1/metrics")
         self._worker_probe = _CachedProbe(client, worker, "/v1/ready")
 
