@@ -98,6 +98,31 @@ def test_revoked_operator_and_node_stay_refused_after_failover_and_restart(start
     assert (records[-1]["operator"], records[-1]["values"]) == ("operator", {"max_versions": 2})
 
 
+def test_restore_keeps_the_command_log_and_undoes_no_revocation(start_command):
+    run_command(*INIT, "--sites", 3, "--replicas", 1)
+    [node] = FEDERATION.node_directories
+    process = start_command("coordinator", "run", node.path)
+    run_command("authority", "add-operator", "federation", "alice", "--output", "alice")
+    run_command("pause", "alice", "--timeout", 60)
+    run_command("backup", "federation", "backup")
+    records = read_json_output("audit", "federation")
+    shutil.copytree(FEDERATION.operator_directory.path, "stolen")
+    run_command("authority", "add-operator", "federation", "operator", "--replace-key")
+    assert "revoked this key of operator operator" in read_error_output("resume", "stolen")
+    process.terminate()
+    process.wait(60)
+
+    run_command("restore", "backup", node.path, "--yes")
+    start_command("coordinator", "run", node.path)
+
+    assert read_json_output("audit", "federation", "--timeout", 60) == records
+    assert [(item["operator"], item["values"]) for item in records] == [("alice", {"paused": True})]
+    assert "revoked" in read_error_output("resume", "stolen")
+    run_command("authority", "sync", "federation")
+    run_command("resume", "federation")
+    assert "paused=false" in run_command("audit", "federation").stdout.splitlines()[-1]
+
+
 def shorten_certificate(directory, ca, host=None):
     certificate = load_certificate(directory.certificate_path)
     request = CertificateRequest(*parse_subject(certificate.subject), certificate.public_key())
@@ -120,6 +145,7 @@ def test_one_command_renews_running_sites_and_nodes(start_command):
         for site in sites:
             start_command("site", "run", site.path, "--trainer", "trainer:train", stderr=log_file)
     wait_for_status(lambda report: "certificates of 3 site(s) end" in str(report["warnings"]))
+    wait_for_status(lambda report: "certificate of replica-1 ends" in str(report["warnings"]))
     assert log_path.read_text().count("this site's certificate ends on") == 3
     assert "secagg_expiring_site_certificates 3" in fetch_page(node, "/metrics")[1]
 

@@ -21,6 +21,7 @@ from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
 from secagg.protocol import chain, wire
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_policy, verify_roster
+from secagg.protocol.operations import AuditRecord
 from secagg.protocol.settings import Settings
 from secagg.protocol.wire import BlobRef, BytesLike
 from secagg.storage.blobs import BlobStore
@@ -46,6 +47,7 @@ class BackupIndex(Config, frozen=True, kw_only=True):
     """None, like `signed_policy`, if no run has reached a leader."""
     whole_versions: frozenset[int] | None = None
     """The versions whose models are stored. None, in a backup of release 0.1.0, means all."""
+    audit_records: tuple[AuditRecord, ...] = ()
 
     def list_blobs(self, manifest: Manifest) -> list[BlobRef]:
         is_whole = self.whole_versions is None or manifest.version in self.whole_versions
@@ -184,8 +186,11 @@ class _BackupRun:
         policies += await self._copy_evidence(items)
         whole_versions = await self._copy_versions(items, report_progress)
         settings, status = previous.settings if previous else None, None
+        audit_records = list(previous.audit_records if previous else ())
         with contextlib.suppress(UnavailableError):  # The versions can be read without a quorum.
             status = await client.get_status()
+            start = audit_records[-1].sequence_number + 1 if audit_records else 0
+            audit_records += await client.list_audit_records(start)
         if status is not None:
             await self._copy_roster(status.roster_digest)
             policies, settings = [*policies, status.signed_policy], status.settings
@@ -203,6 +208,7 @@ class _BackupRun:
             ),
             settings=settings,
             whole_versions=whole_versions,
+            audit_records=tuple(audit_records),
         )
         write_durably(self._backup.index_path, encode_config(index))
         return BackupReport(

@@ -254,7 +254,7 @@ class ClusterClient:
             "/v1/attempts", parse_records, {"start": start, "limit": limit}
         )
 
-    async def list_audit_records(self) -> list[AuditRecord]:
+    async def list_audit_records(self, start: int = 0) -> list[AuditRecord]:
         def parse_page(data: bytes) -> list[AuditRecord]:
             page = wire.decode(data, list[AuditRecord])
             if page and page[-1].sequence_number < start:
@@ -262,7 +262,6 @@ class ClusterClient:
             return page
 
         records: list[AuditRecord] = []
-        start = 0
         while page := await self._get_document("/v1/audit", parse_page, {"start": start}):
             records += page
             start = page[-1].sequence_number + 1

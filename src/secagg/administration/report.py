@@ -202,6 +202,10 @@ async def _add_leader_status(
     for node_status in status.nodes:
         node = _get_node_report(report, node_status.name)
         node.site_count = node_status.site_count
+        if node_status.certificate_expires_at is not None:
+            node.certificate_expiry = datetime.fromtimestamp(
+                node_status.certificate_expires_at, UTC
+            )
         if node_status.is_connected:
             node.state = "degraded" if node_status.degradation else "following"
         if node_status.degradation:

@@ -40,6 +40,7 @@ from secagg.protocol.rounds.state import (
     STATE_KEY,
     ClusterState,
     get_attempt_key,
+    get_audit_key,
     get_roster_key,
     get_version_key,
 )
@@ -284,6 +285,9 @@ async def restore_backup(
             _require_free_bytes(staged.path, sum(blob.size for blob in (*blobs, head.model)))
             async with open_staged_store(node, staged) as store:
                 await _write_records(store, records | {STATE_KEY: wire.encode(state)}, ())
+                for record in index.audit_records:  # One at a time, because they can be large.
+                    key = get_audit_key(record.sequence_number)
+                    await store.commit({}, {key: wire.encode(record)})
             staged_blobs = BlobStore(staged.blob_directory)
             staged_blobs.write_blob(0, genesis.signed_roster)
             staged_blobs.write_known_blob(head.model, model)

@@ -22,6 +22,7 @@ from secagg.cluster.etcd_process import (
     start_etcd,
 )
 from secagg.cluster.etcd_wal import commit_whole_log, read_log_position
+from secagg.cluster.eviction import EVICTION_POLL_SECONDS, Eviction
 from secagg.cluster.guarded_disk import GuardedDisk
 from secagg.cluster.local_store import open_local_store
 from secagg.cluster.maintenance import MAINTENANCE_INTERVAL_SECONDS, Maintenance
@@ -335,12 +336,14 @@ class ReplicaMember:
         await retry_until_available(self._witness.verify_member, START_POLL_SECONDS)
         self._disk.condition = DiskCondition.PRESENT
         self._is_verified, self._is_rejoining = True, False
+        eviction = Eviction(self._directory, self._gateway, self._collect_reports)
         return await run_until_first_returns(
             self._watch_records(),
             self._run_children_with_majority(),
             repeat_forever(self._witness.record_active_names, START_POLL_SECONDS),
             repeat_forever(self._witness.record_progress, START_POLL_SECONDS),
             repeat_forever(self._witness.record_cluster_version, VERSION_POLL_SECONDS),
+            repeat_forever(eviction.run_step, EVICTION_POLL_SECONDS),
             repeat_forever(Maintenance(self._gateway).run_step, MAINTENANCE_INTERVAL_SECONDS),
         )
 

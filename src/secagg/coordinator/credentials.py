@@ -1,11 +1,15 @@
 """Applies the replicated revocations and renewals to this node, and holds them for its clients."""
 
+import asyncio
+import contextlib
 from typing import NoReturn
 
 from secagg.concurrency import repeat_forever, run_until_first_raises
 from secagg.configuration import NodeDirectory
 from secagg.coordinator.follower import Follower
 from secagg.coordinator.replication import BlobReplicator
+from secagg.errors import ConfigurationError
+from secagg.identity.certificates import get_expiry
 from secagg.identity.renewal import apply_credentials
 from secagg.identity.revocations import load_revocations
 from secagg.protocol.credentials import Renewals, format_holder, verify_renewals
@@ -13,6 +17,7 @@ from secagg.protocol.messages import Credentials
 from secagg.protocol.wire import BlobRef
 
 _RETRY_SECONDS = 1.0
+_EXPIRY_POLL_SECONDS = 10.0
 
 
 class CredentialCache:
@@ -40,8 +45,17 @@ class CredentialCache:
 
     async def run(self) -> NoReturn:
         await run_until_first_raises(
-            self._apply_revocations_forever(), repeat_forever(self._load_renewals, _RETRY_SECONDS)
+            self._apply_revocations_forever(),
+            repeat_forever(self._load_renewals, _RETRY_SECONDS),
+            *([] if self._is_worker else [self._report_expiry_forever()]),
         )
+
+    async def _report_expiry_forever(self) -> NoReturn:
+        while True:
+            with contextlib.suppress(ConfigurationError):  # The certificate's reloader logs it.
+                expires_at = get_expiry(self._directory).timestamp()
+                self._follower.health.set_measurements(certificate_expires_at=expires_at)
+            await asyncio.sleep(_EXPIRY_POLL_SECONDS)
 
     async def _apply_revocations_forever(self) -> NoReturn:
         follower = self._follower

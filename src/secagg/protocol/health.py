@@ -44,6 +44,8 @@ class HealthReport(Document, frozen=True, kw_only=True):
     store_seconds: float = 0.0
     probe_rates: dict[str, float] = {}  # noqa: RUF012 - msgspec copies the default
     """Of one download from each other node."""
+    certificate_expires_at: float | None = None
+    """Unix seconds. It is for the status report, and affects no verdict."""
 
 
 @dataclass(frozen=True)

@@ -119,6 +119,7 @@ class NodeStatus(Document, frozen=True, kw_only=True):
     site_count: int
     degradation: str | None = None
     """Why the node counts as lost."""
+    certificate_expires_at: float | None = None
 
 
 class AttemptStatus(Document, frozen=True, kw_only=True):

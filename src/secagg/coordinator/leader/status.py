@@ -21,12 +21,18 @@ def build_status(leader: Leader, hub: LinkHub, peers: Peers, now: float) -> Clus
         )
     replica_names = {replica.name for replica in peers.config.replicas}
     connected_names = {node.name for node in hub.list_nodes()}
+    node_expiries = {
+        name: sample.core.certificate_expires_at
+        for name, sample in hub.collect_samples().items()
+        if sample.core
+    }
     nodes = tuple(
         NodeStatus(
             name=name,
             is_replica=name in replica_names,
             is_connected=name in connected_names,
             degradation=peers.degradations.get(name),
+            certificate_expires_at=node_expiries.get(name),
             site_count=sum(
                 leader.presence.count_sites(link.name)
                 for link in hub.links
