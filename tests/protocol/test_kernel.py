@@ -231,6 +231,8 @@ def test_invalid_argument_is_rejected(function, arguments, expected_message):
         ("add_masks", (WORDS, 0, bytes(15), b""), "added_seeds has 15 bytes"),
         ("compute_checksum", (VALUES, 0, b""), "seed has 0 bytes"),
         ("apply_hadamard", (np.zeros(3),), "values has 24 bytes"),
+        ("compute_grid_indexes", (WORDS, bytes(8), 1.0, 1), "output has 16 bytes, expected 8"),
+        ("compute_grid_values", (WORDS, bytes(16), 1.0, 0), "max_multiple=0"),
         ("pack_words", (WORDS, 33), "width=33"),
         ("add_packed", (WORDS, bytes(3), 8, 0), "packed has 3 bytes"),
         ("add_packed", (WORDS, bytes(4), 8, -1), "shift=-1"),
@@ -255,6 +257,27 @@ def test_hadamard_transform_has_the_bits_of_ascending_stages(name):
         BACKENDS[name].apply_hadamard(values)
 
         assert values.tobytes() == expected.tobytes()
+
+
+@pytest.mark.parametrize("name", NATIVE_NAMES)
+def test_grid_functions_have_the_bits_of_the_library(name):
+    generator = np.random.default_rng(0)
+    extreme_bits = np.array([0, 1, -1, 2**23, -(2**23), 2**31 - 1, -(2**31), 0x7F800000], np.int32)
+    for exponent in range(-149, 104):
+        step = int(generator.integers(8, 16)) * 2.0 ** (exponent - 3)
+        multiples = generator.integers(-(2**25), 2**25, 300) >> generator.integers(0, 25, 300)
+        random_bits = create_array(generator, int(generator.integers(300)), np.int32)
+        ties = (multiples * step / 2).astype(np.float32).view(np.int32)
+        for bits in (extreme_bits, random_bits, ties, multiples.astype(np.int32)):
+            for function_name, input_dtype, output_dtype in (
+                ("compute_grid_indexes", np.float32, np.int32),
+                ("compute_grid_values", np.int32, np.float32),
+            ):
+                actual, expected = (create_array(generator, len(bits), output_dtype) for _ in "ab")
+                arguments = (bits.view(input_dtype), step, 2**23)
+                getattr(BACKENDS[name], function_name)(actual, *arguments)
+                getattr(library, function_name)(expected, *arguments)
+                assert actual.tobytes() == expected.tobytes(), (function_name, step)
 
 
 def test_pack_words_does_not_copy_at_width_32():

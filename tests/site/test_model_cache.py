@@ -3,7 +3,10 @@
 import os
 
 import pytest
+from msgspec.structs import replace
 
+from secagg.errors import ProtocolError
+from secagg.protocol.wire import compute_digest
 from secagg.site import model_cache
 from secagg.site.model_cache import DiskModelCache
 
@@ -70,3 +73,54 @@ def test_download_that_changes_after_its_verification_is_not_read_again(
         install_head(scenario, cache, part)
         assert_holds_head(scenario, cache)
         scenario.rounds.complete_round()
+
+
+def test_delta_reuses_the_memory_and_the_file_of_an_unread_model(scenario, tmp_path):
+    cache, locations = DiskModelCache(directory := tmp_path / "cache"), set()
+    for part in ("model", "delta", "delta"):
+        install_head(scenario, cache, part)
+        assert_holds_head(scenario, cache)
+        (path,) = directory.iterdir()
+        assert path.read_bytes() == cache.get_model().data
+        locations.add((cache.get_model().get_values(0).ctypes.data, path.stat().st_ino))
+        scenario.rounds.complete_round()
+
+    assert len(locations) == 1
+
+
+@pytest.mark.parametrize(
+    "create_reader",
+    [
+        lambda model: model.data,
+        lambda model: model.data[-8:],
+        lambda model: model.get_values(0)[1:],
+    ],
+    ids=["data", "slice", "array"],
+)
+def test_delta_does_not_change_a_model_that_has_a_reader(scenario, tmp_path, create_reader):
+    cache = DiskModelCache(tmp_path / "cache")
+    install_head(scenario, cache, "model")
+    for _ in range(2):
+        expected = bytes(reader := create_reader(cache.get_model()))
+        scenario.rounds.complete_round()
+
+        install_head(scenario, cache, "delta")
+
+        assert bytes(reader) == expected != bytes(create_reader(cache.get_model()))
+        assert_holds_head(scenario, cache)
+
+
+def test_malformed_delta_does_not_cost_the_held_model(scenario, tmp_path):
+    cache = DiskModelCache(tmp_path / "cache")
+    install_head(scenario, cache, "model")
+    expected = cache.get_held_version()
+    scenario.rounds.complete_round()
+    blob = replace(scenario.head_manifest.delta, digest=compute_digest(b"malformed"))
+    cache.append_download(blob, b"malformed")
+
+    with pytest.raises(ProtocolError):
+        cache.install_delta(replace(scenario.head_manifest, delta=blob))
+
+    assert cache.get_held_version() == expected
+    install_head(scenario, cache, "delta")
+    assert_holds_head(scenario, cache)

@@ -2,11 +2,13 @@
 
 import contextlib
 import os
+import weakref
 from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
 import numpy as np
+from numpy.typing import NDArray
 
 from secagg.errors import ProtocolError
 from secagg.protocol.manifest import Manifest
@@ -58,9 +60,31 @@ def list_model_files(directory: Path) -> list[ModelFile]:
     return files
 
 
-def _read_file(path: Path) -> memoryview:
+def _read_file(path: Path) -> NDArray[np.uint8]:
     """Unlike `Path.read_bytes`, NumPy allocates huge pages, which saves most page faults."""
-    return np.fromfile(path, np.uint8).data.toreadonly()
+    return np.fromfile(path, np.uint8)
+
+
+class _HeldModel:
+    """Tracks the readers of a model, so that the next version can reuse its pages."""
+
+    def __init__(self, version: int, digest: bytes, buffer: NDArray[np.uint8]) -> None:
+        self.version, self.digest, self._buffer = version, digest, buffer
+        view = buffer.view()  # Every array and slice of `model` refers to this object.
+        self._view_reference, self.model = weakref.ref(view), Model(view.data.toreadonly())
+
+    def take_writable_model(self) -> Model:
+        """End this object's use. The result is a copy if the model still has a reader."""
+        del self.model
+        has_reader = self._view_reference() is not None
+        return Model((self._buffer.copy() if has_reader else self._buffer).data)
+
+
+def _overwrite_file(path: Path, data: memoryview) -> None:
+    """Unlike truncation, this reuses the file's cached pages."""
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
+        file.write(data)
+        file.truncate()
 
 
 class DiskModelCache:
@@ -73,21 +97,19 @@ class DiskModelCache:
     def __init__(self, directory: Path) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         self._directory = directory
-        self._held: tuple[int, bytes, Model] | None = None
+        self._held: _HeldModel | None = None
 
     def get_held_version(self) -> tuple[int, bytes] | None:
         if self._held is None:
             for file in list_model_files(self._directory):
                 with contextlib.suppress(OSError):
-                    digest = compute_digest(data := _read_file(file.path))
+                    digest = compute_digest((buffer := _read_file(file.path)).data)
                     if digest.hex() == file.hex_digest:
-                        self._held = (file.version, digest, Model(data))
-        return self._held[:2] if self._held else None
+                        self._held = _HeldModel(file.version, digest, buffer)
+        return (self._held.version, self._held.digest) if self._held else None
 
     def get_model(self) -> Model:
-        if self._held is None:
-            raise LookupError("the site holds no model")
-        return self._held[2]
+        return self._get_held().model
 
     def get_downloaded_size(self, blob: BlobRef) -> int:
         path = self._get_download_path(blob)
@@ -105,9 +127,11 @@ class DiskModelCache:
     def install_model(self, manifest: Manifest) -> None:
         path = self._get_download_path(manifest.model)
         try:
-            data = _read_file(path)
-            verify_digest(data, manifest.model.digest, f"model of version {manifest.version}")
-            self._hold_model(manifest, data)
+            buffer = _read_file(path)
+            verify_digest(
+                buffer.data, manifest.model.digest, f"model of version {manifest.version}"
+            )
+            self._hold_model(manifest, buffer, path)
         finally:
             path.unlink(missing_ok=True)
 
@@ -116,9 +140,11 @@ class DiskModelCache:
             raise ProtocolError(f"version {manifest.version} has no delta")
         path = self._get_download_path(manifest.delta)
         try:
-            delta = _read_file(path)
+            delta = _read_file(path).data
             verify_digest(delta, manifest.delta.digest, f"delta of version {manifest.version}")
-            model = apply_delta(self.get_model(), delta)
+            # If the delta is malformed, `get_held_version` reads the base from its file again.
+            held, self._held = self._get_held(), None
+            model = apply_delta(held.take_writable_model(), delta, overwrite_base=True)
         finally:
             path.unlink(missing_ok=True)
         try:
@@ -127,20 +153,27 @@ class DiskModelCache:
             )
         except ProtocolError:
             # The same delta would fail again. Without a held model, the whole model is downloaded.
-            self._held = None
             self._delete_files(kept_path=None)
             raise
-        # A crash then leaves a prefix of the model, from which a download can continue.
-        self._get_download_path(manifest.model).write_bytes(model.data)
-        self._hold_model(manifest, model.data.toreadonly())
+        # A crash before the rename leaves a file with a wrong digest, which costs a download.
+        _overwrite_file(path := self._get_model_path(held.version, held.digest), model.data)
+        self._hold_model(manifest, np.asarray(model.data.obj), path)
+
+    def _get_held(self) -> _HeldModel:
+        if self._held is None:
+            raise LookupError("the site holds no model")
+        return self._held
+
+    def _get_model_path(self, version: int, digest: bytes) -> Path:
+        return self._directory / f"{version}-{digest.hex()}.safetensors"
 
     def _get_download_path(self, blob: BlobRef) -> Path:
         return self._directory / f"{blob.digest.hex()}.part"
 
-    def _hold_model(self, manifest: Manifest, data: memoryview) -> None:
-        path = self._directory / f"{manifest.version}-{manifest.model.digest.hex()}.safetensors"
-        os.replace(self._get_download_path(manifest.model), path)
-        self._held = (manifest.version, manifest.model.digest, Model(data))
+    def _hold_model(self, manifest: Manifest, buffer: NDArray[np.uint8], source_path: Path) -> None:
+        path = self._get_model_path(manifest.version, manifest.model.digest)
+        os.replace(source_path, path)
+        self._held = _HeldModel(manifest.version, manifest.model.digest, buffer)
         self._delete_files(kept_path=path)
 
     def _delete_files(self, kept_path: Path | None) -> None:

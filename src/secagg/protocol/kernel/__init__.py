@@ -1,4 +1,4 @@
-"""Masks, the linear checksum, bit packing and rotation: the loops over every model parameter.
+"""Masks, the linear checksum, packing, rotation and grids: the loops over every model parameter.
 
 All backends return identical bits. The fastest one that the CPU supports is selected at import,
 unless the environment variable SECAGG_KERNEL names another, such as `library`. The C backends
@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from secagg.errors import SecaggError
+from secagg.protocol.kernel import library
 from secagg.protocol.kernel.backends import select_backend
 from secagg.protocol.kernel.library import CHECKSUM_PRIME, SEED_BYTES, get_packed_size
 
@@ -26,6 +27,8 @@ __all__ = [
     "add_packed",
     "apply_hadamard",
     "compute_checksum",
+    "compute_grid_indexes",
+    "compute_grid_values",
     "get_backend_name",
     "get_packed_size",
     "pack_words",
@@ -142,6 +145,27 @@ def apply_hadamard(values: NDArray[np.float64]) -> None:
     if len(values).bit_count() != 1:
         raise KernelArgumentError(f"values has length {len(values)}, expected a power of two")
     _backend.apply_hadamard(values)
+
+
+def compute_grid_indexes(
+    values: NDArray[Any], step: float, max_multiple: int
+) -> NDArray[np.signedinteger[Any]]:
+    """See `vector.grid.Grid`, which supplies valid arguments. Only float32 has C code."""
+    indexes = np.empty(len(values), f"<i{values.itemsize}")
+    backend = _backend if values.dtype == np.float32 else library
+    backend.compute_grid_indexes(indexes, np.ascontiguousarray(values), step, max_multiple)
+    return indexes
+
+
+def compute_grid_values(
+    indexes: NDArray[np.signedinteger[Any]], dtype: np.dtype[Any], step: float, max_multiple: int
+) -> NDArray[Any]:
+    """The inverse of `compute_grid_indexes`. `indexes` are as wide as `dtype`."""
+    _validate_array("indexes", indexes, np.dtype(f"<i{dtype.itemsize}").type)
+    values = np.empty(len(indexes), dtype)
+    backend = _backend if dtype == np.float32 else library
+    backend.compute_grid_values(values, np.ascontiguousarray(indexes), step, max_multiple)
+    return values
 
 
 def _validate_seeds(name: str, seeds: bytes) -> None:

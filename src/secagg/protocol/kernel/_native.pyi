@@ -23,3 +23,19 @@ def add_packed(
     /,
 ) -> None: ...
 def apply_hadamard(variant: str, values: NDArray[np.float64], /) -> None: ...
+def compute_grid_indexes(
+    variant: str,
+    indexes: NDArray[np.int32],
+    values: NDArray[np.float32],
+    step: float,
+    max_multiple: int,
+    /,
+) -> None: ...
+def compute_grid_values(
+    variant: str,
+    values: NDArray[np.float32],
+    indexes: NDArray[np.int32],
+    step: float,
+    max_multiple: int,
+    /,
+) -> None: ...

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from importlib.util import find_spec
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -23,6 +24,8 @@ class Backend:
     pack_words: Callable[[NDArray[np.uint32], int], bytes]
     add_packed: Callable[[NDArray[np.uint32], memoryview, int, int], None]
     apply_hadamard: Callable[[NDArray[np.float64]], None]
+    compute_grid_indexes: Callable[[NDArray[Any], NDArray[Any], float, int], None]
+    compute_grid_values: Callable[[NDArray[Any], NDArray[Any], float, int], None]
 
 
 def list_backends() -> dict[str, Backend]:
@@ -39,6 +42,8 @@ def list_backends() -> dict[str, Backend]:
                 partial(_native.pack_words, name),
                 partial(_native.add_packed, name),
                 partial(_native.apply_hadamard, name),
+                partial(_native.compute_grid_indexes, name),
+                partial(_native.compute_grid_values, name),
             )
     backends["library"] = Backend(
         "library",
@@ -47,6 +52,8 @@ def list_backends() -> dict[str, Backend]:
         library.pack_words,
         library.add_packed,
         library.apply_hadamard,
+        library.compute_grid_indexes,
+        library.compute_grid_values,
     )
     return backends
 

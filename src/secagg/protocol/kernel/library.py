@@ -4,7 +4,7 @@ This is the reference for the C extension, and the backend where the extension i
 Arguments are validated by the package's public functions.
 """
 
-from typing import Final
+from typing import Any, Final
 
 import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
@@ -117,3 +117,28 @@ def apply_hadamard(values: NDArray[np.float64], /) -> None:
         np.subtract(source[0::2], source[1::2], out=target[half:])
         source, target = target, source
     values[:] = source
+
+
+def compute_grid_indexes(
+    indexes: NDArray[Any], values: NDArray[Any], step: float, max_multiple: int, /
+) -> None:
+    bits = values.view(indexes.dtype)
+    boundary_bits = np.array([step * max_multiple]).astype(values.dtype).view(bits.dtype)[0]
+    np.bitwise_and(bits, np.iinfo(bits.dtype).max, out=indexes)
+    inner_bits = np.minimum(indexes, boundary_bits)
+    multiples = np.divide(inner_bits.view(values.dtype), step, dtype=np.float64)
+    indexes -= inner_bits
+    indexes += np.rint(multiples, out=multiples).astype(bits.dtype)
+    signs = bits >> 8 * bits.itemsize - 1
+    indexes ^= signs
+    indexes -= signs
+
+
+def compute_grid_values(
+    values: NDArray[Any], indexes: NDArray[Any], step: float, max_multiple: int, /
+) -> None:
+    multiples = np.clip(indexes, -max_multiple, max_multiple)
+    values[:] = multiples * step
+    multiples -= indexes
+    bits = values.view(indexes.dtype)
+    bits += np.abs(multiples, out=multiples)

@@ -128,11 +128,12 @@ def estimate_changes(model: Model, delta: Delta, block_index: int) -> NDArray[np
     return changes
 
 
-def apply_delta(base: Model, encoded_delta: BytesLike) -> Model:
+def apply_delta(base: Model, encoded_delta: BytesLike, *, overwrite_base: bool = False) -> Model:
+    """With `overwrite_base`, `base` is writable, and undefined afterwards, even after an error."""
     if (delta := parse_delta(base, encoded_delta)) is None:
         return apply_legacy_delta(base, decode(encoded_delta, LegacyDelta))
     ranges = split_range(base.parameter_count, BLOCK_VALUES)
-    result = base.allocate_successor()
+    result = base if overwrite_base else base.allocate_successor()
     for (start, stop), block in zip(ranges, delta.blocks, strict=True):
         codes = decompress_planes(block.codes, stop - start, _get_code_size(base, start, stop))
         selectors = decompress_planes(block.selectors, stop - start, 1)

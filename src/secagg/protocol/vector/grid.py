@@ -14,6 +14,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from secagg.protocol.kernel import compute_grid_indexes, compute_grid_values
 from secagg.protocol.vector.model import Tensor
 
 
@@ -44,7 +45,6 @@ class Grid:
         self._max_value = float(tensor.float_limits.max)
         self._max_multiple = 1 << int(tensor.float_limits.nmant)
         self._boundary = step * self._max_multiple
-        self._boundary_bits = view_bits(np.array([self._boundary]).astype(tensor.dtype))[0]
 
     def add_changes(self, base: NDArray[Any], changes: NDArray[np.float64]) -> NDArray[Any]:
         """Return the grid values nearest to `base + changes`, or `base` within half a step."""
@@ -70,21 +70,7 @@ class Grid:
 
     def compute_indexes(self, values: NDArray[Any]) -> NDArray[np.signedinteger[Any]]:
         """Return the index of each value that is on the grid, and of a neighbor for the others."""
-        bits = view_bits(values)
-        magnitudes = bits & np.iinfo(bits.dtype).max
-        inner_bits = np.minimum(magnitudes, self._boundary_bits)
-        multiples = np.divide(inner_bits.view(self._dtype), self._step, dtype=np.float64)
-        magnitudes -= inner_bits
-        magnitudes += np.rint(multiples, out=multiples).astype(bits.dtype)
-        signs = bits >> 8 * bits.itemsize - 1
-        magnitudes ^= signs
-        magnitudes -= signs
-        return magnitudes
+        return compute_grid_indexes(values, self._step, self._max_multiple)
 
     def compute_values(self, indexes: NDArray[np.signedinteger[Any]]) -> NDArray[Any]:
-        multiples = np.clip(indexes, -self._max_multiple, self._max_multiple)
-        values: NDArray[Any] = (multiples * self._step).astype(self._dtype, copy=False)
-        multiples -= indexes
-        bits = view_bits(values)
-        bits += np.abs(multiples, out=multiples)
-        return values
+        return compute_grid_values(indexes, self._dtype, self._step, self._max_multiple)

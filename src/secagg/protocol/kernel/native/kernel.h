@@ -42,6 +42,11 @@ void add_packed(uint8_t *words, size_t word_count, const uint8_t *packed, unsign
 /* `values` holds doubles, and `value_count` is a power of two. */
 void apply_hadamard(uint8_t *values, size_t value_count);
 
+/* Both arrays hold `count` elements: float32 values and int32 indexes. */
+typedef void GridFunction(uint8_t *output, const uint8_t *input, size_t count, double step,
+                          int32_t max_multiple);
+GridFunction compute_grid_indexes, compute_grid_values;
+
 static inline size_t get_packed_size(size_t word_count, unsigned width)
 {
     return (word_count * width + 7) / 8;

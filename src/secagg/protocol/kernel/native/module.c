@@ -168,6 +168,38 @@ static PyObject *call_apply_hadamard(PyObject *Py_UNUSED(module), PyObject *argu
     return is_valid ? Py_NewRef(Py_None) : NULL;
 }
 
+static PyObject *call_grid_function(GridFunction *function, PyObject *arguments)
+{
+    const Variant *variant;
+    Py_buffer output, input;
+    double step;
+    int max_multiple;
+    if (!PyArg_ParseTuple(arguments, "O&w*y*di", convert_variant, &variant, &output, &input, &step,
+                          &max_multiple))
+        return NULL;
+    bool is_valid = validate_elements("input", &input, 4) &&
+                    validate_size("output", &output, input.len) &&
+                    validate_range("max_multiple", max_multiple, 1, 1 << 23);
+    if (is_valid) {
+        Py_BEGIN_ALLOW_THREADS
+        function(output.buf, input.buf, input.len / 4, step, max_multiple);
+        Py_END_ALLOW_THREADS
+    }
+    PyBuffer_Release(&output);
+    PyBuffer_Release(&input);
+    return is_valid ? Py_NewRef(Py_None) : NULL;
+}
+
+static PyObject *call_compute_grid_indexes(PyObject *Py_UNUSED(module), PyObject *arguments)
+{
+    return call_grid_function(compute_grid_indexes, arguments);
+}
+
+static PyObject *call_compute_grid_values(PyObject *Py_UNUSED(module), PyObject *arguments)
+{
+    return call_grid_function(compute_grid_values, arguments);
+}
+
 static PyMethodDef METHODS[] = {
     {"list_variants", call_list_variants, METH_NOARGS, NULL},
     {"add_masks", call_add_masks, METH_VARARGS, NULL},
@@ -175,6 +207,8 @@ static PyMethodDef METHODS[] = {
     {"pack_words", call_pack_words, METH_VARARGS, NULL},
     {"add_packed", call_add_packed, METH_VARARGS, NULL},
     {"apply_hadamard", call_apply_hadamard, METH_VARARGS, NULL},
+    {"compute_grid_indexes", call_compute_grid_indexes, METH_VARARGS, NULL},
+    {"compute_grid_values", call_compute_grid_values, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 
