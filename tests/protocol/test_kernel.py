@@ -233,6 +233,8 @@ def test_invalid_argument_is_rejected(function, arguments, expected_message):
         ("apply_hadamard", (np.zeros(3),), "values has 24 bytes"),
         ("compute_grid_indexes", (WORDS, bytes(8), 1.0, 1), "output has 16 bytes, expected 8"),
         ("compute_grid_values", (WORDS, bytes(16), 1.0, 0), "max_multiple=0"),
+        ("subtract_values", (WORDS, bytes(4), bytes(8)), "left has 4 bytes, expected 8"),
+        ("round_values", (WORDS, bytes(16), bytes(2)), "right has 2 bytes, expected 4"),
         ("pack_words", (WORDS, 33), "width=33"),
         ("add_packed", (WORDS, bytes(3), 8, 0), "packed has 3 bytes"),
         ("add_packed", (WORDS, bytes(4), 8, -1), "shift=-1"),
@@ -278,6 +280,27 @@ def test_grid_functions_have_the_bits_of_the_library(name):
                 getattr(BACKENDS[name], function_name)(actual, *arguments)
                 getattr(library, function_name)(expected, *arguments)
                 assert actual.tobytes() == expected.tobytes(), (function_name, step)
+
+
+@pytest.mark.parametrize("name", BACKENDS)
+@pytest.mark.parametrize("length", [0, 1, 7, 256, 257, 5000])
+def test_difference_and_rounding_match_python_floats(name, length):
+    generator = np.random.default_rng(length)
+    minuends, subtrahends = (
+        np.nan_to_num(create_array(generator, length, np.float32), copy=False) for _ in "ab"
+    )
+    differences, values = (create_array(generator, length, np.float64) for _ in "ab")
+    offsets, integers = (create_array(generator, length, dtype) for dtype in (np.int16, np.int64))
+    values[:] = generator.normal(size=length) * 2.0 ** generator.integers(-20, 58, length)
+    values[::2] = generator.integers(-9, 9, length)[::2] + 0.5 - (offsets[::2] + 0.5) / 2**16
+
+    BACKENDS[name].subtract_values(differences, minuends, subtrahends)
+    BACKENDS[name].round_values(integers, values, offsets)
+
+    pairs = zip(minuends.tolist(), subtrahends.tolist(), strict=True)
+    assert differences.tobytes() == np.array([left - right for left, right in pairs]).tobytes()
+    pairs = zip(values.tolist(), offsets.tolist(), strict=True)
+    assert integers.tolist() == [round(value + (offset + 0.5) / 2**16) for value, offset in pairs]
 
 
 def test_pack_words_does_not_copy_at_width_32():

@@ -75,17 +75,15 @@ def test_download_that_changes_after_its_verification_is_not_read_again(
         scenario.rounds.complete_round()
 
 
-def test_delta_reuses_the_memory_and_the_file_of_an_unread_model(scenario, tmp_path):
-    cache, locations = DiskModelCache(directory := tmp_path / "cache"), set()
+def test_delta_reuses_the_memory_of_an_unread_model(scenario, tmp_path):
+    cache, addresses = DiskModelCache(tmp_path / "cache"), set()
     for part in ("model", "delta", "delta"):
         install_head(scenario, cache, part)
         assert_holds_head(scenario, cache)
-        (path,) = directory.iterdir()
-        assert path.read_bytes() == cache.get_model().data
-        locations.add((cache.get_model().get_values(0).ctypes.data, path.stat().st_ino))
+        addresses.add(cache.get_model().get_values(0).ctypes.data)
         scenario.rounds.complete_round()
 
-    assert len(locations) == 1
+    assert len(addresses) == 1
 
 
 @pytest.mark.parametrize(

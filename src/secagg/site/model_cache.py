@@ -80,13 +80,6 @@ class _HeldModel:
         return Model((self._buffer.copy() if has_reader else self._buffer).data)
 
 
-def _overwrite_file(path: Path, data: memoryview) -> None:
-    """Unlike truncation, this reuses the file's cached pages."""
-    with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
-        file.write(data)
-        file.truncate()
-
-
 class DiskModelCache:
     """Holds the model in memory, with a file that only saves a download after a restart.
 
@@ -131,7 +124,7 @@ class DiskModelCache:
             verify_digest(
                 buffer.data, manifest.model.digest, f"model of version {manifest.version}"
             )
-            self._hold_model(manifest, buffer, path)
+            self._hold_model(manifest, buffer)
         finally:
             path.unlink(missing_ok=True)
 
@@ -142,7 +135,7 @@ class DiskModelCache:
         try:
             delta = _read_file(path).data
             verify_digest(delta, manifest.delta.digest, f"delta of version {manifest.version}")
-            # If the delta is malformed, `get_held_version` reads the base from its file again.
+            # After an error, `get_held_version` reads the base from its file again.
             held, self._held = self._get_held(), None
             model = apply_delta(held.take_writable_model(), delta, overwrite_base=True)
         finally:
@@ -155,24 +148,21 @@ class DiskModelCache:
             # The same delta would fail again. Without a held model, the whole model is downloaded.
             self._delete_files(kept_path=None)
             raise
-        # A crash before the rename leaves a file with a wrong digest, which costs a download.
-        _overwrite_file(path := self._get_model_path(held.version, held.digest), model.data)
-        self._hold_model(manifest, np.asarray(model.data.obj), path)
+        # A crash then leaves a prefix of the model, from which a download can continue.
+        self._get_download_path(manifest.model).write_bytes(model.data)
+        self._hold_model(manifest, np.asarray(model.data.obj))
 
     def _get_held(self) -> _HeldModel:
         if self._held is None:
             raise LookupError("the site holds no model")
         return self._held
 
-    def _get_model_path(self, version: int, digest: bytes) -> Path:
-        return self._directory / f"{version}-{digest.hex()}.safetensors"
-
     def _get_download_path(self, blob: BlobRef) -> Path:
         return self._directory / f"{blob.digest.hex()}.part"
 
-    def _hold_model(self, manifest: Manifest, buffer: NDArray[np.uint8], source_path: Path) -> None:
-        path = self._get_model_path(manifest.version, manifest.model.digest)
-        os.replace(source_path, path)
+    def _hold_model(self, manifest: Manifest, buffer: NDArray[np.uint8]) -> None:
+        path = self._directory / f"{manifest.version}-{manifest.model.digest.hex()}.safetensors"
+        os.replace(self._get_download_path(manifest.model), path)
         self._held = _HeldModel(manifest.version, manifest.model.digest, buffer)
         self._delete_files(kept_path=path)
 

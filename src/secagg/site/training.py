@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from secagg.errors import SecaggError
+from secagg.protocol.kernel import subtract_values
 from secagg.protocol.messages import WithdrawalReason
 from secagg.protocol.vector.model import DTYPE_NAMES, Model, Segment, Tensor, split_range
 from secagg.protocol.vector.update import MAX_SAMPLE_COUNT, Update
@@ -105,7 +106,7 @@ class TrainedUpdate:
             distances = (np.maximum(trained, base) - np.minimum(trained, base)).view(np.uint64)
             np.multiply(distances, np.where(trained < base, -1.0, 1.0), out=output)
         else:
-            np.subtract(trained, base, out=output, dtype=np.float64)
+            subtract_values(output, trained, base)
 
     def _measure_tensor(self, index: int) -> tuple[float, float]:
         """Return the largest absolute value and the L2 norm of one tensor's update."""

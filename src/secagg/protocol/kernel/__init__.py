@@ -1,4 +1,4 @@
-"""Masks, the linear checksum, packing, rotation and grids: the loops over every model parameter.
+"""Masks, checksum, packing, rotation, rounding and grids: the loops over every model parameter.
 
 All backends return identical bits. The fastest one that the CPU supports is selected at import,
 unless the environment variable SECAGG_KERNEL names another, such as `library`. The C backends
@@ -32,6 +32,8 @@ __all__ = [
     "get_backend_name",
     "get_packed_size",
     "pack_words",
+    "round_values",
+    "subtract_values",
     "sum_wide_masks",
 ]
 
@@ -166,6 +168,26 @@ def compute_grid_values(
     backend = _backend if dtype == np.float32 else library
     backend.compute_grid_values(values, np.ascontiguousarray(indexes), step, max_multiple)
     return values
+
+
+def subtract_values(
+    differences: NDArray[np.float64], minuends: NDArray[Any], subtrahends: NDArray[Any]
+) -> None:
+    """Convert both inputs to float64, and subtract them. Only float32 has C code."""
+    _validate_output("differences", differences, np.float64)
+    backend = _backend if minuends.dtype == subtrahends.dtype == np.float32 else library
+    backend.subtract_values(
+        differences, np.ascontiguousarray(minuends), np.ascontiguousarray(subtrahends)
+    )
+
+
+def round_values(values: NDArray[np.float64], offsets: NDArray[np.int16]) -> NDArray[np.int64]:
+    """Return the integers nearest to `values + (offsets + 0.5) / 2^16`, which must fit int64."""
+    _validate_array("values", values, np.float64)
+    _validate_array("offsets", offsets, np.int16)
+    integers = np.empty(len(values), np.int64)
+    _backend.round_values(integers, np.ascontiguousarray(values), np.ascontiguousarray(offsets))
+    return integers
 
 
 def _validate_seeds(name: str, seeds: bytes) -> None:

@@ -39,3 +39,17 @@ def compute_grid_values(
     max_multiple: int,
     /,
 ) -> None: ...
+def subtract_values(
+    variant: str,
+    differences: NDArray[np.float64],
+    minuends: NDArray[np.float32],
+    subtrahends: NDArray[np.float32],
+    /,
+) -> None: ...
+def round_values(
+    variant: str,
+    integers: NDArray[np.int64],
+    values: NDArray[np.float64],
+    offsets: NDArray[np.int16],
+    /,
+) -> None: ...

@@ -26,6 +26,8 @@ class Backend:
     apply_hadamard: Callable[[NDArray[np.float64]], None]
     compute_grid_indexes: Callable[[NDArray[Any], NDArray[Any], float, int], None]
     compute_grid_values: Callable[[NDArray[Any], NDArray[Any], float, int], None]
+    subtract_values: Callable[[NDArray[np.float64], NDArray[Any], NDArray[Any]], None]
+    round_values: Callable[[NDArray[np.int64], NDArray[np.float64], NDArray[np.int16]], None]
 
 
 def list_backends() -> dict[str, Backend]:
@@ -44,6 +46,8 @@ def list_backends() -> dict[str, Backend]:
                 partial(_native.apply_hadamard, name),
                 partial(_native.compute_grid_indexes, name),
                 partial(_native.compute_grid_values, name),
+                partial(_native.subtract_values, name),
+                partial(_native.round_values, name),
             )
     backends["library"] = Backend(
         "library",
@@ -54,6 +58,8 @@ def list_backends() -> dict[str, Backend]:
         library.apply_hadamard,
         library.compute_grid_indexes,
         library.compute_grid_values,
+        library.subtract_values,
+        library.round_values,
     )
     return backends
 

@@ -142,3 +142,19 @@ def compute_grid_values(
     multiples -= indexes
     bits = values.view(indexes.dtype)
     bits += np.abs(multiples, out=multiples)
+
+
+def subtract_values(
+    differences: NDArray[np.float64], minuends: NDArray[Any], subtrahends: NDArray[Any], /
+) -> None:
+    np.subtract(minuends, subtrahends, out=differences, dtype=np.float64)
+
+
+def round_values(
+    integers: NDArray[np.int64], values: NDArray[np.float64], offsets: NDArray[np.int16], /
+) -> None:
+    fractions = offsets.astype(np.float32)
+    fractions += 0.5
+    fractions *= 2.0**-16
+    sums = values + fractions
+    np.copyto(integers, np.rint(sums, out=sums), casting="unsafe")

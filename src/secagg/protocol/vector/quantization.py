@@ -9,7 +9,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from secagg.errors import SecaggError
-from secagg.protocol.kernel import SEED_BYTES, add_masks, compute_checksum
+from secagg.protocol.kernel import SEED_BYTES, add_masks, compute_checksum, round_values
 from secagg.protocol.sharing.keys import MaskSeeds
 from secagg.protocol.vector.encoding import MAX_STEP, UploadFormat
 from secagg.protocol.vector.model import Model, Segment, split_range
@@ -111,11 +111,7 @@ class Quantizer:
         # They have 16 bits and no period, because undoing a rotation concentrates any pattern.
         offset_words = np.zeros((len(values) + 1) // 2, dtype=np.uint32)
         add_masks(offset_words, start // 2, self._offset_seed, b"")
-        offsets = offset_words.view(np.int16)[: len(values)].astype(np.float32)
-        offsets += 0.5
-        offsets *= 2.0**-16
-        values += offsets
-        integers = np.rint(values, out=values).astype(np.int64)
+        integers = round_values(values, offset_words.view(np.int16)[: len(values)])
         np.copyto(words, integers, casting="unsafe")
         add_masks(words, start, self._seeds.added, self._seeds.subtracted)
         if self._dropped_bits:

@@ -9,7 +9,6 @@ enum {
 };
 
 typedef double Values __attribute__((vector_size(8 * LANE_COUNT), aligned(1), may_alias));
-typedef double UnalignedDouble __attribute__((aligned(1), may_alias));
 typedef int64_t Lanes __attribute__((vector_size(8 * LANE_COUNT)));
 
 #define AVX2_INLINE __attribute__((target("avx2"), always_inline)) static inline

@@ -47,6 +47,11 @@ typedef void GridFunction(uint8_t *output, const uint8_t *input, size_t count, d
                           int32_t max_multiple);
 GridFunction compute_grid_indexes, compute_grid_values;
 
+typedef void BinaryFunction(uint8_t *output, const uint8_t *left, const uint8_t *right,
+                            size_t count);
+/* From two arrays of float32 to doubles; and from doubles and int16 offsets to int64. */
+BinaryFunction subtract_values, round_values;
+
 static inline size_t get_packed_size(size_t word_count, unsigned width)
 {
     return (word_count * width + 7) / 8;
@@ -59,3 +64,4 @@ static inline size_t min_size(size_t left, size_t right)
 
 typedef uint32_t UnalignedWord __attribute__((aligned(1), may_alias));
 typedef int64_t UnalignedValue __attribute__((aligned(1), may_alias));
+typedef double UnalignedDouble __attribute__((aligned(1), may_alias));

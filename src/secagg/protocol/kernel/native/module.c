@@ -200,6 +200,39 @@ static PyObject *call_compute_grid_values(PyObject *Py_UNUSED(module), PyObject 
     return call_grid_function(compute_grid_values, arguments);
 }
 
+/* The output has 8 bytes an element, and the inputs have `left_bytes` and `right_bytes`. */
+static PyObject *call_binary_function(BinaryFunction *function, size_t left_bytes,
+                                      size_t right_bytes, PyObject *arguments)
+{
+    const Variant *variant;
+    Py_buffer output, left, right;
+    if (!PyArg_ParseTuple(arguments, "O&w*y*y*", convert_variant, &variant, &output, &left, &right))
+        return NULL;
+    const size_t count = output.len / 8;
+    bool is_valid = validate_elements("output", &output, 8) &&
+                    validate_size("left", &left, count * left_bytes) &&
+                    validate_size("right", &right, count * right_bytes);
+    if (is_valid) {
+        Py_BEGIN_ALLOW_THREADS
+        function(output.buf, left.buf, right.buf, count);
+        Py_END_ALLOW_THREADS
+    }
+    PyBuffer_Release(&output);
+    PyBuffer_Release(&left);
+    PyBuffer_Release(&right);
+    return is_valid ? Py_NewRef(Py_None) : NULL;
+}
+
+static PyObject *call_subtract_values(PyObject *Py_UNUSED(module), PyObject *arguments)
+{
+    return call_binary_function(subtract_values, 4, 4, arguments);
+}
+
+static PyObject *call_round_values(PyObject *Py_UNUSED(module), PyObject *arguments)
+{
+    return call_binary_function(round_values, 8, 2, arguments);
+}
+
 static PyMethodDef METHODS[] = {
     {"list_variants", call_list_variants, METH_NOARGS, NULL},
     {"add_masks", call_add_masks, METH_VARARGS, NULL},
@@ -209,6 +242,8 @@ static PyMethodDef METHODS[] = {
     {"apply_hadamard", call_apply_hadamard, METH_VARARGS, NULL},
     {"compute_grid_indexes", call_compute_grid_indexes, METH_VARARGS, NULL},
     {"compute_grid_values", call_compute_grid_values, METH_VARARGS, NULL},
+    {"subtract_values", call_subtract_values, METH_VARARGS, NULL},
+    {"round_values", call_round_values, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 
