@@ -19,6 +19,7 @@ from pathlib import Path
 import numpy as np
 
 from secagg import Site
+from secagg.storage.files import write_durably
 from tests.integration.base_case import train
 
 executor = ProcessPoolExecutor(1, multiprocessing.get_context("fork"))
@@ -105,7 +106,8 @@ def crash_in_turn(model, context):
     if context.version == 0:
         ctypes.string_at(0)
     elif context.version == 1:
-        os._exit(3)
+        os.fsync = lambda _: os._exit(3)
+        write_durably(context.data_directory / "state.bin", b"state")
     elif context.version == 2:
         sys.exit(3)
     return train(model, context)

@@ -11,6 +11,7 @@ from secagg.protocol.participant import Participant
 from secagg.protocol.vector.model import Model
 from secagg.site.training import TrainedUpdate
 from tests.integration.base_case import ALL_SITES, SITE_D, assert_version
+from tests.integration.test_dropouts import drop_sites_before_upload
 from tests.support.replica_group import wait_until
 
 MODEL = {"weight": np.zeros(100_000, np.float32)}
@@ -23,9 +24,8 @@ def disabled_collector():
     gc.enable()
 
 
-def test_agent_retains_nothing_of_ended_runs(create_deployment, monkeypatch, disabled_collector):
-    instances = {cls: weakref.WeakSet() for cls in (Participant, TrainedUpdate, Model)}
-    deployment = create_deployment(model=MODEL, max_versions=6)
+def track_instances(monkeypatch, *classes):
+    instances = {cls: weakref.WeakSet() for cls in classes}
     for cls in instances:
 
         def initialize(self, *arguments, cls=cls, initialize=cls.__init__):
@@ -33,6 +33,25 @@ def test_agent_retains_nothing_of_ended_runs(create_deployment, monkeypatch, dis
             instances[cls].add(self)
 
         monkeypatch.setattr(cls, "__init__", initialize)
+    return instances
+
+
+def test_agent_releases_the_keys_of_an_aborted_attempt(
+    create_deployment, monkeypatch, disabled_collector
+):
+    deployment = create_deployment()
+    participants = track_instances(monkeypatch, Participant)[Participant]
+    drop_sites_before_upload(deployment, deployment.site_ids[2:])
+    deployment.wait_for_abort()
+
+    gc.collect()  # Of the stopped sites.
+    wait_until(lambda: not participants, "no site holds the keys of a run")
+    assert deployment.get_status().head_version == 0
+
+
+def test_agent_retains_nothing_of_ended_runs(create_deployment, monkeypatch, disabled_collector):
+    deployment = create_deployment(model=MODEL, max_versions=6)
+    instances = track_instances(monkeypatch, Participant, TrainedUpdate, Model)
     deployment.start_training()
     assert_version(deployment, 6, ALL_SITES)
 

@@ -187,6 +187,7 @@ def test_crashed_trainer_is_named_and_replaced(create_deployment):
     assert list_exclusions(deployment) == [*({SITE_D: reason} for reason in reasons), {}]
     log = take_log(deployment)
     assert "Segmentation fault" in log and "exited with code 3" in log
+    assert not list(deployment.get_site_directory(SITE_D).data_directory.rglob("*.tmp"))
 
 
 def test_run_async_uses_one_thread_and_reports_a_killed_agent(create_deployment, caplog):

@@ -15,7 +15,12 @@ from secagg.cluster.etcd_process import get_peer_url, runs_etcd_member
 from secagg.cluster.etcd_wal import has_log, read_log_position
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
-from secagg.storage.files import TEMPORARY_SUFFIX, lock_directory, sync_directory, write_durably
+from secagg.storage.files import (
+    delete_temporary_files,
+    lock_directory,
+    sync_directory,
+    write_durably,
+)
 
 
 def lock_node_directory(directory: NodeDirectory) -> contextlib.AbstractContextManager[None]:
@@ -37,8 +42,7 @@ class GuardedDisk:
     def load_state(self) -> None:
         """Set `state` and `condition` from the files."""
         self.path.mkdir(parents=True, exist_ok=True)
-        for path in self.path.glob(f".*{TEMPORARY_SUFFIX}"):
-            path.unlink(missing_ok=True)
+        delete_temporary_files(self.path)
         self.state = self.read_state()
         has_entries = read_log_position(self.etcd_directory) is not None
         if self.state.is_new:

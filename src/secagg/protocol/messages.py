@@ -55,6 +55,8 @@ class Status(Message, frozen=True, kw_only=True):
     heartbeat_seconds: Seconds
     run: Digest | None = None
     """The current run, if this site is in its sample."""
+    ended_attempt: Count = 0
+    """Every attempt up to this one has ended. Unlike `run`, this is true on a lagging node too."""
     upload_state: UploadState = UploadState.PENDING
     is_in_next_sample: bool = False
     model_bytes: Count = 0

@@ -24,6 +24,7 @@ from secagg.site.training import TRAINER_DIRECTORY_NAME, UpdateProducer
 from secagg.site.update_source import UpdateSource
 from secagg.site.verification import VerificationCache
 from secagg.site.versions import VersionTracker
+from secagg.storage.files import delete_temporary_files
 from secagg.transport.client import NodeClient, SocketFactory
 from secagg.transport.errors import RequestError
 
@@ -95,6 +96,8 @@ class SiteAgent:
         )
         trainer_directory = data_directory.absolute() / TRAINER_DIRECTORY_NAME
         trainer_directory.mkdir(mode=0o700, exist_ok=True)
+        delete_temporary_files(data_directory)
+        delete_temporary_files(trainer_directory)
         updates = UpdateSource(
             config.name,
             trainer_directory,

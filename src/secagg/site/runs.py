@@ -20,6 +20,7 @@ from secagg.protocol.messages import (
     Request,
     RevealRequest,
     SharesRequest,
+    Status,
     UploadRequest,
     UploadState,
     Withdrawal,
@@ -56,12 +57,15 @@ class _Run:
         return self.participant.context.digest
 
     @property
-    def base_version(self) -> int:
-        return self.participant.context.descriptor.base_version
-
-    @property
     def is_main(self) -> bool:
         return self.participant.context.descriptor.kind is RunKind.MAIN
+
+    def has_ended(self, status: Status) -> bool:
+        descriptor = self.participant.context.descriptor
+        return (
+            descriptor.attempt <= status.ended_attempt
+            or descriptor.base_version < status.head_version
+        )
 
 
 class RunHandler:
@@ -121,13 +125,16 @@ class RunHandler:
             # A site that is cut off for its rate would never measure another.
             self._link.upload.request_probes()
 
+    def _leave_ended_run(self) -> None:
+        status = self._connection.status
+        if self._run and status and self._run.has_ended(status):
+            self._leave_run()
+
     async def _release_old_updates(self) -> NoReturn:
         while True:
             await self._connection.changed.wait()
+            self._leave_ended_run()
             if (status := self._connection.status) is not None:
-                # A local variable would keep the run's keys and update during the next wait.
-                if self._run and self._run.base_version < status.head_version:
-                    self._leave_run()
                 self._updates.discard_update(before_version=status.head_version)
 
     async def _answer_requests(self) -> NoReturn:
@@ -149,6 +156,7 @@ class RunHandler:
                     answer = self._duplicate = Withdrawal(
                         digest, WithdrawalReason.DUPLICATE_IDENTITY
                     )
+            self._leave_ended_run()  # The run may have ended while the site joined it.
             if answer is not None:
                 await self._connection.send(answer)
 

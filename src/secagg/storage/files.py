@@ -57,6 +57,13 @@ def write_durably(path: Path, data: BytesLike, mode: int = 0o600) -> None:
     sync_directory(path.parent)
 
 
+def delete_temporary_files(directory: Path) -> None:
+    """Delete what a process killed in `write_durably` left. No such call may be running."""
+    for path in directory.glob(f".*{TEMPORARY_SUFFIX}"):
+        if path.is_file():
+            path.unlink(missing_ok=True)
+
+
 def acquire_lock(descriptor: int, conflict_message: str) -> None:
     """Take an exclusive lock without blocking, or raise `ConfigurationError(conflict_message)`."""
     try:

@@ -23,10 +23,6 @@ _RECENT_VERSION_COUNT = 3
 _SWEEP_INTERVAL_SECONDS = 30.0
 
 
-def _get_ended_attempt(state: ClusterState) -> int:
-    return state.attempt_count - (state.attempt is not None)
-
-
 class BlobPruner:
     def __init__(self, services: NodeServices) -> None:
         self._services, self._follower = services, services.follower
@@ -56,15 +52,15 @@ class BlobPruner:
 
     async def _prune_ended_attempts(self) -> None:
         await self._follower.changed.wait_until(
-            lambda: _get_ended_attempt(self._follower.get_loaded_state()) > self._pruned_attempt
+            lambda: self._follower.get_loaded_state().ended_attempt > self._pruned_attempt
         )
         state, is_replica = self._follower.get_loaded_state(), self._services.config.is_replica
         head_version = state.head_manifest.version
         await self._prune(state, self._pruned_version if is_replica else head_version)
-        self._pruned_version, self._pruned_attempt = head_version, _get_ended_attempt(state)
+        self._pruned_version, self._pruned_attempt = head_version, state.ended_attempt
 
     async def _prune(self, state: ClusterState, first_version: int) -> None:
-        ended_attempt, is_replica = _get_ended_attempt(state), self._services.config.is_replica
+        ended_attempt, is_replica = state.ended_attempt, self._services.config.is_replica
         start = max(0, first_version - _RECENT_VERSION_COUNT)
         kept: dict[int, list[bytes]] = {}
         async for page in self._services.catalog.iterate_manifest_pages(

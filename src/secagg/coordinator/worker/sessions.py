@@ -204,6 +204,7 @@ class SessionHub:
             heartbeat_seconds=settings.heartbeat_seconds
             * (1 if is_active else _IDLE_HEARTBEAT_FACTOR),
             run=run.run.digest if run and position is not None else None,
+            ended_attempt=state.ended_attempt,
             upload_state=self._get_upload_state(view, position),
             is_in_next_sample=is_in_next_sample,
             model_bytes=view.pacing.model_size,

@@ -130,6 +130,11 @@ class ClusterState(Document, frozen=True, kw_only=True):
     def head_digest(self) -> bytes:
         return compute_digest(self.head)
 
+    @property
+    def ended_attempt(self) -> int:
+        """The number of the last attempt that has ended, or 0."""
+        return self.attempt_count - (self.attempt is not None)
+
     def keeps_header(self, earlier: "ClusterState") -> bool:
         """Whether the base is that of `earlier`, or was trained from it, and so has its header."""
         head = self.head_manifest

@@ -24,7 +24,8 @@ from secagg.site.processes.lifetime import (
 from secagg.site.processes.ranks import RankServer
 from secagg.site.processes.trainer_client import TrainerProcess
 from secagg.site.processes.trainer_options import OPTIONS_VARIABLE, TrainerOptions
-from secagg.site.training import TrainerError
+from secagg.site.training import TRAINER_DIRECTORY_NAME, TrainerError
+from secagg.storage.files import delete_temporary_files
 
 logger = logging.getLogger(__name__)
 
@@ -137,6 +138,7 @@ class TrainerChild:
         self._is_idle = False
         if self._process is not None:
             await self._process.stop()
+            delete_temporary_files(self._directory.data_directory / TRAINER_DIRECTORY_NAME)
         self._process = await self._spawn_process()
         message, _ = await self._process.receive()
         if isinstance(message, Failed):
