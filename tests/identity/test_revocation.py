@@ -234,3 +234,20 @@ def test_passphrase_encrypts_every_key_of_the_authority(federation, authority, m
     run_command(*arguments, "--remove")
     monkeypatch.delenv("SECAGG_PASSPHRASE")
     assert Authority.load(path).node_ca.key.public_key() == authority.node_ca.key.public_key()
+
+
+def test_released_directory_renews_every_certificate(tmp_path):
+    federation = extract_archive(tmp_path, 3)
+    run_command("authority", "renew", tmp_path, "--all", "--offline", "--output", tmp_path / "new")
+    state = read_authority_state(federation.authority_path)
+    renewals = verify_renewals(state.operator_config.authority_key, state.signed_renewals)
+    directories = {"operator/operator": federation.operator_directory}
+    directories |= {f"node/{node.config.name}": node for node in federation.node_directories}
+    for entry in state.roster.sites:
+        directories[f"site/{entry.site_id}"] = federation.get_site_directory(entry.site_id)
+    assert renewals.keys() == directories.keys()
+    for holder, directory in directories.items():
+        current = load_certificate(directory.certificate_path)
+        renewed = load_certificate(tmp_path / "new" / f"{holder.replace('/', 's/')}.pem")
+        assert (renewed.subject, renewed.public_key()) == (current.subject, current.public_key())
+        assert renewed.issuer == current.issuer
