@@ -1,21 +1,7 @@
-from secagg.administration.report import count_exclusions
-from secagg.protocol.operations import AttemptRecord, Exclusion
-from secagg.protocol.wire import pack_indexes
+from secagg.administration.report import count_exclusions, group_exclusions
+from secagg.protocol.operations import Exclusion
 from tests.protocol.membership_fixtures import Membership
-
-
-def create_record(attempt, indexes_by_reason):
-    return AttemptRecord(
-        attempt=attempt,
-        base_version=0,
-        opened_at=0.0,
-        ended_at=1.0,
-        sampled_count=20,
-        survivor_count=5,
-        exclusions={reason: pack_indexes(items) for reason, items in indexes_by_reason.items()},
-        modulus_bits=32,
-        mask_degree=4,
-    )
+from tests.support.attempt_records import create_record
 
 
 def test_site_that_fails_now_precedes_dropouts_and_earlier_failures():
@@ -29,4 +15,15 @@ def test_site_that_fails_now_precedes_dropouts_and_earlier_failures():
         ("site-2", 4, 4),
         ("site-1", 1, 4),
         ("site-0", 3, 3),
+    ]
+
+
+def test_groups_with_a_bug_precede_dropouts():
+    record = create_record(4, {Exclusion.DISCONNECTED: [1], Exclusion.OUTLIER: [19, 20]})
+
+    groups = group_exclusions(record, Membership(20, 3).roster)
+
+    assert [(group.reason, group.site_ids) for group in groups] == [
+        ("outlier", ["site-19"]),
+        ("disconnected", ["site-1"]),
     ]

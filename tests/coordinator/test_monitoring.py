@@ -1,8 +1,10 @@
 """The monitoring port of real nodes, read as Prometheus and a load balancer read it."""
 
 import json
+import re
 import socket
 import subprocess
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -21,6 +23,7 @@ from tests.support.federations import create_small_federation
 from tests.support.monitoring import fetch_page
 from tests.support.replica_group import wait_until
 
+RULES_PATH = Path(__file__).parents[2] / "deploy" / "secagg.rules.yml"
 TRAINER = """
 from secagg import TrainResult
 
@@ -48,6 +51,16 @@ def wait_for_readiness(node, expected_status):
     wait_until(lambda: fetch_page(node, "/readyz")[0] == expected_status, "the readiness changes")
 
 
+def list_unknown_series(rules, metrics):
+    """Return the metrics and label values in the expressions of `rules` that `metrics` lacks."""
+    expressions = " ".join(re.findall(r"expr: (.*)", rules))
+    selectors = re.findall(r'secagg_(\w+)(?:\{\w+!?="(\w+)"\})?', expressions)
+    assert selectors
+    known_series = {*metrics, *(key.split()[0] for key in metrics)}
+    series = (" ".join(selector).strip() for selector in selectors)
+    return [item for item in series if item not in known_series]
+
+
 def edit_config(node, edit):
     config = json.loads(node.config_path.read_text())
     edit(config)
@@ -64,6 +77,7 @@ def test_every_node_reports_rounds_failover_and_quorum_loss(tmp_path):
         nodes = list(cluster.nodes.values())
         for node in nodes:
             wait_for_metrics(node, {"ready": 1, "head_version": 0, "connected_replicas": 3})
+            wait_for_metrics(node, {"verdict": 2, "problem too_few_sites": 2})
         command = [*COMMAND, "site", "run", "--trainer", "trainer:train", "--until-version", "2"]
         sites = [
             subprocess.Popen([*command, path], cwd=tmp_path)
@@ -76,10 +90,12 @@ def test_every_node_reports_rounds_failover_and_quorum_loss(tmp_path):
                 site.kill()
         for node in nodes:
             wait_for_metrics(node, {"head_version": 2, "phase idle": 1, "connected_sites": 0})
+            wait_for_metrics(node, {"verdict": 0, "problem too_few_sites": 0})
             metrics = fetch_metrics(node)
             assert metrics["attempts_total published"] == 2
             assert metrics["cut_offs_total training_failed"] == 2
             assert metrics["head_survivors"] == 3
+            assert list_unknown_series(RULES_PATH.read_text(), metrics) == []
             assert metrics["training_metric loss"] == pytest.approx(0.25, abs=1e-4)
             assert (
                 0 < metrics["publish_duration_seconds_sum"] < metrics["round_duration_seconds_sum"]
@@ -92,17 +108,25 @@ def test_every_node_reports_rounds_failover_and_quorum_loss(tmp_path):
         cluster.kill_nodes(leader.config.name)
         aggregator, remaining, last = [node for node in nodes if node is not leader]
         wait_for_metrics(aggregator, {"ready": 1, "connected_replicas": 2})
+        wait_for_metrics(aggregator, {"verdict": 1, "problem node_down": 1})
 
         cluster.kill_nodes(last.config.name)
         for node in (aggregator, remaining):
             wait_for_readiness(node, 503)
             wait_for_metrics(node, {"ready": 0, "has_leader": 0, "head_version": 2})
+            wait_for_metrics(node, {"verdict": 2, "problem no_leader": 2})
             assert fetch_page(node, "/healthz") == (200, "ok\n")
             assert "connected_sites" not in fetch_metrics(node)
 
         cluster.start_all_nodes()
         for node in nodes:
             wait_for_readiness(node, 200)
+
+
+def test_rule_with_an_unknown_metric_or_label_value_is_reported():
+    rules = 'expr: secagg_missing or secagg_problem{code="missing"} or secagg_problem'
+
+    assert list_unknown_series(rules, {"problem paused": 0}) == ["missing", "problem missing"]
 
 
 def test_replica_without_data_is_healthy_but_not_ready(tmp_path):

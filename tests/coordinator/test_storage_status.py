@@ -1,7 +1,10 @@
 import pytest
 
-from secagg.administration.report import list_storage_warnings
-from secagg.coordinator.storage_status import estimate_seconds_until_full, estimate_version_bytes
+from secagg.coordinator.storage_status import (
+    estimate_seconds_until_full,
+    estimate_version_bytes,
+    list_storage_problems,
+)
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.settings import Settings
 from secagg.protocol.storage_status import RepairStatus, StorageStatus
@@ -47,7 +50,8 @@ def test_warnings(days, repair, expected_texts):
         free_bytes=1, bytes_per_version=1, seconds_until_full=days * 86_400, repair=repair
     )
 
-    for warning, text in zip(list_storage_warnings("a", storage), expected_texts, strict=True):
+    warnings = [problem.description for problem in list_storage_problems("a", storage)]
+    for warning, text in zip(warnings, expected_texts, strict=True):
         assert text in warning
 
 

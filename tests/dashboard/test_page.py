@@ -6,11 +6,15 @@ import subprocess
 import pytest
 from aiohttp import web
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
 
 from secagg.administration.provisioning import RosterRow
+from secagg.administration.report import SOFTWARE_VERSION
 from secagg.protocol import wire
 from secagg.protocol.manifest import Manifest
+from secagg.protocol.operations import Exclusion
 from secagg.simulation.nodes.local_cluster import LocalCluster
+from tests.support.attempt_records import create_record
 from tests.support.browser import open_browser
 from tests.support.commands import COMMAND, run_command
 from tests.support.federations import create_small_federation
@@ -28,6 +32,18 @@ def train(model, context):
     while context.site_id == "store-1" and context.version == 2 and not os.path.exists("release"):
         time.sleep(0.05)
     return TrainResult({"weight": model["weight"] + 1}, 10, {"loss": 1 / (context.version + 2)})
+"""
+LIST_CLIPPED_SCRIPT = """
+return [...document.querySelectorAll('html, main :not(svg *, input)')]
+  .filter((item) => item.clientWidth && item.scrollWidth > item.clientWidth + 1)
+  .map((item) => item.outerHTML);
+"""
+CURVE_FITS_SCRIPT = "return document.querySelector('#curves svg').viewBox.baseVal.width < 390"
+LOCATE_SPIKE_SCRIPT = """
+const spike = document.querySelector('#curves path');
+spike.scrollIntoView({block: 'center'});
+const box = spike.getBoundingClientRect();
+return [box.x + box.width / 2, box.y + 50];
 """
 
 
@@ -50,6 +66,22 @@ def click_element(browser, selector):
     browser.find_element(By.CSS_SELECTOR, selector).click()
 
 
+def emulate_phone(browser):
+    browser.execute_cdp_cmd(
+        "Emulation.setDeviceMetricsOverride",
+        {"width": 390, "height": 800, "deviceScaleFactor": 1, "mobile": False},
+    )
+    browser.execute_cdp_cmd("Emulation.setTouchEmulationEnabled", {"enabled": True})
+
+
+def call_with_replica(replica, function):
+    async def serve_and_call():
+        async with serve_replicas([replica]):
+            await asyncio.to_thread(function)
+
+    asyncio.run(serve_and_call())
+
+
 def assert_page_is_clean(browser, url):
     """No script error, policy violation, external request or element made from `MARKUP`."""
     assert browser.get_log("browser") == []
@@ -69,12 +101,17 @@ def test_page_follows_a_cluster_through_a_round_and_an_outage(tmp_path, browser,
     (tmp_path / "trainer.py").write_text(TRAINER)
     url, dashboard = start_dashboard(federation.path)
     browser.get(url)
-    wait_for_text(browser, "#health", "No leader")
+    wait_for_text(browser, "#health", "Stalled")
+    wait_for_text(browser, "#alerts", "no leader answers; unreachable: replica-1", "Remedy: start")
+    for selector in ("#cut-offs", "#curves", "#excluded-now"):
+        wait_for_text(browser, selector, "unknown")
 
     command = [*COMMAND, "site", "run", "--trainer", "trainer:train"]
     with LocalCluster(federation.path) as cluster:
         cluster.start_all_nodes()
-        wait_for_text(browser, "#health", "Healthy")
+        wait_for_text(browser, "#alerts", "Stalled: a sample can hold 0", "North (1)", "store-2")
+        wait_for_text(browser, "#health", "Stalled")
+        wait_for_text(browser, "#nodes", f"replica · {SOFTWARE_VERSION}")
         wait_for_text(browser, "#round", "No attempt is open: 0 sites are connected")
         sites = [
             subprocess.Popen([*command, path], cwd=tmp_path)
@@ -84,7 +121,14 @@ def test_page_follows_a_cluster_through_a_round_and_an_outage(tmp_path, browser,
             wait_for_text(browser, "#round", "for version 3", "1 training", "Deadline in")
             wait_for_text(browser, "[aria-current]", "upload")
             wait_for_text(browser, "#curves", "loss 0.3333 version 2")
-            wait_for_text(browser, "#cut-offs", f"West {MARKUP} 1", "training failed")
+            wait_for_text(browser, "#cut-offs", f"West {MARKUP} store-4 1", "training failed")
+            wait_for_text(browser, "#excluded-now", "No sampled site was left out")
+            wait_for_text(browser, "#health", "Healthy")
+            search_box = browser.find_element(By.ID, "site-name")
+            search_box.send_keys(f"West {MARKUP}\n")
+            wait_for_text(browser, "#participation", "store-4", "2: counted 1: training failed")
+            search_box.send_keys("x\n")
+            wait_for_text(browser, "#participation", f"{MARKUP}x' is neither a site ID nor")
             (tmp_path / "release").touch()
             wait_for_text(browser, "#versions tbody tr", "4 sites 0.2500")
         finally:
@@ -100,9 +144,10 @@ def test_page_follows_a_cluster_through_a_round_and_an_outage(tmp_path, browser,
         click_element(browser, "#close")
 
         cluster.kill_nodes("replica-1")
-        wait_for_text(browser, "#health", "1 of 3 nodes down")
+        wait_for_text(browser, "#alerts", "Warning: replica-1 does not follow the leader")
+        wait_for_text(browser, "#health", "Warning")
         cluster.kill_nodes("replica-2")
-        wait_for_text(browser, "#alerts", "No leader")
+        wait_for_text(browser, "#alerts", "no leader answers")
         wait_for_text(browser, "#round", "unknown without a leader")
         wait_for_text(browser, "#nodes", "stopped unreachable", "reachable 3")
         wait_for_text(browser, "#versions tbody tr", "4 sites 0.2500")
@@ -118,21 +163,27 @@ class LongHistoryReplica(MockReplica):
     def __init__(self, node):
         super().__init__(node)
         self.page_count = 0
+        self.records = []
+        self.is_unavailable = False
 
-    def append_versions(self, count):
+    def append_versions(self, count, value=None):
         for version in range(len(self.manifests), len(self.manifests) + count):
             manifest = Manifest(
                 version=version,
                 previous_digest=wire.compute_digest(self.manifests[-1]),
                 model=wire.create_blob_ref(version, b""),
                 survivor_count=4,
-                metrics={MARKUP: 1000 / (version + 1000)},
+                metrics={MARKUP: value or 1000 / (version + 1000)},
             )
             self.manifests.append(wire.encode(manifest))
 
     async def handle_request(self, request):
+        if self.is_unavailable:
+            return web.json_response({"code": "unavailable", "message": "mock outage"}, status=503)
         if request.path == "/v1/attempts":
-            return web.Response(body=wire.encode([]))
+            start = int(request.query["start"])
+            records = [record for record in self.records if record.attempt >= start]
+            return web.Response(body=wire.encode(records))
         self.page_count += request.path == "/v1/versions"
         return await super().handle_request(request)
 
@@ -167,15 +218,97 @@ def test_work_is_bounded_with_50_000_versions(tmp_path, browser, start_dashboard
         click_element(browser, "#newest")
         wait_for_first_row(50_001)
 
-        browser.execute_cdp_cmd(
-            "Emulation.setDeviceMetricsOverride",
-            {"width": 390, "height": 800, "deviceScaleFactor": 1, "mobile": False},
-        )
+        emulate_phone(browser)
         assert browser.execute_script("return document.documentElement.scrollWidth") <= 390
         assert_page_is_clean(browser, url)
 
-    async def serve_and_use_page():
-        async with serve_replicas([replica]):
-            await asyncio.to_thread(use_page)
+    call_with_replica(replica, use_page)
 
-    asyncio.run(serve_and_use_page())
+
+def test_page_discards_the_versions_that_a_restore_lost(tmp_path, browser, start_dashboard):
+    federation = create_small_federation(tmp_path)
+    replica = LongHistoryReplica(federation.node_directories[0])
+    replica.append_versions(5, 7.0)
+
+    def accept_loss():
+        digest = wire.compute_digest(replica.manifests[2]).hex()
+        run_command("accept-loss", federation.path, "--version", 2, "--digest", digest)
+
+    def use_page():
+        browser.get(start_dashboard(federation.path)[0])
+        wait_for_text(browser, "#curves", "7.000 version 5")
+
+        del replica.manifests[3:]
+        wait_for_text(browser, "#alerts", "at version 2, but", "seen version 5", "accept-loss")
+        wait_for_text(browser, "#health", "Stalled")
+        wait_for_text(browser, "#versions", "cannot be read")
+        replica.append_versions(4, 8.0)
+        wait_for_text(browser, "#alerts", "version 5 differs", "accept-loss")
+        wait_for_text(browser, "#curves", "unknown")
+        accept_loss()
+        wait_for_text(browser, "#curves", "8.000 version 6")
+        wait_for_text(browser, "#health", "Healthy")
+
+        # The same head version on another chain.
+        replica.is_unavailable = True
+        wait_for_text(browser, "#alerts", "no leader answers")
+        del replica.manifests[3:]
+        replica.append_versions(4, 9.0)
+        accept_loss()
+        replica.is_unavailable = False
+        wait_for_text(browser, "#curves", "9.000 version 6")
+        wait_for_text(browser, "#health", "Healthy")
+
+    call_with_replica(replica, use_page)
+
+
+def test_page_works_by_touch_and_by_keyboard(tmp_path, browser, start_dashboard):
+    long_name = "Cooperative of Independent Grocers of the Northern Coastal Region"
+    organizations = ["North", "South", long_name, MARKUP]
+    rows = [RosterRow(f"store-{number}", name) for number, name in enumerate(organizations)]
+    federation = create_small_federation(tmp_path, rows=rows)
+    replica = LongHistoryReplica(federation.node_directories[0])
+    replica.append_versions(20)
+    replica.append_versions(1, 1e6)
+    replica.append_versions(19)
+    replica.records = [create_record(number, {Exclusion.RESTARTED: [0, 3]}) for number in (1, 2)]
+    replica.records.append(create_record(3, {Exclusion.TRAINING_FAILED: [2]}))
+
+    def get_focused_key():
+        return browser.switch_to.active_element.get_attribute("data-key")
+
+    def use_page():
+        url, _ = start_dashboard(federation.path)
+        browser.get(url)
+        wait_for_text(browser, "#curves", "version 40", "1 value beyond the axis, up to 1.00e+6")
+        points = browser.find_element(By.TAG_NAME, "polyline").get_attribute("points").split()
+        first_y, last_y = (float(points[index].split(",")[1]) for index in (0, -1))
+        assert last_y - first_y > 100
+
+        browser.find_element(By.CSS_SELECTOR, "#curves svg").send_keys(Keys.HOME, Keys.RIGHT)
+        replica.append_versions(1)
+        wait_for_text(browser, "#versions tbody tr", "41")
+        wait_for_text(browser, "#curves figcaption", "0.9980 version 2")
+        assert get_focused_key() == MARKUP
+        browser.execute_script("document.querySelector('#versions [data-key=\"40\"]').focus()")
+        replica.append_versions(1)
+        wait_for_text(browser, "#versions tbody tr", "42")
+        assert get_focused_key() == "40"
+
+        browser.find_element(By.ID, "last-version").send_keys("999\n")
+        wait_for_text(browser, "#version-error", "999 is not published: expected 0 to 42")
+
+        emulate_phone(browser)
+        wait_for_text(browser, "#excluded-now", "attempt 3", long_name, "training failed store-2")
+        wait_for_text(browser, "#cut-offs", f"{MARKUP} store-3 2", f"{long_name} store-2 1")
+        wait_until(lambda: not browser.execute_script(LIST_CLIPPED_SCRIPT), "no text is clipped")
+        wait_until(lambda: browser.execute_script(CURVE_FITS_SCRIPT), "the curve is redrawn")
+        x, y = browser.execute_script(LOCATE_SPIKE_SCRIPT)
+        for kind, touches in (("touchStart", [{"x": x, "y": y}]), ("touchEnd", [])):
+            browser.execute_cdp_cmd(
+                "Input.dispatchTouchEvent", {"type": kind, "touchPoints": touches}
+            )
+        wait_for_text(browser, "#curves figcaption", "1.00e+6 version 21")
+        assert_page_is_clean(browser, url)
+
+    call_with_replica(replica, use_page)

@@ -82,6 +82,6 @@ def test_cut_offs_are_summed_by_organization():
     ]
 
     assert group_cut_offs(sites) == [
-        OrganizationCutOffs("b", 4, ["b-1", "b-2"], {"restarted": 3, "disconnected": 1}),
-        OrganizationCutOffs("a", 3, ["a-1"], {"disconnected": 3}),
+        OrganizationCutOffs("b", 4, ["b-1", "b-2"], 2, {"restarted": 3, "disconnected": 1}),
+        OrganizationCutOffs("a", 3, ["a-1"], 1, {"disconnected": 3}),
     ]

@@ -124,6 +124,11 @@ class ClusterClient:
         body = await self._get_body(endpoint, "/v1/head")
         return EncodedManifest(wire.decode_message(body, bytes, endpoint.name))
 
+    async def get_replica_status(self, endpoint: Endpoint) -> ClusterStatus:
+        """Unlike `get_status`, accept a leader whose head is older than what was reported."""
+        body = await self._get_body(endpoint, "/v1/status")
+        return wire.decode_message(body, ClusterStatus, "the leader")
+
     async def get_storage_status(self, endpoint: Endpoint) -> StorageStatus:
         return wire.decode(await self._get_body(endpoint, "/v1/storage"), StorageStatus)
 

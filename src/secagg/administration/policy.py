@@ -11,6 +11,7 @@ from secagg.protocol.parameters import (
     compute_parameters,
     get_max_feasible_colluders,
 )
+from secagg.protocol.verdict import find_shortfall
 
 MAX_DEFAULT_SAMPLE_SIZE = 600
 DEFAULT_MIN_ORGANIZATIONS = 3
@@ -74,24 +75,8 @@ def derive_policy(
 
 def describe_shortfall(policy: Policy, organizations: Sequence[str]) -> str | None:
     """Return why sites of `organizations` cannot publish a version, or None if they can."""
-    site_count, organization_count = len(organizations), len(set(organizations))
-    if site_count < policy.sample_size:
-        remedy = (
-            f" or set sample_size={site_count}"
-            if site_count >= MIN_SAMPLE_SIZE
-            else f", because a sample needs at least {MIN_SAMPLE_SIZE}"
-        )
-        return (
-            f"sample_size={policy.sample_size} exceeds the {site_count} sites of the roster; "
-            f"add sites{remedy}"
-        )
-    if organization_count < policy.min_organizations:
-        return (
-            f"min_organizations={policy.min_organizations} exceeds the {organization_count} "
-            f"organizations of the roster; add organizations, or set "
-            f"min_organizations={organization_count} to accept that a version averages so few"
-        )
-    return None
+    problem = find_shortfall(policy.sample_size, policy.min_organizations, organizations)
+    return problem.description if problem else None
 
 
 def list_policy_notes(policy: Policy, organizations: Sequence[str]) -> list[str]:

@@ -6,7 +6,8 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime
+from importlib.metadata import version
 from pathlib import Path
 from typing import Any
 
@@ -16,21 +17,26 @@ from secagg.administration.authority import read_authority_state
 from secagg.administration.client import ClusterClient
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.failover import request_all
-from secagg.administration.policy import describe_shortfall
 from secagg.administration.settings import POLICY_KEYS
 from secagg.administration.synchronization import is_synchronized
 from secagg.cluster.status import read_supervisor_status
-from secagg.errors import SecaggError, UnavailableError
+from secagg.errors import ProtocolError, SecaggError, UnavailableError
 from secagg.identity.certificates import get_expiry
-from secagg.identity.renewal import is_expiring
+from secagg.identity.renewal import list_certificate_problems
 from secagg.protocol.membership import Roster, verify_policy
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.operations import AttemptRecord, AttemptStatus, ClusterStatus, Exclusion
 from secagg.protocol.storage_status import StorageStatus
+from secagg.protocol.verdict import (
+    NO_LEADER_PROBLEM,
+    Problem,
+    ProblemCode,
+    Verdict,
+    compute_verdict,
+)
 from secagg.protocol.wire import unpack_indexes
-from secagg.storage.history import format_versions
 
-DISK_WARNING_PERIOD = timedelta(days=14)
+SOFTWARE_VERSION = version("secagg")
 PROBE_GRACE_SECONDS = 1.0
 """How long a replica may take to answer after the leader's status has arrived."""
 _DROPOUT_REASONS = (
@@ -54,6 +60,7 @@ class NodeReport:
     certificate_expiry: datetime | None = None
     supervisor: str | None = None
     storage: StorageStatus | None = None
+    software_version: str | None = None
 
 
 @dataclass(frozen=True)
@@ -66,18 +73,36 @@ class ExcludedSite:
 
 
 @dataclass(frozen=True)
+class ExcludedGroup:
+    """The sites of one organization that one attempt left out for one reason."""
+
+    organization: str
+    reason: Exclusion
+    site_ids: list[str]
+
+
+@dataclass(frozen=True)
 class AbortReport:
     attempt: int
     ended_at: float
     reason: str
     message: str | None
+    is_resolved: bool
+    """Whether a version was published after it, so that the advice in `message` is outdated."""
 
 
 @dataclass
 class StatusReport:
     time: float
     certificate_expiry: datetime
+    verdict: Verdict = Verdict.STALLED
+    problems: list[Problem] = field(default_factory=list)
+    """The most severe first."""
+    software_version: str = SOFTWARE_VERSION
+    site_id: str | None = None
+    """Of the directory, if that is a site's."""
     head_version: int | None = None
+    head_digest: str | None = None
     signed_base: str | None = None
     """The revert or the replacement that the next version is trained from."""
     leader: str | None = None
@@ -91,8 +116,16 @@ class StatusReport:
     last_abort: AbortReport | None = None
     nodes: list[NodeReport] = field(default_factory=list)
     recorded_attempt_count: int = 0
+    last_attempt: int | None = None
+    excluded_now: list[ExcludedGroup] = field(default_factory=list)
+    """By `last_attempt`."""
     excluded_sites: list[ExcludedSite] = field(default_factory=list)
     warnings: list[str] = field(default_factory=list)
+    """The description of each problem."""
+
+    @property
+    def has_other_history(self) -> bool:
+        return any(problem.code is ProblemCode.HISTORY_DIFFERS for problem in self.problems)
 
 
 def collect_settings(status: ClusterStatus, authority_key: bytes) -> dict[str, Any]:
@@ -133,6 +166,20 @@ def count_exclusions(records: Iterable[AttemptRecord], roster: Roster) -> list[E
     ]
 
 
+def group_exclusions(record: AttemptRecord, roster: Roster) -> list[ExcludedGroup]:
+    """Return sites with a bug before the dropouts, and then the largest groups first."""
+    site_ids: dict[tuple[str, Exclusion], list[str]] = defaultdict(list)
+    for reason, packed_indexes in record.exclusions.items():
+        for index in unpack_indexes(packed_indexes):
+            if index < len(roster.sites):
+                site = roster.sites[index]
+                site_ids[site.organization, reason].append(site.site_id)
+    return sorted(
+        (ExcludedGroup(*key, items) for key, items in site_ids.items()),
+        key=lambda group: (group.reason in _DROPOUT_REASONS, -len(group.site_ids)),
+    )
+
+
 async def collect_report(client: ClusterClient, path: Path) -> StatusReport:
     """Without a leader, the report holds what the replicas and the files under `path` say."""
     report = StatusReport(time.time(), get_expiry(client.directory))
@@ -145,39 +192,30 @@ async def collect_report(client: ClusterClient, path: Path) -> StatusReport:
         report.error = str(error)
     await _probe_replicas(report, client, endpoints)
     _add_local_nodes(report, federation)
+    if report.error and not report.has_other_history:
+        names = tuple(node.name for node in report.nodes if node.state == "unreachable")
+        cause = NO_LEADER_PROBLEM.cause + (f"; unreachable: {', '.join(names)}" if names else "")
+        report.problems.append(msgspec.structs.replace(NO_LEADER_PROBLEM, cause=cause, nodes=names))
     for node in report.nodes:
-        report.warnings += list_storage_warnings(node.name, node.storage) if node.storage else []
-    expiries = [(client.directory.config.name, report.certificate_expiry)]
-    expiries += [
-        (node.name, node.certificate_expiry) for node in report.nodes if node.certificate_expiry
-    ]
-    report.warnings += [
-        f"the certificate of {name} ends on {expiry:%Y-%m-%d}; run `secagg authority renew`"
-        for name, expiry in expiries
-        if is_expiring(expiry)
-    ]
+        report.problems += node.storage.problems if node.storage else ()
+        if node.certificate_expiry:
+            report.problems += list_certificate_problems(node.name, node.certificate_expiry)
+    name = client.directory.config.name
+    report.problems += list_certificate_problems(name, report.certificate_expiry)
+    # The leader and a local file can both show that a node's certificate ends.
+    report.problems = sorted(dict.fromkeys(report.problems), key=lambda item: -item.severity.level)
+    report.verdict = compute_verdict(report.problems)
+    report.warnings = [problem.description for problem in report.problems]
     return report
 
 
-def list_storage_warnings(name: str, storage: StorageStatus) -> list[str]:
-    warnings, repair, seconds = [], storage.repair, storage.seconds_until_full
-    if repair.incomplete_versions:
-        warnings.append(
-            f"{name} lacks files of version(s) {format_versions(repair.incomplete_versions)}, and "
-            "no reachable replica has them; start the other replicas, or run "
-            "`cp -r BACKUP/blobs/. NODE_DIRECTORY/data/blobs`"
-        )
-    if repair.pending_version_count:
-        warnings.append(
-            f"{name} is still checking or copying {repair.pending_version_count} versions"
-        )
-    if seconds is not None and seconds < DISK_WARNING_PERIOD.total_seconds():
-        warnings.append(
-            f"the disk of {name} will be full in {seconds / 86_400:.1f} days: it has "
-            f"{storage.free_bytes / 2**20:,.0f} MiB free, and a version takes "
-            f"{storage.bytes_per_version / 2**20:,.1f} MiB; enlarge it"
-        )
-    return warnings
+def _add_history_problem(report: StatusReport, cause: str) -> None:
+    remedy = (
+        "if the operator restored a backup, run `secagg accept-loss` on this directory with the "
+        "values that `secagg restore` printed; otherwise do not trust this cluster"
+    )
+    if not report.has_other_history:
+        report.problems.append(Problem(ProblemCode.HISTORY_DIFFERS, cause, remedy, Verdict.STALLED))
 
 
 def _get_node_report(report: StatusReport, name: str) -> NodeReport:
@@ -199,6 +237,7 @@ async def _add_leader_status(
     report.settings = collect_settings(status, client.directory.config.authority_key)
     report.attempt, report.waiting_reason = status.attempt, status.waiting_reason
     report.connected_site_count = status.connected_site_count
+    report.problems += status.problems
     for node_status in status.nodes:
         node = _get_node_report(report, node_status.name)
         node.site_count = node_status.site_count
@@ -206,40 +245,49 @@ async def _add_leader_status(
             node.certificate_expiry = datetime.fromtimestamp(
                 node_status.certificate_expires_at, UTC
             )
+        node.software_version = node_status.software_version
         if node_status.is_connected:
             node.state = "degraded" if node_status.degradation else "following"
-        if node_status.degradation:
-            report.warnings.append(f"{node.name} counts as lost, because {node_status.degradation}")
     _get_node_report(report, status.leader).state = "leader"
     if status.renewals_digest is not None:
         await client.install_renewal()
         report.certificate_expiry = get_expiry(client.directory)
-    if status.first_site_expiry is not None:
-        expires_at, site_id = status.first_site_expiry
-        report.warnings.append(
-            f"the certificates of {status.expiring_site_count} site(s) end within 30 days, first "
-            f"that of {site_id} on {datetime.fromtimestamp(expires_at, UTC):%Y-%m-%d}; "
-            "run `secagg authority renew --all`"
-        )
     roster = await client.get_roster(status.roster_digest)
-    organizations = [entry.organization for entry in roster.sites if not entry.is_revoked]
-    report.enrolled_site_count = len(organizations)
-    policy = verify_policy(client.directory.config.authority_key, status.signed_policy)
-    if shortfall := describe_shortfall(policy, organizations):
-        report.warnings.append(f"no version can be published, because {shortfall}")
-    records = await client.list_attempts()
-    report.recorded_attempt_count = len(records)
-    report.excluded_sites = count_exclusions(records, roster)
-    for record in sorted(records, key=lambda record: record.attempt):
-        if record.abort_reason:
-            report.last_abort = AbortReport(
-                record.attempt, record.ended_at, record.abort_reason, record.abort_message
-            )
+    report.enrolled_site_count = sum(not entry.is_revoked for entry in roster.sites)
+    if (name := client.directory.config.name) in roster.index_by_site_id:
+        report.site_id = name
+    _add_attempts(report, await client.list_attempts(), roster)
     path = federation.authority_path
     if os.access(path, os.R_OK) and not is_synchronized(read_authority_state(path), status):
-        report.warnings.append(
-            "the cluster lacks the authority's latest changes; run `secagg authority sync`"
+        report.problems.append(
+            Problem(
+                ProblemCode.AUTHORITY_UNSYNCHRONIZED,
+                "the cluster lacks the authority's latest changes",
+                "run `secagg authority sync`",
+            )
         )
+    try:
+        report.head_digest = (await client.get_head()).digest.hex()
+    except ProtocolError as error:
+        _add_history_problem(report, str(error))
+
+
+def _add_attempts(report: StatusReport, records: Sequence[AttemptRecord], roster: Roster) -> None:
+    """`records` are in the order of their attempts."""
+    report.recorded_attempt_count = len(records)
+    report.excluded_sites = count_exclusions(records, roster)
+    if records:
+        report.last_attempt = records[-1].attempt
+        report.excluded_now = group_exclusions(records[-1], roster)
+    for record in records:
+        if record.abort_reason:
+            report.last_abort = AbortReport(
+                record.attempt,
+                record.ended_at,
+                record.abort_reason,
+                record.abort_message,
+                is_resolved=record is not records[-1],
+            )
 
 
 async def _probe_replicas(
@@ -253,7 +301,21 @@ async def _probe_replicas(
                 node.state = "reachable"
             node.storage = await client.get_storage_status(endpoint)
 
+    async def detect_rollback(endpoint: Endpoint) -> None:
+        seen_version = client.watermark.read_version()
+        with contextlib.suppress(SecaggError):
+            status = await client.get_replica_status(endpoint)
+            if status.head_version < seen_version:
+                report.leader, report.head_version = status.leader, status.head_version
+                _add_history_problem(
+                    report,
+                    f"the cluster is at version {status.head_version}, but this directory has "
+                    f"seen version {seen_version}",
+                )
+
     await request_all(endpoints, probe_replica, PROBE_GRACE_SECONDS)
+    if report.leader is None and any(node.state == "reachable" for node in report.nodes):
+        await request_all(endpoints, detect_rollback, PROBE_GRACE_SECONDS)
     versions = [node.head_version for node in report.nodes if node.head_version is not None]
     if versions and report.head_version is None:
         client.watermark.record_version(max(versions))

@@ -1,6 +1,9 @@
 """`secagg status`."""
 
-from typing import TYPE_CHECKING
+from collections.abc import Sequence
+from typing import TYPE_CHECKING, Annotated
+
+import typer
 
 from secagg.cli.options import AsJson, ClientPath, Timeout
 from secagg.cli.output import print_json, print_line, print_table
@@ -8,27 +11,76 @@ from secagg.cli.session import run_with_client
 from secagg.errors import UnavailableError
 
 if TYPE_CHECKING:
+    from secagg.administration.client import ClusterClient
+    from secagg.administration.participation import SiteParticipation
     from secagg.administration.report import StatusReport
 
 STATUS_TIMEOUT_SECONDS = 5.0
 MAX_LISTED_SITE_COUNT = 10
+EXIT_CODE_BY_VERDICT = {"healthy": 0, "warning": 3, "stalled": 4}
+"""Every command exits with 1 on an error and with 2 on a usage error."""
 
 
 def show_status(
-    directory: ClientPath, as_json: AsJson = False, timeout: Timeout = STATUS_TIMEOUT_SECONDS
+    directory: ClientPath,
+    is_check: Annotated[
+        bool,
+        typer.Option("--check", help="Exit with 0 if healthy, 3 on a warning and 4 if stalled."),
+    ] = False,
+    site: Annotated[
+        str | None,
+        typer.Option(
+            help="Show whether this site, or each site of this organization, was counted. "
+            "The default is the directory's own site."
+        ),
+    ] = None,
+    as_json: AsJson = False,
+    timeout: Timeout = STATUS_TIMEOUT_SECONDS,
 ) -> None:
-    """Show the nodes, the open attempt and the sites left out. Exits with 1 without a leader."""
+    """Show the health verdict, the nodes and the sites left out. Exits with 1 without a leader."""
+    import msgspec
+
+    from secagg.administration.participation import list_participation
     from secagg.administration.report import collect_report
 
-    report = run_with_client(directory, timeout, lambda client: collect_report(client, directory))
+    async def collect_status(
+        client: "ClusterClient",
+    ) -> "tuple[StatusReport, list[SiteParticipation]]":
+        report = await collect_report(client, directory)
+        name = site or report.site_id
+        if name is None or report.error or report.has_other_history:
+            return report, []
+        return report, await list_participation(client, name)
+
+    report, sites = run_with_client(directory, timeout, collect_status)
     if as_json:
-        print_json(report)
+        print_json(msgspec.to_builtins(report) | {"participation": sites})
     else:
+        _print_verdict(report)
         _print_summary(report)
         _print_nodes(report)
+        _print_participation(sites)
+        _print_current_exclusions(report)
         _print_exclusions(report)
+    if is_check:
+        raise typer.Exit(EXIT_CODE_BY_VERDICT[report.verdict])
     if report.error:
         raise UnavailableError(report.error)
+
+
+def _format_sites(site_ids: Sequence[str], site_count: int) -> str:
+    hidden_count = site_count - len(site_ids)
+    return ", ".join(site_ids) + (f" and {hidden_count} more" if hidden_count else "")
+
+
+def _print_verdict(report: "StatusReport") -> None:
+    print_line(f"Health:  {report.verdict}")
+    for problem in report.problems:
+        print_line(f"{problem.severity.capitalize()}: {problem.cause}")
+        if problem.site_ids:
+            print_line(f"  Sites:  {_format_sites(problem.site_ids, problem.site_count)}")
+        print_line(f"  Remedy: {problem.remedy}")
+    print_line()
 
 
 def _print_summary(report: "StatusReport") -> None:
@@ -56,11 +108,11 @@ def _print_summary(report: "StatusReport") -> None:
         print_line(
             f"Last abort: attempt {abort.attempt}, "
             f"{max(report.time - abort.ended_at, 0):.0f} s ago "
-            f"({abort.reason}): {abort.message}"
+            f"({abort.reason}): "
+            f"{'a version was published since' if abort.is_resolved else abort.message}"
         )
     print_line(f"This directory's certificate expires on {report.certificate_expiry:%Y-%m-%d}.")
-    for warning in report.warnings:
-        print_line(f"Warning: {warning}")
+    print_line(f"This command is secagg {report.software_version}.")
 
 
 def _format_days(seconds: float | None) -> str | None:
@@ -79,6 +131,7 @@ def _print_nodes(report: "StatusReport") -> None:
             "STATE",
             "VERSION",
             "SITES",
+            "SOFTWARE",
             "DISK FULL IN",
             "CERTIFICATE EXPIRY",
             "LOCAL SUPERVISOR",
@@ -92,6 +145,7 @@ def _print_nodes(report: "StatusReport") -> None:
                     node.state,
                     node.head_version,
                     node.site_count,
+                    node.software_version,
                     node.storage and _format_days(node.storage.seconds_until_full),
                     node.certificate_expiry and f"{node.certificate_expiry:%Y-%m-%d}",
                     node.supervisor,
@@ -100,6 +154,37 @@ def _print_nodes(report: "StatusReport") -> None:
             for node in report.nodes
         ),
     )
+
+
+def _print_participation(sites: "list[SiteParticipation]") -> None:
+    if not sites or not sites[0].outcomes:
+        return
+    versions = sorted(sites[0].outcomes, reverse=True)
+    print_line()
+    print_table(
+        ("SITE", *(f"VERSION {version}" for version in versions)),
+        ((site.site_id, *(site.outcomes[version] for version in versions)) for site in sites),
+    )
+
+
+def _print_current_exclusions(report: "StatusReport") -> None:
+    if report.last_attempt is None:
+        return
+    groups = report.excluded_now
+    print_line()
+    print_line(f"Left out now, in attempt {report.last_attempt}:{'' if groups else ' no site'}")
+    if groups:
+        print_table(
+            ("ORGANIZATION", "REASON", "SITES"),
+            (
+                (
+                    group.organization,
+                    group.reason,
+                    _format_sites(group.site_ids[:MAX_LISTED_SITE_COUNT], len(group.site_ids)),
+                )
+                for group in groups
+            ),
+        )
 
 
 def _print_exclusions(report: "StatusReport") -> None:

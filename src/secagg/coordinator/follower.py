@@ -22,6 +22,7 @@ from secagg.coordinator.link_messages import (
     LINK_PATH,
     MAX_LINK_MESSAGE_BYTES,
     MAX_MISSED_TICKS,
+    SOFTWARE_VERSION,
     EventBatch,
     Hello,
     Hints,
@@ -77,7 +78,7 @@ class Follower:
         self.on_attached: Callable[[], None] = lambda: None
         """Called when a leader link is new. The leader then knows nothing of this process."""
         self._peers, self._blobs = peers, blobs
-        self._hello = Hello(peers.config.address, is_worker)
+        self._hello = Hello(peers.config.address, is_worker, SOFTWARE_VERSION)
         self._leader_link: _Link | None = None
         self._started_at, self._leader_lost_at = get_monotonic_time(), float("-inf")
         self._followed_epochs: dict[str, int] = {}

@@ -3,6 +3,8 @@
 Each process keeps one link to each replica, so a new leader is heard without any discovery.
 """
 
+from importlib.metadata import version
+
 from secagg.configuration import NodeAddress
 from secagg.protocol.health import Degradations, HealthReport
 from secagg.protocol.messages import SiteMessage
@@ -13,6 +15,7 @@ from secagg.protocol.wire import Document
 LINK_PATH = "/v1/link"
 MAX_LINK_MESSAGE_BYTES = 2**30
 MAX_MISSED_TICKS = 5
+SOFTWARE_VERSION = version("secagg")
 
 
 def get_tick_seconds(settings: Settings | None) -> float:
@@ -23,6 +26,7 @@ def get_tick_seconds(settings: Settings | None) -> float:
 class Hello(Document, frozen=True):
     address: NodeAddress
     is_worker: bool
+    software_version: str = ""
 
 
 class Hints(Document, frozen=True, kw_only=True):

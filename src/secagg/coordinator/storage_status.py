@@ -5,8 +5,10 @@ import contextlib
 import itertools
 import shutil
 import statistics
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from secagg.configuration import NodeDirectory
 from secagg.coordinator.services import NodeServices
@@ -14,9 +16,12 @@ from secagg.errors import ProtocolError, UnavailableError
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.settings import Settings
 from secagg.protocol.storage_status import RepairStatus, StorageStatus
+from secagg.protocol.verdict import Problem, ProblemCode
 from secagg.protocol.wire import decode, encode
 from secagg.storage.files import write_durably
-from secagg.storage.history import SNAPSHOT_INTERVAL
+from secagg.storage.history import SNAPSHOT_INTERVAL, format_versions
+
+DISK_WARNING_SECONDS = 14 * 86_400
 
 
 def estimate_version_bytes(recent: Sequence[Manifest], replica_count: int) -> int:
@@ -75,7 +80,7 @@ async def build_storage_status(services: NodeServices) -> StorageStatus:
     recent = [manifest async for page in pages for manifest in page]
     usage = await asyncio.to_thread(shutil.disk_usage, directory.data_directory)
     version_bytes = estimate_version_bytes(recent, len(services.config.replicas))
-    return StorageStatus(
+    status = StorageStatus(
         free_bytes=usage.free,
         bytes_per_version=version_bytes,
         seconds_until_full=estimate_seconds_until_full(
@@ -83,3 +88,32 @@ async def build_storage_status(services: NodeServices) -> StorageStatus:
         ),
         repair=await asyncio.to_thread(_read_repair_status, directory),
     )
+    return replace(status, problems=tuple(list_storage_problems(services.config.name, status)))
+
+
+def list_storage_problems(name: str, storage: StorageStatus) -> Iterator[Problem]:
+    repair, seconds = storage.repair, storage.seconds_until_full
+    if repair.incomplete_versions:
+        yield Problem(
+            ProblemCode.VERSIONS_MISSING,
+            f"{name} lacks files of version(s) {format_versions(repair.incomplete_versions)}, and "
+            "no reachable replica has them",
+            "start the other replicas, or run `cp -r BACKUP/blobs/. NODE_DIRECTORY/data/blobs`",
+            nodes=(name,),
+        )
+    if repair.pending_version_count:
+        yield Problem(
+            ProblemCode.REPAIR_PENDING,
+            f"{name} is still checking or copying {repair.pending_version_count} versions",
+            "keep the other replicas running until it has finished",
+            nodes=(name,),
+        )
+    if seconds is not None and seconds < DISK_WARNING_SECONDS:
+        yield Problem(
+            ProblemCode.DISK_FILLING,
+            f"the disk of {name} will be full in {seconds / 86_400:.1f} days: it has "
+            f"{storage.free_bytes / 2**20:,.0f} MiB free, and a version takes "
+            f"{storage.bytes_per_version / 2**20:,.1f} MiB",
+            "enlarge it",
+            nodes=(name,),
+        )

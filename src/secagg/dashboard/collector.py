@@ -20,6 +20,7 @@ POLL_SECONDS = 1.0
 REQUEST_TIMEOUT_SECONDS = 3.0
 VERSION_PAGE_SIZE = 10
 MAX_ORGANIZATION_COUNT = 10
+MAX_SITE_ID_COUNT = 5
 
 
 @dataclass(frozen=True)
@@ -27,6 +28,8 @@ class OrganizationCutOffs:
     organization: str
     count: int
     site_ids: list[str]
+    """The first `MAX_SITE_ID_COUNT` of `site_count`."""
+    site_count: int
     reasons: dict[str, int]
 
 
@@ -38,7 +41,13 @@ def group_cut_offs(sites: Iterable[ExcludedSite]) -> list[OrganizationCutOffs]:
         site_ids[site.organization].append(site.site_id)
         reasons[site.organization].update(site.reasons)
     groups = [
-        OrganizationCutOffs(name, counts.total(), site_ids[name], dict(counts.most_common()))
+        OrganizationCutOffs(
+            name,
+            counts.total(),
+            site_ids[name][:MAX_SITE_ID_COUNT],
+            len(site_ids[name]),
+            dict(counts.most_common()),
+        )
         for name, counts in reasons.items()
     ]
     return sorted(groups, key=lambda group: (-group.count, group.organization))
@@ -58,6 +67,9 @@ class _PollingClient(ClusterClient):
         self._records += await super().list_attempts(next_attempt)
         return [record for record in self._records if record.attempt >= start][:limit]
 
+    def clear_attempts(self) -> None:
+        self._records.clear()
+
 
 class Collector:
     """`client` must be entered before `run`."""
@@ -69,7 +81,8 @@ class Collector:
         self._reported_at = 0.0
         self._report_changed = Notifier()
         self._cut_offs: list[OrganizationCutOffs] = []
-        self._recorded_attempt_count = 0
+        self._recorded_attempt_count: int | None = None
+        """None until a leader has answered."""
         self._errors: dict[str, str] = {}
 
     async def run(self) -> None:
@@ -101,9 +114,28 @@ class Collector:
         self._report_changed.notify()
 
     async def _update_history(self) -> None:
-        next_version, report = len(self._history.items), self._report
-        if report and report.head_version is not None and report.head_version >= next_version:
-            self._history.append_versions(await self.client.list_manifests(next_version))
+        """Follow the chain that the directory accepts, which `accept-loss` can change."""
+        items, report = self._history.items, self._report
+        if report is None or report.head_version is None:
+            return
+        if report.has_other_history:
+            self._discard_history()
+            return
+        if items and report.head_digest == items[-1].digest.hex():
+            return
+        if report.head_digest is None and report.head_version < len(items):
+            return
+        newer_items = await self.client.list_manifests(max(len(items) - 1, 0))
+        if not items:
+            self._history.append_versions(newer_items)
+        elif newer_items[:1] == items[-1:]:
+            self._history.append_versions(newer_items[1:])
+        else:
+            self._discard_history()
+
+    def _discard_history(self) -> None:
+        self._history, self._cut_offs, self._recorded_attempt_count = VersionHistory(), [], None
+        self.client.clear_attempts()
 
     def build_overview(self) -> dict[str, Any]:
         return {
@@ -111,7 +143,7 @@ class Collector:
             "report": self._report,
             "report_age_seconds": time.monotonic() - self._reported_at,
             "errors": list(self._errors.values()),
-            "curves": self._history.curves,
+            "curves": self._history.curves if self._history.items else None,
             "cut_offs": self._cut_offs[:MAX_ORGANIZATION_COUNT],
             "unlisted_organization_count": len(self._cut_offs[MAX_ORGANIZATION_COUNT:]),
             "recorded_attempt_count": self._recorded_attempt_count,

@@ -9,6 +9,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from secagg.administration.participation import list_participation
 from secagg.administration.ports import LOOPBACK_HOST
 from secagg.dashboard.collector import Collector
 from secagg.errors import ConfigurationError, SecaggError
@@ -18,6 +19,7 @@ _ASSETS = {
     "/style.css": ("style.css", "text/css"),
     "/icon.svg": ("icon.svg", "image/svg+xml"),
     "/app.js": ("app.js", "text/javascript"),
+    "/sites.js": ("sites.js", "text/javascript"),
     "/charts.js": ("charts.js", "text/javascript"),
     "/elements.js": ("elements.js", "text/javascript"),
 }
@@ -68,11 +70,19 @@ def _create_application(collector: Collector) -> web.Application:
             raise web.HTTPNotFound(text=f"version={version} is not published")
         return _create_json_response(survivors)
 
+    async def send_participation(request: web.Request) -> web.Response:
+        try:
+            sites = await list_participation(collector.client, request.query.get("name", ""))
+        except ConfigurationError as error:
+            return _create_json_response({"error": str(error)})
+        return _create_json_response({"sites": sites})
+
     application = web.Application(middlewares=[_guard_request])
     application.add_routes(
         [
             *(web.get(path, send_asset) for path in _ASSETS),
             web.get("/api/overview", send_overview),
+            web.get("/api/participation", send_participation),
             web.get("/api/versions/{last:head|[0-9]{1,15}}", send_versions),
             web.get("/api/survivors/{version:[0-9]{1,15}}", send_survivors),
         ]

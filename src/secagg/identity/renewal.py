@@ -14,6 +14,7 @@ from secagg.identity.certificates import PUBLIC_FILE_MODE, encode_certificate, l
 from secagg.identity.revocations import load_revocations
 from secagg.protocol.membership import sign_bytes, verify_bytes
 from secagg.protocol.messages import Credentials
+from secagg.protocol.verdict import Problem, ProblemCode
 from secagg.storage.files import write_durably
 
 logger = logging.getLogger(__name__)
@@ -56,3 +57,9 @@ async def apply_credentials(
             await asyncio.to_thread(install_renewal, directory, credentials.signed_renewal)
     except (OSError, SecaggError) as error:
         logger.error("cannot install the cluster's credentials in %s: %s", directory.path, error)
+
+
+def list_certificate_problems(name: str, expiry: datetime) -> list[Problem]:
+    cause = f"the certificate of {name} ends on {expiry:%Y-%m-%d}"
+    problem = Problem(ProblemCode.CERTIFICATE_EXPIRING, cause, "run `secagg authority renew`")
+    return [problem] if is_expiring(expiry) else []

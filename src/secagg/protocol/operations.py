@@ -4,6 +4,7 @@ from enum import StrEnum
 
 from secagg.protocol.settings import Settings
 from secagg.protocol.signed_base import SignedBase
+from secagg.protocol.verdict import Problem
 from secagg.protocol.wire import Document
 
 
@@ -120,6 +121,7 @@ class NodeStatus(Document, frozen=True, kw_only=True):
     degradation: str | None = None
     """Why the node counts as lost."""
     certificate_expires_at: float | None = None
+    software_version: str | None = None
 
 
 class AttemptStatus(Document, frozen=True, kw_only=True):
@@ -154,6 +156,5 @@ class ClusterStatus(Document, frozen=True, kw_only=True):
     renewals_digest: bytes | None = None
     expiring_site_count: int = 0
     """Sites that last reported a certificate in its warning period."""
-    first_site_expiry: tuple[int, str] | None = None
-    """The earliest expiry among them, in Unix seconds, and its site ID."""
+    problems: tuple[Problem, ...] = ()
     last_attempt: AttemptRecord | None

@@ -1,5 +1,6 @@
 """The answer to `GET /v1/storage`: one replica's report on its copy of the history."""
 
+from secagg.protocol.verdict import Problem
 from secagg.protocol.wire import Document
 
 
@@ -16,3 +17,4 @@ class StorageStatus(Document, frozen=True, kw_only=True):
     seconds_until_full: float | None
     """At the current pace of training. None if `max_versions` is reached first."""
     repair: RepairStatus
+    problems: tuple[Problem, ...] = ()

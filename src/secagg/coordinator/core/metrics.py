@@ -14,10 +14,13 @@ from prometheus_client.core import Metric
 from prometheus_client.metrics import disable_created_metrics
 
 from secagg.coordinator.gauges import MetricList, create_gauge, create_labelled_gauge
+from secagg.coordinator.link_messages import SOFTWARE_VERSION
 from secagg.coordinator.services import NodeServices
+from secagg.coordinator.storage_status import build_storage_status
 from secagg.errors import SecaggError
 from secagg.protocol.operations import AbortReason, AttemptRecord, ClusterStatus, Exclusion
 from secagg.protocol.rounds.state import ClusterState, Phase
+from secagg.protocol.verdict import NO_LEADER_PROBLEM, Problem, ProblemCode, compute_verdict
 from secagg.protocol.wire import decode, unpack_indexes
 
 STATUS_TIMEOUT_SECONDS = 1.0
@@ -89,8 +92,13 @@ class CoreMetrics:
             await self._follower.changed.wait()
 
     async def send_metrics(self, request: web.Request) -> web.Response:
-        status = await self._fetch_leader_status()
-        gauges = MetricList(*self._list_node_gauges(), *_list_status_gauges(status))
+        status, problems = await asyncio.gather(
+            self._fetch_leader_status(), self._list_storage_problems()
+        )
+        problems += status.problems if status else (NO_LEADER_PROBLEM,)
+        gauges = MetricList(
+            *self._list_node_gauges(), *_list_status_gauges(status), *_list_verdict_gauges(problems)
+        )
         return web.Response(body=generate_latest(gauges) + generate_latest(self._counters.registry))
 
     async def _fetch_leader_status(self) -> ClusterStatus | None:
@@ -101,7 +109,17 @@ class CoreMetrics:
                 return decode(body, ClusterStatus)
         return None
 
+    async def _list_storage_problems(self) -> tuple[Problem, ...]:
+        if self._services.config.is_replica:
+            with contextlib.suppress(SecaggError, OSError):
+                async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
+                    return (await build_storage_status(self._services)).problems
+        return ()
+
     def _list_node_gauges(self) -> Iterator[Metric]:
+        yield create_labelled_gauge(
+            "build_info", "1 for the release of this node.", "version", {SOFTWARE_VERSION: 1}
+        )
         is_leader = self._services.peers.leader_name == self._services.config.name
         yield create_gauge("has_leader", "1 if a leader is reachable.", self._follower.has_leader)
         yield create_gauge("is_leader", "1 if this node is the leader.", is_leader)
@@ -109,6 +127,16 @@ class CoreMetrics:
         yield create_gauge("degraded", "1 if this node counts as lost.", is_degraded)
         if self._follower.state is not None:
             yield from _list_state_gauges(self._follower.state)
+
+
+def _list_verdict_gauges(problems: tuple[Problem, ...]) -> Iterator[Metric]:
+    level = compute_verdict(problems).level
+    yield create_gauge("verdict", "0 is healthy, 1 is a warning, 2 is stalled.", level)
+    levels: dict[str, float] = {
+        code: compute_verdict(item for item in problems if item.code is code).level
+        for code in ProblemCode
+    }
+    yield create_labelled_gauge("problem", "The verdict for one kind of problem.", "code", levels)
 
 
 def _list_state_gauges(state: ClusterState) -> Iterator[Metric]:

@@ -1,5 +1,6 @@
 """The leader's report for `secagg status`."""
 
+from secagg.coordinator.leader import diagnosis
 from secagg.coordinator.leader.links import LinkHub
 from secagg.coordinator.peers import Peers
 from secagg.protocol.operations import AttemptStatus, ClusterStatus, NodeStatus
@@ -26,6 +27,7 @@ def build_status(leader: Leader, hub: LinkHub, peers: Peers, now: float) -> Clus
         for name, sample in hub.collect_samples().items()
         if sample.core
     }
+    versions = {link.hello.address.name: link.hello.software_version for link in hub.links}
     nodes = tuple(
         NodeStatus(
             name=name,
@@ -33,6 +35,7 @@ def build_status(leader: Leader, hub: LinkHub, peers: Peers, now: float) -> Clus
             is_connected=name in connected_names,
             degradation=peers.degradations.get(name),
             certificate_expires_at=node_expiries.get(name),
+            software_version=versions.get(name),
             site_count=sum(
                 leader.presence.count_sites(link.name)
                 for link in hub.links
@@ -64,5 +67,11 @@ def build_status(leader: Leader, hub: LinkHub, peers: Peers, now: float) -> Clus
         signed_revocations=state.signed_revocations,
         renewals_digest=state.renewals.digest if state.renewals else None,
         expiring_site_count=len(expiries),
-        first_site_expiry=min(expiries, default=None),
+        problems=(
+            *diagnosis.list_training_problems(
+                state, leader.view.policy, leader.view.roster, leader.presence.connected, now
+            ),
+            *diagnosis.list_node_problems(nodes, state.leader),
+            *diagnosis.list_expiry_problems(expiries),
+        ),
     )

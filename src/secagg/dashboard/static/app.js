@@ -1,15 +1,17 @@
 import { createCurve, createLegend, createStackedBar } from "./charts.js";
 import {
+  createBadge,
   createElement,
   createNote,
   createTable,
   formatCount,
   formatDuration,
   formatLabel,
-  formatQuantity,
+  formatSites,
   formatValue,
   renderSection,
 } from "./elements.js";
+import { createCurrentExclusions, createCutOffs, createParticipation } from "./sites.js";
 
 const POLL_MILLISECONDS = 1000;
 const REQUEST_TIMEOUT_MILLISECONDS = 10_000;
@@ -17,6 +19,7 @@ const VERSION_PAGE_SIZE = 10;
 const MIN_CURVE_WIDTH = 300;
 const PHASES = ["keys", "shares", "upload", "confirm", "reveal", "publish"];
 const ACTIVE_STATES = ["committed", "uploading", "training", "downloading", "connected"];
+const VERDICT_BADGES = { healthy: ["good", "Healthy"], warning: ["warning", "Warning"], stalled: ["bad", "Stalled"] };
 
 const getElement = (id) => document.getElementById(id);
 const dialog = document.querySelector("dialog");
@@ -28,10 +31,6 @@ async function fetchJson(path) {
   const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS) });
   if (!response.ok) throw new Error(await response.text());
   return response.json();
-}
-
-function createBadge([severity, text]) {
-  return createElement("span", { class: `badge ${severity}` }, text);
 }
 
 function createAlerts(alerts) {
@@ -46,19 +45,16 @@ function isNodeUp(node) {
 
 function getHealth({ report, errors }) {
   if (!report) return errors.length ? ["bad", "Status unknown"] : ["neutral", "Connecting"];
-  if (!report.leader) return ["bad", "No leader"];
-  const downCount = report.nodes.filter((node) => !isNodeUp(node)).length;
-  if (downCount) return ["warning", `${downCount} of ${report.nodes.length} nodes down`];
-  return report.settings.paused ? ["warning", "Paused"] : ["good", "Healthy"];
+  return VERDICT_BADGES[report.verdict];
 }
 
 function listAlerts({ report, errors }) {
-  const alerts = errors.map((error) => ["bad", "Error:", error]);
-  if (report?.error) {
-    const title = report.leader ? "Incomplete status:" : "No leader: no version can be published.";
-    alerts.unshift(["bad", title, `\n${report.error}`]);
-  }
-  return [...alerts, ...(report?.warnings ?? []).map((text) => ["warning", "Warning:", text])];
+  const problems = (report?.problems ?? []).map((problem) => {
+    const [severity, label] = VERDICT_BADGES[problem.severity];
+    const sites = problem.site_count ? `\nSites: ${formatSites(problem.site_ids, problem.site_count)}` : "";
+    return [severity, `${label}:`, `${problem.cause}${sites}\nRemedy: ${problem.remedy}`];
+  });
+  return [...problems, ...errors.map((error) => ["bad", "Error:", error])];
 }
 
 function listSummaryItems(report, head) {
@@ -146,7 +142,7 @@ function createRound({ report, now }) {
     abort
       ? createNote(
           `Last abort: attempt ${abort.attempt}, ${formatDuration(now - abort.ended_at)} ago: ` +
-            (abort.message ?? formatLabel(abort.reason)),
+            (abort.is_resolved ? `${formatLabel(abort.reason)}; a version was published since.` : abort.message),
         )
       : null,
   ];
@@ -155,7 +151,7 @@ function createRound({ report, now }) {
 function createNodes(nodes) {
   const severities = { leader: "primary", following: "good", reachable: "warning" };
   const listCells = (node) => [
-    [node.name, createElement("small", {}, [node.role, node.supervisor].filter(Boolean).join(" · "))],
+    [node.name, createElement("small", {}, [node.role, node.software_version, node.supervisor].filter(Boolean).join(" · "))],
     createBadge([severities[node.state] ?? "bad", node.state]),
     formatCount(node.head_version),
     formatCount(node.site_count),
@@ -163,27 +159,8 @@ function createNodes(nodes) {
   return createTable(["Node", "State", "Version", "Sites"], nodes.map(listCells));
 }
 
-function createCutOffs([groups, unlistedCount, attemptCount]) {
-  const subtitle = attemptCount ? `last ${formatQuantity(attemptCount, "attempt")}` : "";
-  const heading = createElement("h2", {}, "Cut-offs by organization ", createElement("small", {}, subtitle));
-  if (!groups.length) {
-    return [heading, createNote(attemptCount ? "No sampled site was left out." : "No attempt is recorded.")];
-  }
-  const reasons = new Set(groups.flatMap((group) => Object.keys(group.reasons)).sort());
-  const createRow = (group) => [
-    createElement("span", { title: `${group.organization}: ${group.site_ids.join(", ")}` }, group.organization),
-    createStackedBar(Object.entries(group.reasons).sort(), groups[0].count),
-    createElement("b", {}, formatCount(group.count)),
-  ];
-  return [
-    heading,
-    createElement("div", { class: "ranking" }, groups.map(createRow)),
-    createLegend([...reasons].map((reason) => [reason, null])),
-    unlistedCount > 0 && createNote(`secagg status --json lists ${formatQuantity(unlistedCount, "more organization")}.`),
-  ];
-}
-
 function createCurves([curves, sectionWidth]) {
+  if (!curves) return createNote("The metrics are unknown until the versions can be read.");
   const columnCount = curves.length > 1 && sectionWidth > 2 * MIN_CURVE_WIDTH ? 2 : 1;
   const width = Math.floor(sectionWidth / columnCount);
   return curves.length
@@ -192,6 +169,7 @@ function createCurves([curves, sectionWidth]) {
 }
 
 function createVersions(versions) {
+  if (!versions.length) return createNote("The versions cannot be read yet.");
   const metricNames = [...new Set(versions.flatMap((item) => Object.keys(item.metrics)))];
   const hasSignedBase = versions.some((item) => item.signed_base);
   const listCells = (item) => [
@@ -200,7 +178,7 @@ function createVersions(versions) {
     item.version
       ? createElement(
           "button",
-          { class: "link", onclick: () => showSurvivors(item.version) },
+          { class: "link", "data-key": item.version, onclick: () => showSurvivors(item.version) },
           `${formatCount(item.survivor_count)} sites`,
         )
       : "initial model",
@@ -243,7 +221,29 @@ async function updateVersions(newestPage) {
   getElement("older").disabled = !versions.at(-1)?.version;
 }
 
+async function showParticipation() {
+  const name = getElement("site-name").value.trim();
+  if (!name) return getElement("participation").replaceChildren();
+  const result = await fetchJson(`api/participation?${new URLSearchParams({ name })}`).catch((error) => ({
+    error: `Cannot read the versions: ${error.message}`,
+  }));
+  if (name === getElement("site-name").value.trim()) {
+    getElement("participation").replaceChildren(...createParticipation(result));
+  }
+}
+
+function goToVersion({ target }) {
+  const version = target.valueAsNumber;
+  if (Number.isInteger(version) && version >= 0 && version <= headVersion) selectPage(version);
+  else if (!target.value && !target.validity.badInput) selectPage(Infinity);
+  else {
+    getElement("version-error").textContent =
+      `Version ${target.value} is not published: expected 0 to ${formatCount(headVersion)}.`;
+  }
+}
+
 function selectPage(version) {
+  getElement("version-error").textContent = "";
   lastVersion = version < headVersion ? Math.max(0, Math.floor(version)) : null;
   updateVersions().catch(showDisconnection);
 }
@@ -270,6 +270,11 @@ async function updatePage() {
   renderSection("summary", listSummaryItems(report, newestPage[0]), createSummary);
   renderSection("round", { report, now: report?.time + overview.report_age_seconds }, createRound);
   renderSection("nodes", report?.nodes ?? [], createNodes);
+  renderSection(
+    "excluded-now",
+    report?.settings && !report.error ? [report.last_attempt, report.excluded_now] : null,
+    createCurrentExclusions,
+  );
   renderSection("curves", [overview.curves, getElement("curves").clientWidth - 1], createCurves);
   renderSection(
     "cut-offs",
@@ -282,8 +287,14 @@ async function updatePage() {
 getElement("newest").onclick = () => selectPage(Infinity);
 getElement("newer").onclick = () => selectPage((lastVersion ?? headVersion) + VERSION_PAGE_SIZE);
 getElement("older").onclick = () => selectPage((lastVersion ?? headVersion) - VERSION_PAGE_SIZE);
-getElement("last-version").onchange = (event) => selectPage(event.target.valueAsNumber);
+getElement("last-version").onchange = goToVersion;
+getElement("find-site").onclick = showParticipation;
+getElement("site-name").onkeydown = (event) => {
+  if (event.key === "Enter") showParticipation();
+};
 getElement("close").onclick = () => dialog.close();
+// The button that opened the dialog may have been replaced meanwhile.
+dialog.onclose = () => getElement("versions").querySelector(`[data-key="${survivorVersion}"]`)?.focus();
 
 for (;;) {
   await updatePage().catch(showDisconnection);

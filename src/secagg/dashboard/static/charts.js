@@ -1,13 +1,17 @@
 import {
   createElement,
+  createNote,
   createSvgElement,
   formatCount,
   formatLabel,
+  formatQuantity,
   formatValue,
 } from "./elements.js";
 
 const HEIGHT = 200;
 const PLOT = { left: 56, rightMargin: 22, top: 10, bottom: HEIGHT - 22 };
+const MIN_TRIMMED_POINT_COUNT = 6;
+const selectedVersions = new Map(); // By curve name, so that a selection outlasts a new version.
 
 // `counts` holds [state, count] pairs. The bar is full at `total`.
 export function createStackedBar(counts, total) {
@@ -53,16 +57,38 @@ function formatTick(value, ticks) {
   return value.toFixed(Math.max(...ticks.map((tick) => String(tick).split(".")[1]?.length ?? 0)));
 }
 
+function createSpikeNote(spikes) {
+  const extreme = spikes.reduce((best, spike) => (Math.abs(spike.value) > Math.abs(best.value) ? spike : best));
+  return createNote(`◆ ${formatQuantity(spikes.length, "value")} beyond the axis, up to ${formatValue(extreme.value)}`);
+}
+
+// The range of the values within three spreads of the central 90%, so that a spike leaves it.
+function getAxisRange(points) {
+  const means = points.map((point) => point.mean).sort((first, second) => first - second);
+  const trimmedCount = means.length < MIN_TRIMMED_POINT_COUNT ? 0 : Math.ceil(means.length / 20);
+  const [low, high] = [means[trimmedCount], means.at(-1 - trimmedCount)];
+  const margin = 3 * (high - low);
+  const values = points
+    .flatMap((point) => [point.min, point.mean, point.max])
+    .filter((value) => value >= low - margin && value <= high + margin);
+  return [Math.min(...values), Math.max(...values)];
+}
+
 export function createCurve(curve, width) {
   const right = width - PLOT.rightMargin;
   const points = curve.points.map(([first, last, mean, min, max]) => ({
     first, last, mean, min, max, version: (first + last) / 2,
   }));
-  const min = Math.min(...points.map((point) => point.min));
-  const max = Math.max(...points.map((point) => point.max));
+  const [min, max] = getAxisRange(points);
   const padding = Math.max((max - min) * 0.08, Math.abs(max) * 1e-3) || 1;
   const getX = createScale(points[0].first, curve.latest_version, PLOT.left, right);
-  const getY = createScale(min - padding, max + padding, PLOT.bottom, PLOT.top);
+  const scaleY = createScale(min - padding, max + padding, PLOT.bottom, PLOT.top);
+  const getY = (value) => Math.min(Math.max(scaleY(value), PLOT.top), PLOT.bottom);
+  const spikes = points.flatMap((point) =>
+    [...new Set([point.min, point.max])]
+      .filter((value) => value < min - padding || value > max + padding)
+      .map((value) => ({ version: point.version, value })),
+  );
   const listCoordinates = (key) =>
     points.map((point) => `${getX(point.version)},${getY(point[key])}`);
 
@@ -77,26 +103,48 @@ export function createCurve(curve, width) {
     marker.setAttribute("cx", getX((first + last) / 2));
     marker.setAttribute("cy", getY(value));
   };
-  const showLatest = () => showValue(curve.latest_version, curve.latest_version, curve.latest_value);
-  const showNearest = (event) => {
+  const findNearest = (getDistance) =>
+    points.reduce((best, point) => (getDistance(point) < getDistance(best) ? point : best));
+  const getSelected = () => {
+    const version = selectedVersions.get(curve.name) ?? curve.latest_version;
+    return findNearest((point) => Math.abs(point.version - version));
+  };
+  const selectPoint = (point) => {
+    if (point) {
+      selectedVersions.set(curve.name, point.version);
+      showValue(point.first, point.last, point.mean);
+    } else {
+      selectedVersions.delete(curve.name);
+      showValue(curve.latest_version, curve.latest_version, curve.latest_value);
+    }
+  };
+  const selectNearest = (event) => {
     const box = event.currentTarget.getBoundingClientRect();
     const x = ((event.clientX - box.left) / box.width) * width;
-    const getDistance = (point) => Math.abs(getX(point.version) - x);
-    const nearest = points.reduce((best, point) =>
-      getDistance(point) < getDistance(best) ? point : best,
-    );
-    showValue(nearest.first, nearest.last, nearest.mean);
+    selectPoint(findNearest((point) => Math.abs(getX(point.version) - x)));
   };
-  showLatest();
+  const handleKey = (event) => {
+    const index = points.indexOf(getSelected());
+    const indexByKey = { ArrowLeft: Math.max(index - 1, 0), ArrowRight: index + 1, Home: 0, End: Infinity };
+    if (!(event.key in indexByKey)) return;
+    event.preventDefault();
+    selectPoint(points[indexByKey[event.key]]);
+  };
+  selectPoint(selectedVersions.has(curve.name) && getSelected());
 
   const chart = createSvgElement(
     "svg",
     {
       viewBox: `0 0 ${width} ${HEIGHT}`,
       role: "img",
-      "aria-label": `${curve.name} by version`,
-      onpointermove: showNearest,
-      onpointerleave: showLatest,
+      "aria-label": `${curve.name} by version; the arrow keys select a version`,
+      tabindex: 0,
+      "data-key": curve.name,
+      onkeydown: handleKey,
+      onpointerdown: selectNearest,
+      onpointermove: selectNearest,
+      // A touch leaves as soon as it ends.
+      onpointerleave: (event) => event.pointerType === "mouse" && selectPoint(null),
     },
     listTicks(min - padding, max + padding, Number.MIN_VALUE).map((value, _, ticks) => {
       const y = getY(value);
@@ -112,8 +160,11 @@ export function createCurve(curve, width) {
       points: [...listCoordinates("min"), ...listCoordinates("max").reverse()].join(" "),
     }),
     createSvgElement("polyline", { points: listCoordinates("mean").join(" ") }),
+    spikes.map(({ version, value }) =>
+      createSvgElement("path", { d: `M${getX(version)},${getY(value) - 5}l5,5l-5,5l-5,-5z` }),
+    ),
     marker,
   );
   const caption = createElement("figcaption", {}, createElement("strong", {}, curve.name), readout);
-  return createElement("figure", { style: { width: `${width}px` } }, caption, chart);
+  return createElement("figure", { style: { width: `${width}px` } }, caption, chart, spikes.length > 0 && createSpikeNote(spikes));
 }

@@ -25,7 +25,11 @@ export function createSvgElement(tag, attributes = {}, ...children) {
 
 export function createTable(headers, rows) {
   const createRow = (tag, cells) =>
-    createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell ?? "–")));
+    createElement(
+      "tr",
+      {},
+      cells.map((cell, index) => createElement(tag, { "data-label": headers[index] }, cell ?? "–")),
+    );
   return createElement(
     "table",
     {},
@@ -34,18 +38,29 @@ export function createTable(headers, rows) {
   );
 }
 
+export function createBadge([severity, text]) {
+  return createElement("span", { class: `badge ${severity}` }, text);
+}
+
 export function createNote(text) {
   return createElement("p", { class: "note" }, text);
 }
 
 const renderedInputs = new Map();
 
-// An unchanged section keeps its nodes, and with them the focus and the text selection.
+// An unchanged section keeps its nodes, and with them the text selection. In a changed one,
+// the focus returns to the element with the same `data-key`, or else stays in the section.
 export function renderSection(id, input, createContent) {
   const serializedInput = JSON.stringify(input);
   if (renderedInputs.get(id) === serializedInput) return;
   renderedInputs.set(id, serializedInput);
-  document.getElementById(id).replaceChildren(...flattenChildren(createContent(input)));
+  const section = document.getElementById(id);
+  const key = section.contains(document.activeElement) && document.activeElement.dataset.key;
+  section.replaceChildren(...flattenChildren(createContent(input)));
+  if (!key) return;
+  const candidates = [...section.querySelectorAll("[data-key]")];
+  const target = candidates.find((element) => element.dataset.key === key) ?? candidates.at(-1);
+  target?.focus({ preventScroll: true });
 }
 
 export function formatCount(count) {
@@ -73,4 +88,9 @@ export function formatDuration(seconds) {
 
 export function formatLabel(identifier) {
   return identifier.replaceAll("_", " ");
+}
+
+export function formatSites(siteIds, siteCount) {
+  const hiddenCount = siteCount - siteIds.length;
+  return siteIds.join(", ") + (hiddenCount ? ` and ${formatCount(hiddenCount)} more` : "");
 }

@@ -1,0 +1,45 @@
+"""Whether the sites of a member were counted, left out or not sampled in the newest versions."""
+
+from dataclasses import dataclass, field
+
+from secagg.administration.client import ClusterClient
+from secagg.errors import ConfigurationError
+from secagg.protocol import chain, wire
+from secagg.protocol.descriptor import Descriptor
+from secagg.protocol.manifest import Evidence
+
+LISTED_VERSION_COUNT = 5
+
+
+@dataclass(frozen=True)
+class SiteParticipation:
+    site_id: str
+    organization: str
+    outcomes: dict[int, str] = field(default_factory=dict)
+    """By version: `counted`, `not_sampled`, an `Exclusion`, or `left_out` without a record."""
+
+
+async def list_participation(client: ClusterClient, name: str) -> list[SiteParticipation]:
+    """`name` is a site ID or an organization."""
+    status = await client.get_status()
+    roster = await client.get_roster(status.roster_digest)
+    sites = {
+        index: SiteParticipation(entry.site_id, entry.organization)
+        for index, entry in enumerate(roster.sites)
+        if name in (entry.site_id, entry.organization)
+    }
+    if not sites:
+        raise ConfigurationError(f"{name!r} is neither a site ID nor an organization of the roster")
+    exclusions = {record.version: record.exclusions for record in await client.list_attempts()}
+    manifests = await client.list_manifests(max(status.head_version - LISTED_VERSION_COUNT + 1, 0))
+    async for item, data in client.iterate_evidence(manifests[-LISTED_VERSION_COUNT:]):
+        version, evidence = item.manifest.version, wire.decode(data, Evidence)
+        descriptor = wire.decode(evidence.descriptor, Descriptor)
+        outcomes = dict.fromkeys(wire.unpack_indexes(descriptor.sample), "left_out")
+        for reason, packed_indexes in exclusions.get(version, {}).items():
+            outcomes |= dict.fromkeys(wire.unpack_indexes(packed_indexes), reason.value)
+        survivors = chain.get_survivor_indexes(descriptor, evidence.statement)
+        outcomes |= dict.fromkeys(survivors.tolist(), "counted")
+        for index, site in sites.items():
+            site.outcomes[version] = outcomes.get(index, "not_sampled")
+    return list(sites.values())

@@ -1,0 +1,194 @@
+"""The problems that the leader can see: those of training, and those of the nodes that it links."""
+
+from collections import Counter
+from collections.abc import Collection, Iterator, Sequence
+from datetime import UTC, datetime
+
+from msgspec.structs import replace
+
+from secagg.identity.renewal import list_certificate_problems
+from secagg.protocol.membership import Policy, Roster
+from secagg.protocol.operations import AbortReason, AttemptRecord, Exclusion, NodeStatus
+from secagg.protocol.rounds.scheduling import get_idle_seconds
+from secagg.protocol.rounds.state import ClusterState
+from secagg.protocol.verdict import (
+    MAX_NAMED_SITE_COUNT,
+    Problem,
+    ProblemCode,
+    Verdict,
+    find_shortfall,
+)
+from secagg.protocol.wire import unpack_indexes
+
+STALLED_ABORT_COUNT = 3
+"""An outlier and a change of scale can abort two consecutive attempts of a sound federation."""
+_MAX_NAMED_ORGANIZATION_COUNT = 5
+_SELF_CORRECTING_ABORTS = (
+    AbortReason.UPDATE_SCALE_CHANGED,
+    AbortReason.POSSIBLE_OUTLIER,
+    AbortReason.EXTENSION_MISSING,
+    AbortReason.UPGRADED,
+    AbortReason.BASE_CHANGED,
+)
+_MISSING_SITE_ABORTS = (
+    AbortReason.TOO_FEW_KEYS,
+    AbortReason.TOO_FEW_PARTICIPANTS,
+    AbortReason.TOO_FEW_SURVIVORS,
+    AbortReason.TOO_FEW_MEMBERS,
+    AbortReason.DEADLINE_PASSED,
+)
+_CONNECTION_REMEDY = "start these sites, and run `secagg site check` at those that do not connect"
+_TRAINER_REMEDY = "read the trainer's error in the logs of these sites, and fix the trainer"
+_TIME_REMEDY = "raise round_seconds, or shorten the training at these sites"
+REMEDY_BY_EXCLUSION = {
+    Exclusion.NOT_CONNECTED: _CONNECTION_REMEDY,
+    Exclusion.DISCONNECTED: _CONNECTION_REMEDY,
+    Exclusion.LINK_TOO_SLOW: "raise round_seconds, or give these sites faster links",
+    Exclusion.MISSED_DEADLINE: _TIME_REMEDY,
+    Exclusion.TRAINING_TIMED_OUT: _TIME_REMEDY,
+    Exclusion.TRAINING_FAILED: _TRAINER_REMEDY,
+    Exclusion.TRAINER_CRASHED: _TRAINER_REMEDY,
+    Exclusion.OUTLIER: "check the data of these sites, and max_sample_count and max_update_norm",
+    Exclusion.DUPLICATE_IDENTITY: "stop the second process that uses each site's directory",
+    Exclusion.RETRY_RULE: "reconnect the survivors of the last sum, or run `secagg retry allow`",
+    Exclusion.RESTARTED: "read in the logs of these sites why they restart",
+    Exclusion.REFUSED_REQUEST: "read in the logs of these sites which request they refused",
+}
+
+
+def list_training_problems(
+    state: ClusterState, policy: Policy, roster: Roster, connected: Collection[int], now: float
+) -> list[Problem]:
+    organizations = [site.organization for site in roster.sites if not site.is_revoked]
+    if shortfall := find_shortfall(policy.sample_size, policy.min_organizations, organizations):
+        return [shortfall]
+    if state.settings.paused:
+        return [Problem(ProblemCode.PAUSED, "training is paused", "run `secagg resume`")]
+    idle_seconds = get_idle_seconds(state, now)
+    if state.attempt is None and idle_seconds == float("inf"):
+        return []
+    is_due = state.attempt is None and idle_seconds <= 0
+    problems = (
+        _find_absent_sites(policy, roster, connected, is_due),
+        _find_overdue_attempt(state, now),
+        _find_aborts(state.last_attempt, state.abort_count, roster),
+    )
+    return [problem for problem in problems if problem]
+
+
+def _name_sites(problem: Problem, roster: Roster, indexes: Sequence[int]) -> Problem:
+    """The organization with the most of these sites comes first."""
+    sites = [roster.sites[index] for index in indexes]
+    counts = Counter(site.organization for site in sites)
+    sites.sort(key=lambda site: (-counts[site.organization], site.organization))
+    names = [
+        f"{name} ({count})" for name, count in counts.most_common(_MAX_NAMED_ORGANIZATION_COUNT)
+    ]
+    if len(counts) > len(names):
+        names.append(f"and {len(counts) - len(names)} more organization(s)")
+    return replace(
+        problem,
+        cause=f"{problem.cause}: {', '.join(names)}",
+        site_ids=tuple(site.site_id for site in sites[:MAX_NAMED_SITE_COUNT]),
+        site_count=len(sites),
+    )
+
+
+def _find_absent_sites(
+    policy: Policy, roster: Roster, connected: Collection[int], is_due: bool
+) -> Problem | None:
+    enrolled = {index: site for index, site in enumerate(roster.sites) if not site.is_revoked}
+    counts = Counter(site.organization for index, site in enrolled.items() if index in connected)
+    usable_count = sum(min(count, policy.max_sites_per_organization) for count in counts.values())
+    if usable_count >= policy.min_survivors and len(counts) >= policy.min_organizations:
+        return None
+    absent = [index for index in enrolled if index not in connected]
+    cause = (
+        f"a sample can hold {usable_count} connected site(s) of {len(counts)} organization(s), "
+        f"expected at least min_survivors={policy.min_survivors} and "
+        f"min_organizations={policy.min_organizations}. {len(absent)} site(s) are not connected"
+    )
+    severity = Verdict.STALLED if is_due else Verdict.WARNING
+    problem = Problem(ProblemCode.TOO_FEW_SITES, cause, _CONNECTION_REMEDY, severity)
+    return _name_sites(problem, roster, absent)
+
+
+def _find_overdue_attempt(state: ClusterState, now: float) -> Problem | None:
+    attempt = state.attempt
+    if attempt is None or now < attempt.deadline + attempt.settings.round_seconds:
+        return None
+    return Problem(
+        ProblemCode.ATTEMPT_OVERDUE,
+        f"attempt {attempt.number} is still in phase {attempt.run.phase}, "
+        f"{now - attempt.deadline:.0f} s after its deadline",
+        f"read the log of {state.leader}, and restart that node",
+        Verdict.STALLED,
+        nodes=(state.leader,),
+    )
+
+
+def _find_aborts(record: AttemptRecord | None, abort_count: int, roster: Roster) -> Problem | None:
+    is_stalled = abort_count >= STALLED_ABORT_COUNT
+    if record is None or record.abort_reason is None:
+        return None
+    if record.abort_reason in _SELF_CORRECTING_ABORTS and not is_stalled:
+        return None
+    problem = Problem(
+        ProblemCode.ATTEMPTS_ABORT,
+        f"{abort_count} consecutive attempt(s) aborted, the last with {record.abort_reason}",
+        record.abort_message or "read the leader's log",
+        Verdict.STALLED if is_stalled else Verdict.WARNING,
+    )
+    if record.abort_reason not in _MISSING_SITE_ABORTS or not record.exclusions:
+        return problem
+    reason, packed_indexes = max(record.exclusions.items(), key=lambda item: len(item[1]))
+    indexes = unpack_indexes(packed_indexes)
+    cause = f"{problem.cause}. It left out {len(indexes)} site(s) as {reason}"
+    problem = replace(problem, cause=cause, remedy=REMEDY_BY_EXCLUSION[reason])
+    return _name_sites(problem, roster, indexes)
+
+
+def list_node_problems(nodes: Sequence[NodeStatus], leader: str) -> Iterator[Problem]:
+    for node in nodes:
+        if node.certificate_expires_at is not None:
+            expiry = datetime.fromtimestamp(node.certificate_expires_at, UTC)
+            yield from list_certificate_problems(node.name, expiry)
+        if node.degradation:
+            yield Problem(
+                ProblemCode.NODE_DEGRADED,
+                f"{node.name} counts as lost, because {node.degradation}",
+                "repair or replace its machine; it serves again once it has recovered",
+                nodes=(node.name,),
+            )
+        elif not node.is_connected and node.name != leader:
+            yield Problem(
+                ProblemCode.NODE_DOWN,
+                f"{node.name} does not follow the leader",
+                "start it and read its log, or run `secagg coordinator replace`",
+                nodes=(node.name,),
+            )
+    versions = {node.name: node.software_version for node in nodes if node.software_version}
+    if len(set(versions.values())) > 1:
+        yield Problem(
+            ProblemCode.MIXED_SOFTWARE,
+            "the nodes run different releases: "
+            + ", ".join(f"{name} {version}" for name, version in versions.items()),
+            "upgrade and restart the nodes with the older one",
+            nodes=tuple(versions),
+        )
+
+
+def list_expiry_problems(expiries: Sequence[tuple[int, str]]) -> Iterator[Problem]:
+    """`expiries` holds Unix seconds and a site ID for each certificate in its warning period."""
+    if not expiries:
+        return
+    earliest = sorted(expiries)[:MAX_NAMED_SITE_COUNT]
+    expires_at, site_id = earliest[0]
+    yield Problem(
+        ProblemCode.CERTIFICATE_EXPIRING,
+        f"the certificates of {len(expiries)} site(s) end within 30 days, first that of "
+        f"{site_id} on {datetime.fromtimestamp(expires_at, UTC):%Y-%m-%d}",
+        "run `secagg authority renew --all`",
+        site_ids=tuple(site_id for _, site_id in earliest),
+        site_count=len(expiries),
+    )

@@ -1,0 +1,96 @@
+"""The health verdict that `secagg status`, the dashboard and the metrics show.
+
+Each problem is found by the one party that can see it: the leader, a replica or the client.
+"""
+
+from collections.abc import Iterable, Sequence
+from enum import StrEnum
+
+from secagg.protocol.parameters import MIN_SAMPLE_SIZE
+from secagg.protocol.wire import Document
+
+MAX_NAMED_SITE_COUNT = 20
+
+
+class Verdict(StrEnum):
+    """In the order of severity."""
+
+    HEALTHY = "healthy"
+    WARNING = "warning"
+    STALLED = "stalled"
+
+    @property
+    def level(self) -> int:
+        return list(Verdict).index(self)
+
+
+class ProblemCode(StrEnum):
+    NO_LEADER = "no_leader"
+    HISTORY_DIFFERS = "history_differs"
+    ROSTER_TOO_SMALL = "roster_too_small"
+    TOO_FEW_SITES = "too_few_sites"
+    ATTEMPTS_ABORT = "attempts_abort"
+    ATTEMPT_OVERDUE = "attempt_overdue"
+    PAUSED = "paused"
+    NODE_DOWN = "node_down"
+    NODE_DEGRADED = "node_degraded"
+    MIXED_SOFTWARE = "mixed_software"
+    DISK_FILLING = "disk_filling"
+    VERSIONS_MISSING = "versions_missing"
+    REPAIR_PENDING = "repair_pending"
+    CERTIFICATE_EXPIRING = "certificate_expiring"
+    AUTHORITY_UNSYNCHRONIZED = "authority_unsynchronized"
+
+
+class Problem(Document, frozen=True):
+    code: ProblemCode
+    cause: str
+    remedy: str
+    severity: Verdict = Verdict.WARNING
+    nodes: tuple[str, ...] = ()
+    site_ids: tuple[str, ...] = ()
+    """At most `MAX_NAMED_SITE_COUNT` of the `site_count` sites involved."""
+    site_count: int = 0
+
+    @property
+    def description(self) -> str:
+        return f"{self.cause}; {self.remedy}"
+
+
+NO_LEADER_PROBLEM = Problem(
+    ProblemCode.NO_LEADER,
+    "no leader answers",
+    "start or reconnect a majority of the replicas, and read their logs",
+    Verdict.STALLED,
+)
+
+
+def compute_verdict(problems: Iterable[Problem]) -> Verdict:
+    severities = (problem.severity for problem in problems)
+    return max(severities, key=lambda severity: severity.level, default=Verdict.HEALTHY)
+
+
+def find_shortfall(
+    sample_size: int, min_organizations: int, organizations: Sequence[str]
+) -> Problem | None:
+    """`organizations` has one item for each enrolled site."""
+    site_count, organization_count = len(organizations), len(set(organizations))
+    if site_count < sample_size:
+        cause = f"sample_size={sample_size} exceeds the {site_count} sites of the roster"
+        remedy = (
+            f"add sites or set sample_size={site_count}"
+            if site_count >= MIN_SAMPLE_SIZE
+            else f"add sites, because a sample needs at least {MIN_SAMPLE_SIZE}"
+        )
+    elif organization_count < min_organizations:
+        cause = (
+            f"min_organizations={min_organizations} exceeds the {organization_count} "
+            "organizations of the roster"
+        )
+        remedy = (
+            f"add organizations, or set min_organizations={organization_count} to accept that a "
+            "version averages so few"
+        )
+    else:
+        return None
+    return Problem(ProblemCode.ROSTER_TOO_SMALL, cause, remedy, Verdict.STALLED)

@@ -1,0 +1,92 @@
+import pytest
+from msgspec.structs import replace
+
+from secagg.coordinator.leader import diagnosis
+from secagg.protocol.operations import AbortReason, Exclusion, NodeStatus
+from secagg.protocol.rounds.state import ClusterState
+from secagg.protocol.settings import Settings
+from secagg.protocol.verdict import MAX_NAMED_SITE_COUNT, compute_verdict
+from secagg.protocol.wire import create_blob_ref
+from tests.protocol.membership_fixtures import Membership
+from tests.support.attempt_records import create_record
+
+MEMBERSHIP = Membership(30, 25)
+
+
+def list_problems(connected_count=30, roster=MEMBERSHIP.roster, **values):
+    state = ClusterState(
+        head=MEMBERSHIP.manifest,
+        signed_policy=b"",
+        roster=create_blob_ref(0, b""),
+        **{"settings": Settings()} | values,
+    )
+    return diagnosis.list_training_problems(
+        state, MEMBERSHIP.policy, roster, range(connected_count), 100.0
+    )
+
+
+@pytest.mark.parametrize(
+    ("values", "expected"),
+    [
+        ({"connected_count": 25}, "healthy"),
+        ({"connected_count": 24}, "stalled"),
+        ({"connected_count": 24, "last_attempt": create_record(1, {}), "slot_at": 0.0}, "warning"),
+        ({"connected_count": 0, "settings": Settings(paused=True)}, "warning"),
+        ({"connected_count": 0, "settings": Settings(max_versions=0)}, "healthy"),
+    ],
+    ids=["enough", "too_few", "too_few_between_rounds", "paused", "finished"],
+)
+def test_absent_sites_stall_training_only_while_an_attempt_is_due(values, expected):
+    assert compute_verdict(list_problems(**values)) == expected
+
+
+def test_sites_beyond_the_organization_cap_do_not_count():
+    sites = MEMBERSHIP.roster.sites
+    sites = (*(replace(site, organization="large") for site in sites[:8]), *sites[8:])
+
+    [problem] = list_problems(28, replace(MEMBERSHIP.roster, sites=sites))
+
+    assert "can hold 22 connected site(s)" in problem.cause
+    assert problem.site_ids == ("site-28", "site-29")
+
+
+def test_named_sites_are_bounded():
+    [problem] = list_problems(0)
+
+    assert (len(problem.site_ids), problem.site_count) == (MAX_NAMED_SITE_COUNT, 30)
+    assert problem.cause.endswith("and 25 more organization(s)")
+
+
+@pytest.mark.parametrize("reason", AbortReason)
+def test_three_aborts_stall_training_for_every_reason(reason):
+    record = create_record(3, {}, abort_reason=reason)
+
+    assert compute_verdict(list_problems(last_attempt=record, abort_count=2)) != "stalled"
+    assert compute_verdict(list_problems(last_attempt=record, abort_count=3)) == "stalled"
+
+
+@pytest.mark.parametrize("reason", Exclusion)
+def test_abort_names_the_sites_with_the_most_frequent_reason(reason):
+    exclusions = {Exclusion.DISCONNECTED: [0]} | {reason: [4, 5]}
+    record = create_record(1, exclusions, abort_reason=AbortReason.TOO_FEW_SURVIVORS)
+
+    [problem] = list_problems(last_attempt=record, abort_count=1)
+
+    assert (problem.severity, problem.site_ids) == ("warning", ("site-4", "site-5"))
+    assert f"as {reason}: organization-of-site-4 (1)" in problem.cause
+
+
+def test_nodes_that_are_down_or_run_different_releases_are_named():
+    nodes = [
+        NodeStatus(
+            name=name, is_replica=True, is_connected=bool(text), site_count=0, software_version=text
+        )
+        for name, text in (("a", "1.0"), ("b", "1.1"), ("c", None))
+    ]
+
+    problems = diagnosis.list_node_problems(nodes, "a")
+
+    assert [(problem.code, problem.nodes) for problem in problems] == [
+        ("node_down", ("c",)),
+        ("mixed_software", ("a", "b")),
+    ]
