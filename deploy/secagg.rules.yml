@@ -4,7 +4,8 @@ groups:
   - name: secagg
     rules:
       - alert: SecaggStalled
-        expr: max by (code) (secagg_problem) == 2
+        # One isolated node reports no_leader too, so every node must agree on that code.
+        expr: max by (code) (secagg_problem{code!="no_leader"}) == 2 or min by (code) (secagg_problem{code="no_leader"}) == 2
         for: 5m
         labels:
           severity: critical

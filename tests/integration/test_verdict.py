@@ -40,6 +40,11 @@ def test_status_explains_each_stall_and_each_sites_outcome(create_deployment):
     assert "as training_failed" in output
     assert "Remedy: read the trainer's error" in output
     assert output.index("Left out now") < output.index("left out in the last")
+    failing_site = read_json_output("status", path)["problems"][0]["site_ids"][0]
+    wait_until(
+        lambda: "LAST ATTEMPT\n" in run_command("status", path, "--site", failing_site).stdout,
+        "the site's table shows the aborted attempt",
+    )
 
     failing_ids.clear()
     survivor_ids = deployment.wait_for_version(1).survivor_ids

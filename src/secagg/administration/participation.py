@@ -7,6 +7,7 @@ from secagg.errors import ConfigurationError
 from secagg.protocol import chain, wire
 from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.manifest import Evidence
+from secagg.protocol.operations import Exclusion
 
 LISTED_VERSION_COUNT = 5
 
@@ -15,16 +16,28 @@ LISTED_VERSION_COUNT = 5
 class SiteParticipation:
     site_id: str
     organization: str
+    current_exclusion: str | None
+    """Why the last attempt left the site out, if that attempt aborted."""
     outcomes: dict[int, str] = field(default_factory=dict)
     """By version: `counted`, `not_sampled`, an `Exclusion`, or `left_out` without a record."""
+
+
+def _map_exclusions(exclusions: dict[Exclusion, bytes]) -> dict[int, str]:
+    return {
+        index: reason.value
+        for reason, packed_indexes in exclusions.items()
+        for index in wire.unpack_indexes(packed_indexes)
+    }
 
 
 async def list_participation(client: ClusterClient, name: str) -> list[SiteParticipation]:
     """`name` is a site ID or an organization."""
     status = await client.get_status()
     roster = await client.get_roster(status.roster_digest)
+    record = status.last_attempt
+    reasons = _map_exclusions(record.exclusions if record and record.abort_reason else {})
     sites = {
-        index: SiteParticipation(entry.site_id, entry.organization)
+        index: SiteParticipation(entry.site_id, entry.organization, reasons.get(index))
         for index, entry in enumerate(roster.sites)
         if name in (entry.site_id, entry.organization)
     }
@@ -36,8 +49,7 @@ async def list_participation(client: ClusterClient, name: str) -> list[SiteParti
         version, evidence = item.manifest.version, wire.decode(data, Evidence)
         descriptor = wire.decode(evidence.descriptor, Descriptor)
         outcomes = dict.fromkeys(wire.unpack_indexes(descriptor.sample), "left_out")
-        for reason, packed_indexes in exclusions.get(version, {}).items():
-            outcomes |= dict.fromkeys(wire.unpack_indexes(packed_indexes), reason.value)
+        outcomes |= _map_exclusions(exclusions.get(version, {}))
         survivors = chain.get_survivor_indexes(descriptor, evidence.statement)
         outcomes |= dict.fromkeys(survivors.tolist(), "counted")
         for index, site in sites.items():

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from secagg.cli.options import AsJson, ClientPath, Timeout
-from secagg.cli.output import print_json, print_line, print_table
+from secagg.cli.output import print_error, print_json, print_line, print_table
 from secagg.cli.session import run_with_client
 from secagg.errors import UnavailableError
 
@@ -63,6 +63,8 @@ def show_status(
         _print_current_exclusions(report)
         _print_exclusions(report)
     if is_check:
+        if report.error:
+            print_error(report.error)
         raise typer.Exit(EXIT_CODE_BY_VERDICT[report.verdict])
     if report.error:
         raise UnavailableError(report.error)
@@ -157,14 +159,14 @@ def _print_nodes(report: "StatusReport") -> None:
 
 
 def _print_participation(sites: "list[SiteParticipation]") -> None:
-    if not sites or not sites[0].outcomes:
-        return
-    versions = sorted(sites[0].outcomes, reverse=True)
-    print_line()
-    print_table(
-        ("SITE", *(f"VERSION {version}" for version in versions)),
-        ((site.site_id, *(site.outcomes[version] for version in versions)) for site in sites),
-    )
+    columns = {"SITE": [site.site_id for site in sites]}
+    if any(site.current_exclusion for site in sites):
+        columns["LAST ATTEMPT"] = [site.current_exclusion or "-" for site in sites]
+    for version in sorted(sites[0].outcomes if sites else (), reverse=True):
+        columns[f"VERSION {version}"] = [site.outcomes[version] for site in sites]
+    if len(columns) > 1:
+        print_line()
+        print_table(list(columns), zip(*columns.values(), strict=True))
 
 
 def _print_current_exclusions(report: "StatusReport") -> None:

@@ -54,7 +54,7 @@ function listAlerts({ report, errors }) {
     const sites = problem.site_count ? `\nSites: ${formatSites(problem.site_ids, problem.site_count)}` : "";
     return [severity, `${label}:`, `${problem.cause}${sites}\nRemedy: ${problem.remedy}`];
   });
-  return [...problems, ...errors.map((error) => ["bad", "Error:", error])];
+  return [...problems, ...[report?.error, ...errors].filter(Boolean).map((error) => ["bad", "Error:", error])];
 }
 
 function listSummaryItems(report, head) {

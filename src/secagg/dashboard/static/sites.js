@@ -58,7 +58,6 @@ export function createCutOffs([groups, unlistedCount, attemptCount]) {
 
 export function createParticipation({ sites, error }) {
   if (error) return [createNote(error)];
-  if (!Object.keys(sites[0].outcomes).length) return [createNote("No version has been trained yet.")];
   const createOutcome = ([version, outcome]) => [
     createBadge([OUTCOME_SEVERITIES[outcome] ?? "warning", `${version}: ${formatLabel(outcome)}`]),
     " ",
@@ -68,7 +67,9 @@ export function createParticipation({ sites, error }) {
       "p",
       {},
       createElement("small", {}, `${site.site_id}, by version`),
+      site.current_exclusion && createOutcome(["now", site.current_exclusion]),
       Object.entries(site.outcomes).reverse().map(createOutcome),
+      !Object.keys(site.outcomes).length && "No version has been trained yet.",
     ),
   );
 }
