@@ -1,0 +1,32 @@
+# One health verdict
+
+## Problem
+
+The dashboard derived "Healthy" in JavaScript from the leader and the node count alone, so it stayed green with too
+few sites online, and through ten consecutive aborts. `status` had a list of warning strings, and the metrics had neither.
+
+## Options
+
+These were compared by design; only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| "No version for 3 × `round_seconds`", the former alert rule | Takes 30 minutes at the default, names no cause, and fires once `max_versions` is reached |
+| The client derives everything from the status | The client does not know which sites are connected, and the metrics would need a second copy of the logic |
+| The leader collects everything | It cannot report its own absence, or that a client has seen a version that a restore lost |
+| **Each problem is found by the party that sees it** | Chosen. The leader and each replica put `Problem` records in their status documents, and every view only concatenates them. |
+
+A site that is left out does not change the verdict while versions are published: with 600 sampled sites nearly every
+round has one, and the verdict would never be `healthy`.
+
+A site's outcomes come from each version's evidence, which holds the sample and the survivors. Putting the sample in
+the attempt record would add 2.4 kB (600 indexes) to each of 1,000 records in etcd, and to the state of every commit.
+
+## Wrong guesses
+
+- Outcomes by version seemed enough. A screenshot of a stalled cluster showed five green "counted" for the two sites
+  that caused the stall, because an aborted attempt has no version. The last aborted attempt is now shown first.
+- Aggregating every problem with `max` seemed right, but one isolated node reports `no_leader` while training
+  continues. The alert takes the `min` for that code.
+- The dashboard cannot detect a restore by the head's number, because the cluster can reach the same number on another
+  chain between two polls. It compares digests.
