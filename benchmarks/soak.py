@@ -37,8 +37,17 @@ ACTIONS = (
     "outage",
 )
 MAX_FAULT_SECONDS = 4.0
-MAX_GROWTH = {"python_rss_mib": 10.0, "etcd_rss_mib": 40.0, "open_files": 10, "store_disk_mib": 130}
-"""From the second to the last quarter of the run. etcd allocates its log in files of 64 MB."""
+MAX_GROWTH = {
+    "python_rss_mib": 10.0,
+    "etcd_rss_mib": 40.0,
+    "open_files": 10,
+    "non_site_files": 10,
+    "store_disk_mib": 130,
+}
+"""From the second to the last quarter of the run. etcd allocates its log in files of 64 MB.
+
+`non_site_files` omits all site connections, whose decrease could hide a leak in `open_files`.
+"""
 MIN_LONG_RUN_VERSION_COUNT = 400
 """In a shorter run, the connections that come and go move a median of `open_files` past its limit.
 
@@ -133,6 +142,11 @@ class Soak:
         blobs = await control.list_version_blobs()
         self.version_bytes = sum(blob.size for blob in blobs)
         expected_names = {blob.digest.hex() for blob in blobs}
+        expected_names.update(
+            blob.digest.hex() + PUBLISHED_SUFFIX
+            for item in await control.client.list_manifests()
+            for blob in item.manifest.blobs
+        )
         expected_names.add((await control.client.get_status()).roster_digest.hex())
 
         def list_extra_files() -> list[Path]:
@@ -141,7 +155,7 @@ class Soak:
                 for node in control.cluster.nodes.values()
                 for directory in (node.blob_directory, node.staging_directory)
                 for path in _list_files(directory)
-                if path.name not in expected_names and path.suffix != PUBLISHED_SUFFIX
+                if path.name not in expected_names
             ]
 
         try:
@@ -168,7 +182,9 @@ class Soak:
         for key, max_growth in MAX_GROWTH.items():
             medians = self.compute_quarter_medians(key)
             growth = medians[-1] - medians[min(1, len(medians) - 1)]
-            if key == "open_files" and self.idle_file_growth is not None:
+            if self.idle_file_growth is not None and key == "non_site_files":
+                continue
+            if self.idle_file_growth is not None and key == "open_files":
                 growth = self.idle_file_growth
             if growth > max_growth:
                 leaks.append(f"{key} grew by {growth:.1f}, expected at most {max_growth}")
@@ -212,9 +228,8 @@ def _count_open_files(control: ClusterControl) -> int:
             )
 
 
-def _count_other_site_connections(control: ClusterControl) -> int:
-    """Sites move to the replica that is never killed, which leaves the sum over all unchanged."""
-    ports = [control.cluster.nodes[name].config.listen_ports.site for name in control.names[1:]]
+def _count_site_connections(control: ClusterControl, names: list[str]) -> int:
+    ports = [control.cluster.nodes[name].config.listen_ports.site for name in names]
     return sum(1 for _ in iterate_connections(ports))
 
 
@@ -228,11 +243,14 @@ def _measure_replica(control: ClusterControl) -> dict[str, float]:
     for path in _list_files(control.cluster.nodes[name].data_directory / "consensus"):
         with contextlib.suppress(FileNotFoundError):
             block_count += path.stat().st_blocks
+    file_count = sum(process.num_fds() for process in python_processes + etcd_processes)
+    non_site_file_count = file_count - _count_site_connections(control, [name])
     return {
         "python_rss_mib": sum_rss_mib(python_processes),
         "etcd_rss_mib": sum_rss_mib(etcd_processes),
-        "open_files": sum(process.num_fds() for process in python_processes + etcd_processes)
-        + _count_other_site_connections(control),
+        # Sites move to this replica, which leaves the sum over all replicas unchanged.
+        "open_files": file_count + _count_site_connections(control, control.names[1:]),
+        "non_site_files": non_site_file_count,
         "store_disk_mib": block_count * 512 / 2**20,
     }
 

@@ -89,3 +89,4 @@ The earlier guess, too few samples, was wrong. The table below has the range of 
 
 The limit and the sampling times are unchanged, and every descriptor of the replica still counts once, so a leak of any kind adds to the new figure what it added to the old.
 A soak of 400 versions passes it, with quarters of 226, 221, 218 and 203. That fall exceeds the limit, so with 15 samples in a quarter the figure is still noisy.
+Such a fall could also hide a leak of the same size, so the soak applies the same limit to the count without any site connection as well.

@@ -6,6 +6,9 @@ import dataclasses
 import numpy as np
 
 from secagg.cluster.heartbeats import MIN_HANG_SECONDS
+from secagg.protocol.rounds.state import STATE_KEY
+from secagg.protocol.rounds.transitions import claim_leadership
+from secagg.protocol.wire import encode
 from tests.deterministic.disk import HEALTHY_FSYNC_SECONDS
 
 
@@ -33,6 +36,13 @@ def kill_workers_during_election(world, machine, seconds):
     world.store.start_election()
     for name in sorted(machine.programs.keys() - {"core"}):
         machine.kill_process(name)
+
+
+def claim_next_epoch(world, machine, seconds):
+    """A delayed claim of the machine commits while the leader is healthy and still running."""
+    if world.checker.state is not None and world.store.has_quorum(machine):
+        state = claim_leadership(world.checker.state, machine.name).state
+        world.store.apply_transaction(machine, {}, {STATE_KEY: encode(state)}, ())
 
 
 def pause(world, machine, seconds):

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from secagg.concurrency import wait_until_cancelled
 from secagg.coordinator.follower import Follower
 from secagg.coordinator.leader import leadership
+from secagg.errors import ProtocolError
 from secagg.protocol.descriptor import RunContext
 from secagg.protocol.participant import Participant
 from secagg.protocol.rounds import transitions
@@ -96,6 +97,18 @@ def reveal_mask_key_of_survivor(monkeypatch):
 
 def ignore_min_survivors(monkeypatch):
     monkeypatch.setattr(RunContext, "find_survivor_defect", lambda *_: None)
+
+
+def refuse_valid_statement(monkeypatch):
+    """One member refuses, which the other members' quorum hides from every other check."""
+    accept_statement = Participant._accept_statement
+
+    def refuse_as_first_member(participant, statement):
+        if participant.position == participant.context.committee[0]:
+            raise ProtocolError("the statement is invalid")
+        accept_statement(participant, statement)
+
+    monkeypatch.setattr(Participant, "_accept_statement", refuse_as_first_member)
 
 
 def adopt_older_state(monkeypatch):

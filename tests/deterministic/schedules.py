@@ -138,6 +138,7 @@ def _draw_layout(generator, **changes):
 def _run_transient_faults(world, node_faults, *, is_minority_only):
     """Inject faults until a version is published or time is up; then require one more."""
     injector = _FaultInjector(world, node_faults, is_minority_only=is_minority_only)
+    world.is_refusal_allowed = False
     world.workload.max_training_seconds = world.generator.choice([0.05, 0.05, 0.5, 4.0])
     last_version = world.generator.choice([1, 1, 2])
     world.run_for(_FAULT_SECONDS, lambda: world.checker.head_version >= last_version)
@@ -299,6 +300,10 @@ _EVERY_SITE_SAMPLED = {"site_count": 8, "sample_size": 8, "min_survivors": 5}
 KINDS = {
     "minority": (run_minority_faults, {}),
     "mixed": (run_mixed_faults, {}),
+    "rival_leader": (
+        functools.partial(run_minority_faults, node_faults=[faults.claim_next_epoch]),
+        {},
+    ),
     "degraded": (run_degraded_replica, {**_LARGE_MODEL, "round_seconds": 20.0}),
     "slow_cpu": (
         functools.partial(run_degraded_replica, fault=faults.slow_down_cpu),

@@ -22,11 +22,12 @@ SLOW_FOLLOWER = {"fault": faults.slow_down_link, "is_leader": False}
     [
         (bugs.skip_version, "minority", {}, "P1: a version is skipped"),
         (bugs.publish_unstored_model, "minority", {}, "P1: a version was published before"),
-        (bugs.ignore_store_revision, "minority", PAUSES, "P1|P2|P6"),
+        (bugs.ignore_store_revision, "minority", PAUSES, "P1: a version is skipped or replaced"),
         (bugs.accept_duplicate_upload, "minority", REPEATED_UPLOADS, "P2: an upload is counted"),
         (bugs.ignore_sample_counts, "minority", {}, "P2: the mean is wrong"),
         (bugs.reveal_mask_key_of_survivor, "minority", {}, "P3: both kinds"),
         (bugs.ignore_min_survivors, "too_few_trainers", {}, "P4: too few survivors"),
+        (bugs.refuse_valid_statement, "mixed", {}, "refusal"),
         (bugs.adopt_older_state, "minority", PAUSES, "P5"),
         (bugs.omit_directory_fsync, "minority", {}, "P6: the state names a blob"),
         (bugs.drop_checkpoints_on_failover, "minority", CRASHES, "P6: a committed upload was lost"),

@@ -21,6 +21,7 @@ SHARD_SIZE = 10
 SEED_COUNTS = {
     "minority": 350,
     "mixed": 230,
+    "rival_leader": 40,
     "degraded": 50,
     "varying_links": 10,
     "slow_uploads": 15,
@@ -76,11 +77,20 @@ def test_one_hung_worker_of_two_costs_no_site(seed):
     assert [len(survivors) for survivors in world.checker.survivor_sets] == [8, 8, 8]
 
 
-def test_faults_reach_every_phase():
+@pytest.mark.parametrize(
+    "fault",
+    [faults.crash, faults.replace_disk, faults.pause, faults.isolate, faults.claim_next_epoch],
+    ids=lambda fault: fault.__name__,
+)
+def test_faults_reach_every_phase(fault):
     counts = Counter()
 
     for seed in range(200):
-        counts += run_schedule("minority", seed, node_faults=[faults.crash]).event_counts
-        if all(counts["crash", phase.value] for phase in Phase):
+        counts += run_schedule("minority", seed, node_faults=[fault]).event_counts
+        if all(counts[fault.__name__, phase.value] for phase in Phase):
             return
     pytest.fail(f"some phase had no fault: {counts}")
+
+
+def test_store_rejects_commits_of_a_superseded_leader():
+    assert any(run_schedule("rival_leader", seed).store.conflict_count for seed in range(20))

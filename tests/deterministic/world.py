@@ -17,7 +17,7 @@ from secagg.coordinator.core.main import run_core
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.worker.main import run_worker
 from secagg.errors import UnavailableError
-from secagg.protocol.messages import Report, Status
+from secagg.protocol.messages import Report, Status, Withdrawal, WithdrawalReason
 from secagg.protocol.sharing import shares
 from secagg.site.agent import SiteAgent
 from secagg.site.observer import SiteObserver
@@ -52,6 +52,12 @@ class _SiteMonitor(SiteObserver):
     async def before_send(self, message):
         if not isinstance(message, Report):
             self._world.run_check(self._checker.shares.check_message, self._machine, message)
+        if isinstance(message, Withdrawal) and not self._world.is_refusal_allowed:
+            self._world.run_check(
+                require,
+                message.reason is not WithdrawalReason.REFUSED_REQUEST,
+                f"refusal: {self._machine} refused a request of an honest coordinator",
+            )
 
     def on_upload_received(self, run, upload_digest, node_name):
         self._world.on_progress(self._world.get_node(node_name))
@@ -85,6 +91,7 @@ class World:
         """Called with the node that has just received an upload, decoded a version or committed."""
         self.tolerated_errors = ()
         """Types of exception with which a process may exit."""
+        self.is_refusal_allowed = True
         self._verification_cache = VerificationCache()
 
         federation, site_ids = write_federation(layout, directory)

@@ -6,10 +6,11 @@ import pytest
 
 from secagg.administration.directories import FederationDirectory
 from secagg.cluster.status import SupervisorState, read_supervisor_status
-from secagg.errors import SecaggError, UnavailableError
+from secagg.errors import UnavailableError
 from secagg.protocol.wire import compute_digest, decode
 from secagg.storage.blobs import BlobStore
 from secagg.transport.client import NodeClient
+from secagg.transport.errors import ErrorCode, RequestError
 from tests.support.fault_scripts import check_script, wait_for_upload_phase
 
 
@@ -130,8 +131,9 @@ def test_damaged_blobs_are_repaired_and_never_served(tmp_path):
         for replica in control.names:
             corrupt_in_place(get_blob_path(control, replica, model))
             corrupt_in_place(get_blob_path(control, replica, manifests[1].delta))
-        with pytest.raises(SecaggError):
+        with pytest.raises(RequestError, match="no reachable replica has the model") as refusal:
             await read_model(control, name, 1)
+        assert refusal.value.code is ErrorCode.NOT_FOUND
         get_blob_path(control, name, manifests[1].delta).write_bytes(intact_delta)
         for replica in control.names:
             await wait_for_intact_copies(control, replica)

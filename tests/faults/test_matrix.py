@@ -63,6 +63,15 @@ def test_growth_of_open_files_is_a_leak():
     assert soak.list_leaks() == ["open_files grew by 50.0, expected at most 10"]
 
 
+def test_fewer_site_connections_do_not_hide_a_leak():
+    soak = Soak(1000, seed=1)
+    for version in range(1000):
+        values = dict.fromkeys(MAX_GROWTH, 0) | {"non_site_files": version // 40}
+        soak.samples.append(Sample(version, values))
+
+    assert soak.list_leaks() == ["non_site_files grew by 12.0, expected at most 10"]
+
+
 @pytest.mark.parametrize(
     ("growth", "expected_leaks"), [(10, []), (11, ["open_files grew by 11.0, expected at most 10"])]
 )

@@ -191,6 +191,10 @@ INVALID_DELTAS = {
     "plane_count": (Delta(((),), (DeltaBlock((PLANE,) * 5, ()),)), "5 byte planes"),
     "truncated_frame": (Delta(((),), (DeltaBlock((PLANE[:-1],), ()),)), "cannot decompress"),
     "legacy_step_count": (LegacyDelta((1.0, 1.0), ((),)), "2 steps"),
+    "legacy_block_count": (LegacyDelta((1.0,), ()), "0 blocks"),
+    "legacy_plane_size": (LegacyDelta((1.0,), ((zstandard.compress(bytes(10**6)),),)), "4 values"),
+    "legacy_plane_count": (LegacyDelta((1.0,), ((PLANE,) * 9,)), "9 byte planes"),
+    "legacy_truncated_frame": (LegacyDelta((1.0,), ((PLANE[:-1],),)), "cannot decompress"),
     "legacy_nan_step": (LegacyDelta((math.nan,), ((),)), "not finite"),
 }
 

@@ -399,11 +399,13 @@ def test_upload_resumes_at_any_offset_with_identical_bytes(dropped_bits):
         assert bytes(suffix) == bytes(whole[offset:])
 
 
-def test_upload_refuses_second_vector_under_same_masks():
+@pytest.mark.parametrize(("factor", "offset"), [(1, 0.01), (0.5, 0)])
+def test_upload_refuses_second_vector_under_same_masks(factor, offset):
     aggregation = create_aggregation()
     upload = aggregation.create_upload(aggregation.create_format(aggregation.compute_scales()), 0)
     read_upload(upload)
-    aggregation.results[0].model["weight"][3] /= 2
+    weight = aggregation.results[0].model["weight"]
+    weight[3] = factor * weight[3] + offset
 
     with pytest.raises(UpdateChangedError, match="modified after the trainer returned it"):
         upload.read_from(0)

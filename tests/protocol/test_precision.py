@@ -15,3 +15,7 @@ def test_narrow_widths_leave_room_for_a_fall_of_the_total_count(
 
     assert bits >= 4
     assert noise * relative_step * count_fall <= precision.NARROW_TOLERANCE
+
+
+def test_slow_class_of_the_alliance_uploads_26_bits():
+    assert 32 - precision.get_max_dropped_bits(32, 600, 600, 60) == 26

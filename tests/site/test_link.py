@@ -114,6 +114,23 @@ def test_large_upload_waits_for_the_probe_in_flight_and_ends_the_others(upload_b
     assert sizes == [0, 312_500] * probe_count
 
 
+def test_upload_ends_the_probes_with_its_own_size(scenario, monkeypatch):
+    sizes = []
+
+    async def record_size(direction, transfer_size):
+        sizes.append(transfer_size)
+
+    async def script():
+        await scenario.close_shares()
+        await scenario.send_requests(*build_requests(scenario.rounds.run, 0, 0.0))
+        await wait_until(lambda: scenario.uploads)
+
+    monkeypatch.setattr(link.Direction, "end_probes", record_size)
+    scenario.run_script(script)
+
+    assert scenario.rounds.run.upload_format.get_upload_size(0) in sizes
+
+
 @pytest.mark.parametrize("has_uploaded", [False, True])
 def test_uplink_is_probed_again_only_after_a_missed_upload(scenario, monkeypatch, has_uploaded):
     probed_versions = []

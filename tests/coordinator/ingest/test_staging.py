@@ -1,3 +1,5 @@
+from pathlib import Path
+
 import pytest
 
 from secagg.coordinator.ingest.staging import StagedRun, Staging
@@ -36,6 +38,20 @@ def test_write_that_continues_no_prefix_is_refused(tmp_path, slot, offset):
 
     assert refusal.value.code is ErrorCode.WRONG_OFFSET
     assert files.list_sizes() == {7: 0}
+
+
+def test_upload_that_races_the_deletion_of_its_run_is_closed(tmp_path, monkeypatch):
+    staging, create_directory = Staging(tmp_path), Path.mkdir
+
+    def create_and_delete_directory(path, **options):
+        create_directory(path, **options)
+        staging.delete_runs_before(4)
+
+    monkeypatch.setattr(Path, "mkdir", create_and_delete_directory)
+
+    with pytest.raises(RequestError) as refusal:
+        StagedRun(tmp_path / "3").create_file(0)
+    assert refusal.value.code is ErrorCode.UPLOAD_CLOSED
 
 
 def test_foreign_entries_are_ignored_and_kept(tmp_path):

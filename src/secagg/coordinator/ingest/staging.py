@@ -39,7 +39,10 @@ class StagedRun:
     def create_file(self, slot: int) -> int:
         """Return the size, which is not 0 if the file exists."""
         self._directory.mkdir(parents=True, exist_ok=True)
-        self._get_path(slot).touch(0o600)
+        try:
+            self._get_path(slot).touch(0o600)
+        except FileNotFoundError:  # Another thread has just deleted the run's directory.
+            raise RequestError(ErrorCode.UPLOAD_CLOSED, "the run has ended") from None
         return self.get_size(slot)
 
     def append_bytes(self, slot: int, offset: int, data: BytesLike) -> int:
