@@ -114,7 +114,7 @@ Shares of the agent's samples:
 - Decoding the delta in tiles of 65,536 values halved its time in a separate process (504 to 254 ms), but gained
   nothing in the agent. The gain came from malloc, not the cache: with high trim and mmap thresholds it is 252 to 238 ms. Not kept.
 - Joining byte planes by shifts instead of strided writes gained nothing.
-- Not tried: alternating between two model files, whose cached pages an overwrite reuses, and decoding in the C kernel.
+- [site-cpu.md](site-cpu.md) continues from here.
 
 ## Random bugs
 
