@@ -3,6 +3,7 @@
 import copy
 
 import promises
+import workload
 from history import Fault
 
 
@@ -39,6 +40,11 @@ def plant_lost_versions(history):
 def plant_wrong_average(history):
     result = history.list_events("comparison")[0]["tensors"]["membership"]
     result["error"] = result["error_beyond_ulp"] = 2 * promises.ACCURACY_FLOOR * result["magnitude"]
+
+
+def plant_wrong_tensor_bound(history):
+    result = history.list_events("comparison")[0]["tensors"]["membership"]
+    result["tensor_error_bound"] = result["error_beyond_ulp"] / 2
 
 
 def plant_duplicate_survivor(history):
@@ -81,6 +87,16 @@ def plant_abort(history):
     history.audit.append({**record, "attempt": record["attempt"] + 1})
 
 
+def plant_counted_bug(history):
+    for version in promises.list_buggy_versions(history):
+        history.get_entries()[version]["survivors"].append(f"site-{workload.BUGGY_SITE_INDEX + 1}")
+
+
+def plant_unnamed_bug(history):
+    for status in history.get_statuses():
+        status["excluded_sites"].clear()
+
+
 def plant_stall(history):
     history.list_events("list")[-1]["time"] += 3 * history.get_round_seconds()
 
@@ -95,6 +111,7 @@ PLANTS = (
     (plant_gap, promises.check_immutability),
     (plant_lost_versions, promises.check_durability),
     (plant_wrong_average, promises.check_average),
+    (plant_wrong_tensor_bound, promises.check_average),
     (plant_duplicate_survivor, promises.check_average),
     (plant_second_survivor_set, promises.check_share_separation),
     (plant_second_survivor_set, promises.check_thresholds),
@@ -108,6 +125,8 @@ PLANTS = (
     (plant_late_publication, promises.check_deadlines),
     (plant_stale_read, promises.check_monotonic_reads),
     (plant_abort, promises.check_no_abort),
+    (plant_counted_bug, promises.check_buggy_site),
+    (plant_unnamed_bug, promises.check_buggy_site),
     (plant_stall, promises.check_progress),
     (plant_hang, promises.check_client_errors),
 )

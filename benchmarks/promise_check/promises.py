@@ -9,6 +9,7 @@ from history import decode_site_indexes, get_survivor_indexes
 ACCURACY_FLOOR = 1e-4  # relative to the weighted mean of max|update|
 RECOVERY_SECONDS = 5  # a restarted replica is still down for this long
 OBSERVATION_SECONDS = 5  # readers see a version at most this long after its publication
+BUG_REASONS = {"outlier", "training_failed", "trainer_crashed"}
 
 
 def check_immutability(history):
@@ -65,7 +66,8 @@ def check_average(history):
             previous = comparisons.get(version - 1, {}).get(name, result)
             magnitude = max(result["magnitude"], previous["magnitude"])
             limit = entries[version]["error_bound"] if result["magnitude"] else 0
-            for key, bound in (("error", limit), ("error_beyond_ulp", ACCURACY_FLOOR * magnitude)):
+            tensor_limit = min(ACCURACY_FLOOR * magnitude, result.get("tensor_error_bound", limit))
+            for key, bound in (("error", limit), ("error_beyond_ulp", tensor_limit)):
                 if not result[key] <= bound:
                     yield f"version {version}, tensor {name}: {key} {result[key]} > {bound}"
 
@@ -203,7 +205,7 @@ def iterate_rounds_with_minority_faults(history):
 
 
 def check_no_abort(history):
-    """P6: a round that overlaps only minority faults has exactly one attempt."""
+    """P6: a round that overlaps only minority faults has one attempt, or two at JUMP_VERSION."""
     attempts = defaultdict(set)
     for record in history.audit:
         if record["event"] == "keys":
@@ -212,16 +214,19 @@ def check_no_abort(history):
         version = entry["version"]
         if attempts[version] and attempts[version - 1]:
             count = max(attempts[version]) - max(attempts[version - 1])
-            if count > 1:
+            if count > (2 if version == workload.JUMP_VERSION + 1 else 1):
                 yield f"version {version} took {count} attempts during {descriptions}"
 
 
 def check_live_sites_counted(history):
-    """P6: such a round counts each sampled site that the recorder never kills."""
+    """P6: such a round counts each sampled site that has no bug and is never killed."""
     samples = history.get_final_samples()
     killed = {workload.get_site_index(record["client"]) for record in history.list_events("kill")}
     for entry, descriptions in iterate_rounds_with_minority_faults(history):
-        if missing := set(samples.get(entry["version"], ())) - killed - get_survivor_indexes(entry):
+        expected = set(samples.get(entry["version"], ())) - killed
+        if workload.get_bug(workload.BUGGY_SITE_INDEX, entry["version"] - 1):
+            expected.discard(workload.BUGGY_SITE_INDEX)
+        if missing := expected - get_survivor_indexes(entry):
             numbers = sorted(index + 1 for index in missing)
             yield f"version {entry['version']} lacks sites {numbers} during {descriptions}"
 
@@ -237,6 +242,35 @@ def check_committed_uploads(history):
     for record in history.list_events("committed"):
         if record["client"] not in survivors.get(record["attempt"], [record["client"]]):
             yield f"attempt {record['attempt']} lost the committed upload of {record['client']}"
+
+
+def list_buggy_versions(history):
+    """Return the published versions whose sample held a site with a bug."""
+    samples = history.get_final_samples()
+    return [
+        version
+        for version in history.get_entries()
+        if workload.BUGGY_SITE_INDEX in samples.get(version, ())
+        and workload.get_bug(workload.BUGGY_SITE_INDEX, version - 1)
+    ]
+
+
+def check_buggy_site(history):
+    """P7: a result with a bug enters no version, and `status` blames that site and no other."""
+    entries = history.get_entries()
+    versions = list_buggy_versions(history)
+    for version in versions:
+        if workload.BUGGY_SITE_INDEX in get_survivor_indexes(entries[version]):
+            yield f"version {version} counts the site with a bug"
+    blamed = {
+        workload.get_site_index(site["site_id"])
+        for status in history.get_statuses()
+        for site in status["excluded_sites"]
+        if BUG_REASONS.intersection(site["reasons"])
+    }
+    expected = {workload.BUGGY_SITE_INDEX} if versions else set()
+    if not expected <= blamed <= {workload.BUGGY_SITE_INDEX}:
+        yield f"status blames the site indexes {blamed}, expected {expected}"
 
 
 def check_progress(history):
@@ -273,6 +307,7 @@ CHECKS = (
     check_no_abort,
     check_live_sites_counted,
     check_committed_uploads,
+    check_buggy_site,
     check_progress,
     check_client_errors,
 )

@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 
 import workload
+from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
 
 from secagg import Site, TrainResult
@@ -43,6 +44,8 @@ def run_site(directory, record_path, seed):
             model_hash=workload.hash_model(model),
             sample_count=sample_count,
         )
+        bug = workload.get_bug(workload.get_site_index(context.site_id), context.version)
+        trained, sample_count = workload.apply_bug(bug, trained, sample_count)
         return TrainResult(model=trained, sample_count=sample_count)
 
     logging.basicConfig(level="INFO", format="%(asctime)s %(levelname)s %(message)s")
@@ -159,6 +162,10 @@ class Reader:
                 tensors = workload.compare_with_average(
                     base, model, version - 1, survivors, self.seed
                 )
+                bounds = entries[version]["tensor_error_bounds"]
+                with safe_open(self.model_path, "numpy") as file:
+                    for index, name in enumerate(file.offset_keys() if bounds else ()):
+                        tensors[name]["tensor_error_bound"] = bounds[index]
                 self.record_event("comparison", version=version, tensors=tensors)
             base = model
 

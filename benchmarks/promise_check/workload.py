@@ -7,6 +7,11 @@ import numpy as np
 
 MIN_SAMPLE_COUNT = 2_000
 MAX_SAMPLE_COUNT = 1_000_000
+BUGGY_SITE_INDEX = 2
+BUGS = ("diverged_update", "timestamp_count", "not_a_number", "exception")
+BUG_INTERVAL = 3  # base versions
+JUMP_VERSION = 10  # From this base version on, every update is JUMP_FACTOR times larger.
+JUMP_FACTOR = 100
 
 
 def create_model(parameter_count, site_count, seed):
@@ -30,11 +35,35 @@ def train_model(base, site_id, version, seed):
     sample_count = int(
         MIN_SAMPLE_COUNT * (MAX_SAMPLE_COUNT / MIN_SAMPLE_COUNT) ** generator.random()
     )
-    scale = np.float32(generator.uniform(0.02, 0.2))
+    scale = np.float32(
+        generator.uniform(0.02, 0.2) * (JUMP_FACTOR if version >= JUMP_VERSION else 1)
+    )
     update = (generator.random(base["weight"].shape, dtype=np.float32) - np.float32(0.5)) * scale
     membership = base["membership"].copy()
     membership[get_site_index(site_id)] += 1.0
     return {**base, "weight": base["weight"] + update, "membership": membership}, sample_count
+
+
+def get_bug(site_index, version):
+    """Return the item of BUGS that `site_index` has on base `version`, or None."""
+    cycle, offset = divmod(version, BUG_INTERVAL)
+    if site_index == BUGGY_SITE_INDEX and offset == BUG_INTERVAL - 1:
+        return BUGS[cycle % len(BUGS)]
+    return None
+
+
+def apply_bug(bug, trained, sample_count):
+    """Return the (trained model, sample count) of a trainer with `bug`, which may be None."""
+    match bug:
+        case "diverged_update":
+            return {**trained, "weight": trained["weight"] * np.float32(1e30)}, sample_count
+        case "timestamp_count":
+            return trained, 1_800_000_000_000
+        case "not_a_number":
+            return {**trained, "weight": trained["weight"] * np.float32("nan")}, sample_count
+        case "exception":
+            raise RuntimeError("injected trainer bug")
+    return trained, sample_count
 
 
 def hash_model(model):
