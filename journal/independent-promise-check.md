@@ -424,6 +424,35 @@ failed, so the checks of minority faults had no rounds to check. `--plant` needs
 | 16 | After an uplink fell from 60 to 0.2 Mbit/s, all five rounds lasted until the upload deadline: 14 s instead of 3 s. The documented cut-off should close the phase earlier, since 8 MB take 320 s at that rate. In the last four, the site's download took 8 to 10 s on its unchanged downlink, probably because its acknowledgements shared the saturated uplink, which left little time to measure the upload. With links that were slow from the start, rounds after the first took under 4 s. |
 | 17 | The site whose downlink fell to 0.2 Mbit/s logged `cut off during the upload` in all five attempts, although it had not trained. The site guide attributes that message to the uplink. The expected message is `cut off without a trained update`. |
 
+## Run 14: format version 2, a buggy site and one command
+
+`run_local.py --seed SEED` repeats this run. Three replicas had a network namespace each, and 14 sites shared a 100 Mbit/s
+uplink. The federation sampled 12 sites, with 1M parameters and `round_seconds=40`. Two sites were killed every 25 s on average.
+On every third version, one site returned a 1e30-fold update, a timestamp as its count or NaN, or raised. All updates grew
+100-fold on version 10.
+
+The nine faults lasted 12 s each. The leader was killed, paused, cut from its peers, cut in one direction, limited to 2 Mbit/s,
+and killed with its disk erased. A follower was isolated, all replicas were cut from each other, and all were killed.
+Other work loaded the 32 cores, so the times are indicative.
+
+| | 373b84e | 67a341d |
+| --- | --- | --- |
+| Seed; load average | 701; 120 to 190 | 703; 45 to 80 |
+| Checks passed, of 15 | 15 | 15 |
+| Planted violations detected | 22 of 22 | 23 of 23 |
+| Versions compared with the float64 average | 14 | 34 |
+| Committed uploads | 166 | 397 |
+| Rounds that left out and named the buggy site | 5 | 8 |
+| Aborts | 1, `deadline_passed` after both majority faults | 0 |
+| Longest round during a minority fault | 31 s | 17 s |
+
+P1 to P7 held, every live site without a bug was counted, and `model verify` passed. The largest error was 9.2e-5 M.
+
+The 14 earlier checks ran on format version 2 without a change of their limits. The new workload needed two exemptions: the buggy
+site may be missing from a round with its bug, and the round of the jump may take two attempts, which neither run needed.
+`check_buggy_site` is new, and in the second run `check_average` also applied `tensor_error_bounds`. This change was written
+with access to the source. The run has no power loss, clock step, aggregator or corrupt file, and does not check the 1e-5 floor.
+
 ## Wrong guesses and gaps
 
 - The checker first compared the audit log's `base_digest` with a version's `digest`. It is the `manifest_digest`.
