@@ -51,6 +51,17 @@ def test_large_site_among_small_ones_is_no_possible_outlier(site_count):
         assert get_limits(sizes, is_included=True)[0] > 12e6
 
 
+@pytest.mark.parametrize("site_count", [10, 30, 50, 70, 100, 600])
+@pytest.mark.parametrize("large_count", [2, 3, 6])
+def test_several_large_sites_are_no_possible_outlier_in_consecutive_runs(site_count, large_count):
+    sizes = [2000] * (site_count - large_count) + [12e6] * large_count
+    for _ in range(TRIAL_COUNT // 10):
+        limits = get_limits(sizes)
+
+        assert limits[0] > 12e6
+        assert find_possible_outlier(sum_sizes(sizes), limits) is None
+
+
 @pytest.mark.parametrize("site_count", [7, 10, 32, 600])
 @pytest.mark.parametrize("ratio", [1e4, 1e30, 1e300])
 def test_outlier_in_the_sum_is_found_and_exceeds_the_next_limit(site_count, ratio):

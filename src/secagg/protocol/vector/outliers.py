@@ -59,6 +59,10 @@ class SizeTotal(Document, frozen=True):
         root = self.root_sum * root_ratio / (count - 1 + root_ratio if is_included else count)
         return math.prod([root] * _ROOT_DEGREE)  # Unlike a power, this overflows to infinity.
 
+    def is_above_limit(self, ratio: float) -> bool:
+        """Whether `linear_sum` would exceed the limit if it were the size of one included site."""
+        return self.linear_sum > self.get_limit(ratio, is_included=True)
+
 
 class TypicalSizes(Document, frozen=True):
     totals: tuple[SizeTotal, ...] = (SizeTotal(0, 0.0, 0.0),) * len(SIZE_NAMES)
@@ -67,7 +71,9 @@ class TypicalSizes(Document, frozen=True):
 
     def get_limits(self, *, is_included: bool) -> Sizes:
         count, norm, integer_norm = (
-            total.get_limit(ratio, is_included=is_included)
+            # A sum that large could pass for one outlier. With the higher limit in force,
+            # `find_possible_outlier` would refuse the same healthy sizes in every attempt.
+            total.get_limit(ratio, is_included=is_included or total.is_above_limit(ratio))
             for total, ratio in zip(self.totals, _LIMIT_RATIOS, strict=True)
         )
         return count, norm, integer_norm
