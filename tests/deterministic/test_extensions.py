@@ -1,6 +1,7 @@
 """A slow site sends its high bit planes last, and a round waits for them only after a jump."""
 
 import contextlib
+import dataclasses
 
 import pytest
 
@@ -64,3 +65,19 @@ def test_jump_aborts_once_if_the_slow_site_leaves_before_its_extension():
         assert world.checker.attempts[1].abort_reason is AbortReason.EXTENSION_MISSING
         assert "site-1" in world.checker.attempts[1].abort_message
         assert world.checker.survivor_sets == [ALL_SITES] * 2
+
+
+def test_jump_aborts_once_if_the_extension_cannot_arrive_by_the_deadline():
+    layout = dataclasses.replace(LAYOUT, site_count=8, sample_size=8, min_survivors=5)
+    with open_world(0, layout) as world:
+        world.checker.max_error = 2e-4
+        world.checker.is_abort_allowed = world.checker.is_exclusion_allowed = True
+        world.workload.scales_by_version.update(dict.fromkeys((2, 3), 100))
+        # 24 bits a parameter in `round_seconds`: enough for the base part only.
+        world.sites[0].uplink.bytes_per_second = 3 * layout.parameter_count / layout.round_seconds
+
+        world.wait_for_version(3, 5 * layout.round_seconds)
+
+        reasons = [record.abort_reason for record in world.checker.attempts]
+        assert reasons == [None, None, AbortReason.EXTENSION_MISSING, None]
+        assert 0 in world.checker.survivor_sets[1]

@@ -7,7 +7,6 @@ the compare-and-swap alone; a leader with stale knowledge or a wrong clock only 
 import random
 
 from secagg.protocol.messages import Report, SiteMessage
-from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.collection import PhaseCollection
 from secagg.protocol.rounds.phases.planner import PhasePlanner, UnmaskJob
 from secagg.protocol.rounds.phases.reveal import ConfirmPlanner, RevealPlanner
@@ -91,7 +90,6 @@ class Leader:
         self._planned_at = now
         if self.planner is None:
             return self.scheduler.plan_step(self.view, now)
-        run = self.planner.collection.view
-        if now >= run.attempt.deadline:
-            return transitions.abort_for_deadline(state, run, now)
+        if now >= self.planner.collection.view.attempt.deadline:
+            return self.planner.abort_for_deadline(self.view, now)
         return self.planner.plan_step(self.view, now)

@@ -35,6 +35,9 @@ class PhasePlanner:
     def plan_step(self, view: StateView, now: float) -> Proposal | UnmaskJob | None:
         raise NotImplementedError
 
+    def abort_for_deadline(self, view: StateView, now: float) -> Proposal:
+        return transitions.abort_for_deadline(view.state, self.collection.view, now)
+
     def _select_answers(self, answer_type: type[AnswerT]) -> dict[int, AnswerT]:
         answers = self.collection.answers.items()
         return {position: answer for position, answer in answers if isinstance(answer, answer_type)}

@@ -90,10 +90,22 @@ class RevealPlanner(_CommitteePlanner):
             self._reset_stall()
         if not absent or not self._has_stalled(now):
             return None
+        site_ids = [context.sites[item].site_id for item in absent[:5]]
+        cause = f"site_ids={site_ids} left before they sent the second"
+        return self._abort_for_extensions(view, cause, now)
+
+    def abort_for_deadline(self, view: StateView, now: float) -> Proposal:
+        """A retry with the same encoding would wait for the same extensions, and miss it again."""
+        if not self._needs_extensions:
+            return super().abort_for_deadline(view, now)
+        round_seconds = self.collection.view.attempt.settings.round_seconds
+        cause = f"round_seconds={round_seconds:g} left too little time for the second"
+        return self._abort_for_extensions(view, cause, now)
+
+    def _abort_for_extensions(self, view: StateView, cause: str, now: float) -> Proposal:
         message = (
-            "the updates grew beyond the first part of the narrow uploads, and "
-            f"site_ids={[context.sites[item].site_id for item in absent[:5]]} left before they "
-            "sent the second; no action is needed, the retry sends both as one"
+            f"the updates grew beyond the first part of the narrow uploads, and {cause}; "
+            "no action is needed, the retry sends both as one"
         )
         return transitions.abort_attempt(
             view.state, self.collection.view, AbortReason.EXTENSION_MISSING, message, now
