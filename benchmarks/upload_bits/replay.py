@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from secagg.protocol.kernel import CHECKSUM_PRIME, compute_checksum
 from secagg.protocol.settings import Settings
@@ -98,12 +99,11 @@ def run_attempt(base, scales, item, *, can_split, previous_delta=None):
     slow_positions = np.flatnonzero(item.is_slow).tolist()
     encoding = plan_encoding(
         base,
-        scales,
+        scales if can_split else replace(scales, amplitudes=None),
         Settings(),
         sample_size=size,
         participant_count=size,
         narrow_positions=slow_positions,
-        can_split=can_split,
     )
     upload_format = UploadFormat(get_membership(size, 400).create_context(), encode(encoding), base)
     slots = (slow_positions[0], slow_positions[0] + size)

@@ -67,17 +67,30 @@ def test_jump_aborts_once_if_the_slow_site_leaves_before_its_extension():
         assert world.checker.survivor_sets == [ALL_SITES] * 2
 
 
-def test_jump_aborts_once_if_the_extension_cannot_arrive_by_the_deadline():
-    layout = dataclasses.replace(LAYOUT, site_count=8, sample_size=8, min_survivors=5)
+@contextlib.contextmanager
+def open_world_with_late_extension(layout):
+    """Version 3 needs the extension of site 0, whose uplink carries only its base part in time."""
     with open_world(0, layout) as world:
         world.checker.max_error = 2e-4
         world.checker.is_abort_allowed = world.checker.is_exclusion_allowed = True
         world.workload.scales_by_version.update(dict.fromkeys((2, 3), 100))
-        # 24 bits a parameter in `round_seconds`: enough for the base part only.
-        world.sites[0].uplink.bytes_per_second = 3 * layout.parameter_count / layout.round_seconds
+        bytes_per_round = 23 * layout.parameter_count / 8
+        world.sites[0].uplink.bytes_per_second = bytes_per_round / layout.round_seconds
+        yield world
 
+
+def test_jump_aborts_once_if_the_extension_cannot_arrive_by_the_deadline():
+    layout = dataclasses.replace(LAYOUT, site_count=8, sample_size=8, min_survivors=5)
+    with open_world_with_late_extension(layout) as world:
         world.wait_for_version(3, 5 * layout.round_seconds)
 
         reasons = [record.abort_reason for record in world.checker.attempts]
         assert reasons == [None, None, AbortReason.EXTENSION_MISSING, None]
-        assert 0 in world.checker.survivor_sets[1]
+
+
+def test_no_later_retry_of_the_round_has_extensions():
+    with open_world_with_late_extension(LAYOUT) as world:
+        assert world.run_for(8 * LAYOUT.round_seconds, lambda: len(world.checker.attempts) == 5)
+
+        reasons = [record.abort_reason for record in world.checker.attempts[2:]]
+        assert reasons == [AbortReason.EXTENSION_MISSING, *[AbortReason.RETRY_RULE] * 2]

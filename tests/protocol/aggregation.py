@@ -97,7 +97,6 @@ class Aggregation:
                 sample_size=len(self.results),
                 participant_count=len(self.results),
                 narrow_positions=self.narrow_positions,
-                can_split=True,
             )
         steps = plan_steps(
             self.base,

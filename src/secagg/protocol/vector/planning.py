@@ -40,9 +40,8 @@ def plan_encoding(
     sample_size: int,
     participant_count: int,
     narrow_positions: Collection[int],
-    can_split: bool,
 ) -> Encoding:
-    """Without `can_split`, no upload has an extension and no segment is rotated."""
+    """Without `scales.amplitudes`, no upload has an extension and no segment is rotated."""
     modulus_bits, narrow_count = settings.modulus_bits, len(narrow_positions)
     is_narrow = np.zeros(sample_size, dtype=np.uint8)
     is_narrow[list(narrow_positions)] = 1
@@ -68,7 +67,7 @@ def plan_encoding(
     max_bits = narrow_count and precision.get_max_dropped_bits(
         modulus_bits, sample_size, participant_count, narrow_count
     )
-    ranges = _predict_ranges(base, scales, participant_count) if can_split and max_bits else None
+    ranges = _predict_ranges(base, scales, participant_count) if max_bits else None
     if ranges is None:
         return create_encoding(max_bits)
     plans = (

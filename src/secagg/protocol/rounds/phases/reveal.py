@@ -1,5 +1,7 @@
 """The committee's phases: it confirms the survivor set, opens the trailer, then the vector."""
 
+from msgspec.structs import replace
+
 from secagg.protocol.messages import Confirmation, RevealAnswer
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.rounds import transitions
@@ -107,6 +109,13 @@ class RevealPlanner(_CommitteePlanner):
             f"the updates grew beyond the first part of the narrow uploads, and {cause}; "
             "no action is needed, the retry sends both as one"
         )
+        # Without a history, no attempt has extensions until a version is published.
+        scales = view.state.scales and replace(view.state.scales, amplitudes=None)
         return transitions.abort_attempt(
-            view.state, self.collection.view, AbortReason.EXTENSION_MISSING, message, now
+            view.state,
+            self.collection.view,
+            AbortReason.EXTENSION_MISSING,
+            message,
+            now,
+            scales=scales,
         )

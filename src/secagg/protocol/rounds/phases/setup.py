@@ -118,7 +118,6 @@ class SetupPlanner(PhasePlanner):
         narrow_positions = view.pacing.select_narrow_positions(
             {item: self._presence.get_report(context.sample[item]) for item in collection.answers}
         )
-        record = view.state.last_attempt
         return plan_encoding(
             run.base_model,
             scales,
@@ -126,5 +125,4 @@ class SetupPlanner(PhasePlanner):
             sample_size=context.size,
             participant_count=len(collection.answers),
             narrow_positions=narrow_positions,
-            can_split=not (record and record.abort_reason is AbortReason.EXTENSION_MISSING),
         )
