@@ -118,3 +118,20 @@ def test_refused_request_leaves_the_queue():
 
     assert refusal.value.code is ErrorCode.BUSY
     assert not queue.is_waiting_for_bandwidth
+
+
+def test_pacing_ends_with_the_critical_transfer():
+    async def check():
+        budget = BandwidthBudget()
+        queue = TransferQueue(budget)
+        requests = [create_request("slow", 250_000), create_request(1), create_request(2)]
+        tasks = await enqueue_requests(queue, requests)
+        assert list_started_keys(requests) == ["slow", 1]
+
+        budget.end_transfer("slow")
+        queue.start_transfers()
+
+        assert list_started_keys(requests) == ["slow", 1, 2]
+        await asyncio.gather(*tasks)
+
+    asyncio.run(check())

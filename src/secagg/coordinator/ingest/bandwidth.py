@@ -59,6 +59,9 @@ class BandwidthBudget:
             transfer.rate = transfer.byte_count / seconds
             transfer.sampled_at, transfer.byte_count = now, 0
 
+    def has_transfer(self, key: Hashable) -> bool:
+        return key in self._transfers
+
     def end_transfer(self, key: Hashable) -> None:
         self._transfers.pop(key, None)
 

@@ -55,13 +55,20 @@ class TransferQueue:
     ) -> None:
         self._budget, self._has_backlog = budget, has_backlog
         self._requests: list[TransferRequest] = []
-        self._critical_end = -math.inf
-        """The round lasts at least until then, whatever the other transfers do."""
+        self._critical_end_times: dict[Hashable, float] = {}
+        """Predicted, by key. The round lasts at least as long as these transfers run."""
         self.is_waiting_for_disk = False
 
     def _get_required_rate(self) -> float:
-        """Return the rate at which no waiting transfer is slow compared with the critical ones."""
-        seconds = SLOW_FRACTION * (self._critical_end - get_monotonic_time())
+        """Return the rate at which no waiting transfer is slow compared with the critical ones.
+
+        Only running transfers count, so a rate that was measured too low delays no other site.
+        """
+        now = get_monotonic_time()
+        end_times = {key: end for key, end in self._critical_end_times.items() if end > now}
+        self._critical_end_times = end_times
+        running_keys = filter(self._budget.has_transfer, end_times)
+        seconds = SLOW_FRACTION * (max((end_times[key] for key in running_keys), default=now) - now)
         return sum(item.size for item in self._requests) / seconds if seconds > 0 else math.inf
 
     @property
@@ -74,7 +81,7 @@ class TransferQueue:
         can_finish = get_slack_seconds(seconds_left, transfer) >= 0
         if can_finish and is_critical(seconds_left, transfer) and not request.is_resumed:
             end_time = get_monotonic_time() + get_transfer_seconds(transfer)
-            self._critical_end = max(self._critical_end, end_time)
+            self._critical_end_times[request.key] = end_time
         bisect.insort(self._requests, request, key=lambda item: item.priority)
         try:
             self.start_transfers()
