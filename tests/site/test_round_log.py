@@ -5,16 +5,20 @@ from unittest import mock
 import pytest
 
 from secagg.protocol.descriptor import Descriptor, RunKind
-from secagg.protocol.messages import KeysRequest, Status, UploadState
+from secagg.protocol.messages import KeysRequest, Status, UploadState, Withdrawal, WithdrawalReason
 from secagg.protocol.wire import compute_digest, encode
 from secagg.site.round_log import RoundLog
 
 
 @pytest.mark.parametrize(
-    ("state", "expected_line"),
-    [(UploadState.COMMITTED, "upload committed"), (UploadState.CLOSED, "cut off without")],
+    ("state", "reason", "expected_line"),
+    [
+        (UploadState.COMMITTED, None, "upload committed"),
+        (UploadState.CLOSED, None, "cut off without"),
+        (UploadState.CLOSED, WithdrawalReason.OUTLIER, "withdrew with reason=outlier"),
+    ],
 )
-def test_round_log_states_outcome_of_main_run_once(state, expected_line, caplog):
+def test_round_log_states_outcome_of_main_run_once(state, reason, expected_line, caplog):
     caplog.set_level(logging.INFO)
     log, digest = RoundLog(mock.AsyncMock()), bytes(32)
     asyncio.run(log.produce_update(None, mock.Mock(version=1, deadline=0.0)))  # An earlier round.
@@ -35,9 +39,14 @@ def test_round_log_states_outcome_of_main_run_once(state, expected_line, caplog)
             run=compute_digest(descriptor),
             upload_state=state,
         )
-        for message in (KeysRequest(descriptor, b"", 570.0), status, status):
-            log.on_received(message)
-    sampled, version, outcome = caplog.messages
+        log.on_received(KeysRequest(descriptor, b"", 570.0))
+        if reason is not None:
+            log.on_sent(Withdrawal(status.run, reason))
+        log.on_received(status)
+        log.on_received(status)
+    sampled, outcome, version = sorted(
+        caplog.messages, key=lambda line: ("sampled" not in line, line)
+    )
     assert sampled == "attempt 7: sampled on version 2, upload due in 570 s"
     assert version == "the newest version is 2"
     assert outcome.startswith(f"attempt 7: {expected_line}")

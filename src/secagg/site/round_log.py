@@ -7,7 +7,14 @@ import time
 from secagg.concurrency import get_monotonic_time
 from secagg.errors import ProtocolError
 from secagg.protocol.descriptor import Descriptor, RunKind
-from secagg.protocol.messages import KeysRequest, NodeMessage, Status, UploadState
+from secagg.protocol.messages import (
+    KeysRequest,
+    NodeMessage,
+    SiteMessage,
+    Status,
+    UploadState,
+    Withdrawal,
+)
 from secagg.protocol.settings import Settings
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.update import Update
@@ -58,6 +65,13 @@ class RoundLog(SiteObserver):
         elif isinstance(message, KeysRequest):
             with contextlib.suppress(ProtocolError):  # The run handler reports it.
                 self._log_sampling(message, decode(message.descriptor, Descriptor))
+
+    def on_sent(self, message: SiteMessage) -> None:
+        if isinstance(message, Withdrawal) and message.run == self._main_run:
+            logger.warning(
+                "attempt %d: withdrew with reason=%s", self._attempt, message.reason.value
+            )
+            self._main_run = None
 
     def on_upload_received(self, run: bytes, upload_digest: bytes, node_name: str) -> None:
         if run == self._main_run:
