@@ -180,7 +180,7 @@ def test_killed_accept_loss_keeps_a_pin_and_can_be_repeated(tmp_path):
 
 
 def test_killed_replace_can_be_repeated(tmp_path):
-    federation = extract_archive(tmp_path, 1)
+    federation = extract_archive(tmp_path / "federation", 1)
     [node] = federation.node_directories
     name, expected_names = node.config.name, {path.name for path in node.path.iterdir()} - {"data"}
     expected_names.add("revocations")
@@ -189,6 +189,7 @@ def test_killed_replace_can_be_repeated(tmp_path):
     assert "already exists" in read_error_output(*arguments)
     assert files.items() <= hash_files(tmp_path).items()
     shutil.rmtree(node.path)
+    copy_directory(federation.path, tmp_path / "original")
 
     for _ in kill_at_each_step(*arguments):
         if node.config_path.exists():
@@ -198,4 +199,5 @@ def test_killed_replace_can_be_repeated(tmp_path):
         assert {path.name for path in node.path.iterdir()} == expected_names
         record = read_authority_state(federation.authority_path).nodes[name]
         assert record.certificate == node.certificate_path.read_bytes()
-        shutil.rmtree(node.path)
+        # Each replacement adds a revocation, which would add a step to the next run.
+        copy_directory(tmp_path / "original", federation.path)

@@ -14,6 +14,7 @@ from secagg.site.training import TrainerRunner
 from tests.integration.deployment import SiteThread
 from tests.integration.steps import StepObserver
 from tests.support.commands import run_command
+from tests.support.replica_group import wait_until
 
 SITE_COUNT = 10
 BUGGY_SITE = "site-03"
@@ -152,7 +153,7 @@ def test_retry_publishes_unaided_when_a_site_returns_after_a_revealed_sum(train_
 
 
 def test_copy_of_a_site_costs_no_attempt_and_is_named(create_deployment, tmp_path):
-    deployment = create_deployment(SITE_COUNT, max_versions=12)
+    deployment = create_deployment(SITE_COUNT, max_versions=200)
     shutil.copytree(deployment.get_site_directory(BUGGY_SITE).path, tmp_path / "copy")
     trainer = ScriptedTrainer(lambda site_id, version: (1, 2000))
     agent = SiteAgent(ClientDirectory(tmp_path / "copy"), TrainerRunner(trainer).produce_update)
@@ -161,6 +162,9 @@ def test_copy_of_a_site_costs_no_attempt_and_is_named(create_deployment, tmp_pat
     deployment.start_training(trainer)
     deployment.wait_for_version(12)
 
+    def is_copy_named():  # Only a run that reaches both processes can detect the copy.
+        exclusions = map(deployment.list_exclusions, deployment.list_attempts())
+        return {BUGGY_SITE: Exclusion.DUPLICATE_IDENTITY} in exclusions
+
+    wait_until(is_copy_named, "an attempt names the duplicate identity")
     assert list_aborts(deployment) == []
-    exclusions = [deployment.list_exclusions(record) for record in deployment.list_attempts()]
-    assert {BUGGY_SITE: Exclusion.DUPLICATE_IDENTITY} in exclusions
