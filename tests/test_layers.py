@@ -18,7 +18,7 @@ LAYERS = [
     {"transport"},
     {"identity"},
     {"storage"},
-    {"configuration", "concurrency", "core_dumps", "logs"},
+    {"configuration", "concurrency", "core_dumps", "logs", "release"},
     {"protocol"},
     {"errors"},
 ]

@@ -9,10 +9,10 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
 from secagg.administration.provisioning import RosterRow
-from secagg.administration.report import SOFTWARE_VERSION
 from secagg.protocol import wire
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.operations import Exclusion
+from secagg.release import SOFTWARE_VERSION
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from tests.support.attempt_records import create_record
 from tests.support.browser import open_browser

@@ -7,7 +7,6 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
-from importlib.metadata import version
 from pathlib import Path
 from typing import Any
 
@@ -35,8 +34,8 @@ from secagg.protocol.verdict import (
     compute_verdict,
 )
 from secagg.protocol.wire import unpack_indexes
+from secagg.release import SOFTWARE_VERSION
 
-SOFTWARE_VERSION = version("secagg")
 PROBE_GRACE_SECONDS = 1.0
 """How long a replica may take to answer after the leader's status has arrived."""
 _DROPOUT_REASONS = (

@@ -58,9 +58,9 @@ app.add_typer(authority.app, name="authority")
 
 def _print_version(is_requested: bool) -> None:
     if is_requested:
-        from importlib.metadata import version
+        from secagg.release import SOFTWARE_VERSION
 
-        print(f"secagg {version('secagg')}")
+        print(f"secagg {SOFTWARE_VERSION}")
         raise typer.Exit
 
 

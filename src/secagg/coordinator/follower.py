@@ -22,7 +22,6 @@ from secagg.coordinator.link_messages import (
     LINK_PATH,
     MAX_LINK_MESSAGE_BYTES,
     MAX_MISSED_TICKS,
-    SOFTWARE_VERSION,
     EventBatch,
     Hello,
     Hints,
@@ -39,6 +38,7 @@ from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.view import StateView
 from secagg.protocol.settings import Settings
 from secagg.protocol.wire import decode, encode
+from secagg.release import SOFTWARE_VERSION
 from secagg.transport.client import translate_network_errors
 from secagg.transport.errors import RequestError
 from secagg.transport.websocket import Watchdog

@@ -3,8 +3,6 @@
 Each process keeps one link to each replica, so a new leader is heard without any discovery.
 """
 
-from importlib.metadata import version
-
 from secagg.configuration import NodeAddress
 from secagg.protocol.health import Degradations, HealthReport
 from secagg.protocol.messages import SiteMessage
@@ -15,7 +13,6 @@ from secagg.protocol.wire import Document
 LINK_PATH = "/v1/link"
 MAX_LINK_MESSAGE_BYTES = 2**30
 MAX_MISSED_TICKS = 5
-SOFTWARE_VERSION = version("secagg")
 
 
 def get_tick_seconds(settings: Settings | None) -> float:

@@ -14,7 +14,6 @@ from prometheus_client.core import Metric
 from prometheus_client.metrics import disable_created_metrics
 
 from secagg.coordinator.gauges import MetricList, create_gauge, create_labelled_gauge
-from secagg.coordinator.link_messages import SOFTWARE_VERSION
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.storage_status import build_storage_status
 from secagg.errors import SecaggError
@@ -22,6 +21,7 @@ from secagg.protocol.operations import AbortReason, AttemptRecord, ClusterStatus
 from secagg.protocol.rounds.state import ClusterState, Phase
 from secagg.protocol.verdict import NO_LEADER_PROBLEM, Problem, ProblemCode, compute_verdict
 from secagg.protocol.wire import decode, unpack_indexes
+from secagg.release import SOFTWARE_VERSION
 
 STATUS_TIMEOUT_SECONDS = 1.0
 SITE_STATES = ("connected", "downloading", "training", "uploading", "committed", *Exclusion)
