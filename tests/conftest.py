@@ -9,6 +9,19 @@ pytest.register_assert_rewrite("tests.integration.base_case", "tests.integration
 signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
-def pytest_collection_modifyitems(items):
-    """Start the longest test first, so that it overlaps the others."""
-    items.sort(key=lambda item: item.name != "test_short_soak")
+LONGEST_TESTS = (
+    "test_short_soak",
+    "test_each_bug_costs_at_most_one_attempt",
+    "test_shaped_alliance",
+    "test_200_rounds_with_random_delays",
+)
+
+
+def pytest_collection_modifyitems(config, items):
+    """Start the longest tests early. Each worker begins with one contiguous range of `items`."""
+    worker_count = getattr(config, "workerinput", {}).get("workercount", 1)
+    range_length = len(items) // worker_count
+    longest_items = [item for item in items if item.name in LONGEST_TESTS]
+    items[:] = [item for item in items if item.name not in LONGEST_TESTS]
+    for index, item in enumerate(longest_items):
+        items.insert(index % worker_count * range_length, item)
