@@ -169,3 +169,16 @@ The unchanged etcd of the first and last rows shows the noise. The gain of `wait
 put a fifth of the samples there. Half of the samples are HTTPS requests, mostly the reports, whose rate sets the detection time.
 One run on uvloop gave 0.097 against 0.110, also within the noise. The slower heartbeat saves about 0.03 of a core and was
 rejected: it leaves 5 heartbeats in an election timeout instead of 10.
+
+## The unshaped round is slower than in 0.1.0
+
+Two sets of three alternating runs of `alliance-unshaped.toml` on an idle machine; version 2, the median and the worst.
+
+| Commit | Round, s | Against 6529021 | Coordinator CPU, s | Against 6529021 |
+| --- | --- | --- | --- | --- |
+| 373b84e | 64.9, 65.3 | 38.9, 45.2 | 337, 446 | 232, 249 |
+| 3203f4f, whose pacing ends with the slow transfer | 53.9, 70.3 | 39.3, 40.7 | 332, 362 | 217, 222 |
+
+The two sets overlap, so the change to the pacing shows no certain gain. One of the nine versions of 373b84e had an error of 9.5e-5 instead of
+at most 1e-5, probably because an overloaded site measured its link as slow. None of the nine of 3203f4f did, but nothing rules it out.
+Not profiled: the verification of served and staged bytes, and pacing while a site with a wrong rate still transfers.

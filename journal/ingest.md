@@ -68,7 +68,8 @@ That design was wrong on real machines. Three 2-core replicas had links that dro
 to download, the budget rose until the links lost heartbeats and probes, verdicts flapped, and the keys phase took 72 s, although these sites had
 minutes of slack. Finding a link's limit means exceeding it. So while a slow link is known, the other transfers are now paced to what it
 leaves time for, and count at their whole rate, because six 1 Gbps sites alone filled such a link. The budget rises only in rounds that the
-node itself limits. It still does not react to loss there, and the pacing has not run on those machines.
+node itself limits. It still does not react to loss there, and [the pacing did not help on those machines](separate-machines.md).
+At first it lasted until the slow transfer's predicted end, so one rate that was measured too low paced a whole round. It now ends with that transfer.
 
 The first rule for urgency was the definition of a slow link, a third of the time left. A 2 Mbps site's delta is below that, so the round's
 critical path could have waited behind faster downloads. It is now a ninth, and a download counts with the size of the model.

@@ -109,3 +109,16 @@ Two runs of five versions, with TCP segments limited to 1,460 bytes. The caps we
 and 42.3 to 42.4 s in the simulator, with the same widths and no cut-off. The first attempt differs:
 both cut off the three 2 Mbit/s sites, but on real links it took 30 s instead of 42 to 43 s, the
 5 Mbit/s sites sent 28 bits instead of 32, and the next version followed after 52 s instead of 42 to 43 s.
+
+## The alliance's links on three 2-core replicas
+
+`alliance-links.toml` on 14 machines: 2,400 site processes behind kernel-shaped links, with BBR. The tunnel and the
+hypervisor took about half of each replica's CPU. One run each, both stopped early; 6529021 was not run on these machines.
+
+| Commit | Version 1 | Afterwards |
+| --- | --- | --- |
+| 3ec562a | All 570 live sites, with a main run of 398 s | Verdicts flapped, and etcd was restarted four times |
+| 478917b, with pacing and steadier verdicts | All 570 live sites, in 674 s with calibration. One replica was wrongly judged twice not to commit its uploads. | 25 s into attempt 2, a saturated replica was judged lost. 140 live sites were dropped in the keys and shares phases. |
+
+Pacing showed no gain here. Not tried: ranking heartbeats and probes above downloads within a node, and spreading the
+downloads that begin when an attempt opens.
