@@ -67,7 +67,8 @@ class Run:
             trainer.create_model(),
             create_numbered_rows(SITE_COUNT),
             replica_count=replica_count,
-            settings={"round_seconds": ROUND_SECONDS, "back_to_back": True, "worker_count": 1},
+            # One worker holds one session for each site, so a clone would be named only by chance.
+            settings={"round_seconds": ROUND_SECONDS, "back_to_back": True, "worker_count": 2},
         )
         self._site_ids = list(self._federation.site_ids)
         self._processes: dict[str, subprocess.Popen[bytes]] = {}

@@ -153,7 +153,7 @@ def test_retry_publishes_unaided_when_a_site_returns_after_a_revealed_sum(train_
 
 
 def test_copy_of_a_site_costs_no_attempt_and_is_named(create_deployment, tmp_path):
-    deployment = create_deployment(SITE_COUNT, max_versions=200)
+    deployment = create_deployment(SITE_COUNT, max_versions=200, worker_count=2)
     shutil.copytree(deployment.get_site_directory(BUGGY_SITE).path, tmp_path / "copy")
     trainer = ScriptedTrainer(lambda site_id, version: (1, 2000))
     agent = SiteAgent(ClientDirectory(tmp_path / "copy"), TrainerRunner(trainer).produce_update)
