@@ -68,3 +68,15 @@ def test_newest_connection_starts_first_and_a_cancelled_one_never():
         asyncio.Runner(loop_factory=TrackingLoop) as runner,
     ):
         runner.run(connect_sites(server))
+
+
+def test_refused_connection_raises():
+    async def connect_site(address):
+        with SiteSockets().create_socket((socket.AF_INET, socket.SOCK_STREAM, 0)) as endpoint:
+            endpoint.setblocking(False)
+            await asyncio.get_running_loop().sock_connect(endpoint, address)
+
+    with socket.socket() as closed_port, asyncio.Runner(loop_factory=TrackingLoop) as runner:
+        closed_port.bind(("127.0.0.1", 0))
+        with pytest.raises(ConnectionRefusedError):
+            runner.run(connect_site(closed_port.getsockname()))

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import socket
 import weakref
 from typing import Any
@@ -31,12 +32,23 @@ class TrackingLoop(uvloop.Loop):
         self._connect_permits: list[asyncio.Future[None]] = []
 
     async def sock_connect(self, sock: socket.socket, address: Any) -> None:
-        if isinstance(sock, _TrackedSocket):
-            if not self._connect_permits:
-                self.call_soon(self._permit_connect)
-            self._connect_permits.append(permit := self.create_future())
-            await permit
-        await super().sock_connect(sock, address)
+        if not isinstance(sock, _TrackedSocket):
+            return await super().sock_connect(sock, address)
+        if not self._connect_permits:
+            self.call_soon(self._permit_connect)
+        self._connect_permits.append(permit := self.create_future())
+        await permit
+        # uvloop would first resolve `address` in a thread pool, which reorders the connections.
+        with contextlib.suppress(BlockingIOError):
+            sock.connect(address)
+        is_writable = asyncio.Event()
+        self.add_writer(sock, is_writable.set)
+        try:
+            await is_writable.wait()
+        finally:
+            self.remove_writer(sock)
+        if error_number := sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+            raise OSError(error_number, os.strerror(error_number))
 
     def _permit_connect(self) -> None:
         while self._connect_permits:
