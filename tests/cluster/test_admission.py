@@ -77,6 +77,13 @@ def test_copied_disks_vote_only_if_all_replicas_are_present():
     assert select_starters("abc", reports) == set()
 
 
+@pytest.mark.parametrize("order", ["ab", "ba"])
+def test_records_of_one_revision_are_united(order):
+    active_names = {"a": frozenset("ab"), "b": frozenset("abc")}
+    reports = {name: create_report(name, active_names=active_names[name]) for name in order}
+    assert select_starters("abc", reports) == set()
+
+
 def test_unrelated_histories_are_reported():
     reports = {"a": create_report("a"), "b": create_report("b", history_id="other")}
     assert "unrelated histories" in admission.find_history_conflict(reports)

@@ -48,13 +48,6 @@ def test_staged_loss_keeps_the_acknowledged_write(replicas, loss):
         target.copy_disk()
     start_replicas(*replicas)
     if loss == "early_block_snapshot":
-        # A snapshot from before the holder became active is a documented case of loss.
-        wait_until(
-            lambda: all(
-                holder.path.name in item.read_guard_state().active_names for item in replicas
-            ),
-            "every replica has recorded the holder as active",
-        )
         target.copy_disk()
     lagging.kill()
     if loss in ("file_copy", "block_snapshot"):

@@ -176,8 +176,9 @@ def decide_without_quorum(
 
 
 def _get_last_active_names(candidates: Sequence[Report]) -> set[str]:
-    latest = max(candidates, key=lambda report: report.state.barrier_revision)
-    return set(latest.state.active_names)
+    states = [report.state for report in candidates]
+    revision = max(state.barrier_revision for state in states)
+    return {name for s in states if s.barrier_revision == revision for name in s.active_names}
 
 
 def _select_voters(candidates: Sequence[Report], quorum_size: int) -> set[str]:

@@ -98,7 +98,12 @@ class ReplicaMember:
         self._gateway = EtcdGateway(get_local_gateway_url(config), local_context)
         self._gateways[config.name] = self._gateway
         self._disk = GuardedDisk(directory)
-        self._witness = Witness(config, self._disk, self._gateway)
+        self._witness = Witness(
+            config,
+            self._disk,
+            self._gateway,
+            lambda: self._peers.fetch_reports(self._replica_names),
+        )
         self._restart_causes = RestartCauses(
             directory, self._gateways, self._disk, lambda: self._reports
         )

@@ -4,7 +4,7 @@ import asyncio
 import base64
 import secrets
 import time
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 
 from msgspec.structs import replace
 
@@ -21,10 +21,17 @@ _BARRIER_KEY = b"cluster/barrier"
 
 
 class Witness:
-    def __init__(self, config: NodeConfig, disk: GuardedDisk, gateway: EtcdGateway) -> None:
+    def __init__(
+        self,
+        config: NodeConfig,
+        disk: GuardedDisk,
+        gateway: EtcdGateway,
+        fetch_peer_reports: Callable[[], Awaitable[Mapping[str, Report]]],
+    ) -> None:
         self._config = config
         self._disk = disk
         self._gateway = gateway
+        self._fetch_peer_reports = fetch_peer_reports
         self._checkpoint_time = 0.0
         self._reports: Mapping[str, Report] = {}
         self._changed = Notifier()
@@ -66,10 +73,15 @@ class Witness:
         )
 
     async def run_barrier(self, *extra_names: str) -> None:
-        """Apply a write through the quorum, then record who was active before that write."""
+        """Apply a write through the quorum, then record who was active before or after it.
+
+        The record supersedes every earlier one, so it omits a replica only if a poll that began
+        after the write missed it. Earlier reports can predate that replica's admission.
+        """
         active_names = self._get_active_names().union(extra_names)
         reply = await self._gateway.call_with_resend("kv/put", {"key": _BARRIER_KEY})
         revision = int(reply["header"]["revision"])
+        self.observe_reports(await self._fetch_peer_reports())
         active_names |= self._get_active_names()
         await self._disk.update_state(
             lambda state: (
