@@ -1,3 +1,4 @@
+import os
 import signal
 
 import pytest
@@ -7,7 +8,8 @@ pytest.register_assert_rewrite("tests.integration.base_case", "tests.integration
 # A shell starts a background job with SIGINT ignored, and the processes under test would inherit
 # that. A handler is reset to the default action by exec.
 signal.signal(signal.SIGINT, signal.default_int_handler)
-
+# Otherwise each process that imports NumPy starts one spinning thread for each core.
+os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 LONGEST_TESTS = (
     "test_short_soak",

@@ -14,8 +14,6 @@ from tests.support.commands import COMMAND, read_error_output, run_command
 
 PORT_CURSOR_NAME = f"secagg-port-cursor-{os.getuid()}"
 RUN_WITH_SCALED_UPDATES = """
-import os
-os.environ["OPENBLAS_NUM_THREADS"] = "1"
 from secagg.cli.main import main
 from secagg.site.training import TrainedUpdate
 

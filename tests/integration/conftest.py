@@ -7,9 +7,8 @@ from tests.integration.deployment import Deployment
 
 
 @pytest.fixture
-def create_deployment(tmp_path, monkeypatch):
+def create_deployment(tmp_path):
     """Return a factory of running deployments, which are stopped after the test."""
-    monkeypatch.setenv("OPENBLAS_NUM_THREADS", "1")
     with contextlib.ExitStack() as stack:
 
         def create(*arguments, **options):

@@ -10,9 +10,8 @@ from tests.upgrade.released import ReleasedDeployment
 
 
 @pytest.fixture
-def extract_federation(tmp_path, monkeypatch):
+def extract_federation(tmp_path):
     """Return a factory of stopped federations. Their ports are fixed, so tests take turns."""
-    monkeypatch.setenv("OPENBLAS_NUM_THREADS", "1")
     with contextlib.ExitStack() as stack:
 
         def extract(replica_count):
