@@ -10,6 +10,7 @@ import contextlib
 import json
 import resource
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -218,6 +219,8 @@ class Machine:
                 self.history.append_event(message)
 
     async def run_role(self):
+        """SIGTERM ends the run early, with its output."""
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
         try:
             async with self.client, asyncio.timeout(self.options.timeout):
                 await (self.run_sites() if self.options.sites else self.run_nodes())

@@ -26,18 +26,18 @@ def test_capacity_depends_on_the_measured_rates(rates, is_urgent, has_capacity):
         budget.start_transfer(key, 0, 0.0, is_urgent=is_urgent)
         budget.record_progress(key, rate, 1.0)
 
-    assert budget.request_capacity() == has_capacity
+    assert budget.request_capacity(0.0, 0) == has_capacity
 
 
 def test_transfer_that_never_starts_releases_its_capacity():
     budget = create_budget(1)
     for key in range(3):
         budget.start_transfer(key, 0, 0.0, is_urgent=False)
-    assert not budget.request_capacity()
+    assert not budget.request_capacity(0.0, 0)
 
     budget.advance_time(10.0)
 
-    assert budget.request_capacity()
+    assert budget.request_capacity(10.0, 0)
 
 
 def run_transfers(budget, node_rate, site_rate, stated_rate, seconds=300):
@@ -55,7 +55,7 @@ def run_transfers(budget, node_rate, site_rate, stated_rate, seconds=300):
                 del bytes_left[key]
                 budget.end_transfer(key)
         budget.advance_time(now)
-        while budget.request_capacity():
+        while budget.request_capacity(now, 0):
             budget.start_transfer(next_key, stated_rate, now, is_urgent=False)
             bytes_left[next_key], next_key = 80e6, next_key + 1
         peak_count = max(peak_count, len(bytes_left) * is_measured)

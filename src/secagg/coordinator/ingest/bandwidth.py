@@ -12,6 +12,8 @@ import math
 from collections.abc import Hashable
 from dataclasses import dataclass
 
+from secagg.protocol.rounds.pacing import SLOW_FRACTION
+
 SAMPLE_SECONDS = 0.5
 """Workers report their transfers at this interval."""
 _ADJUSTMENT_SECONDS = 4 * SAMPLE_SECONDS
@@ -26,6 +28,8 @@ class _Transfer:
     rate: float
     sampled_at: float
     is_urgent: bool
+    critical_end_time: float = -math.inf
+    """The predicted end, if the round waits for this transfer."""
     byte_count: int = 0
 
 
@@ -46,9 +50,11 @@ class BandwidthBudget:
     def rate(self) -> float:
         return self._fast_rate * self._max_fast_count
 
-    def start_transfer(self, key: Hashable, rate: int, now: float, *, is_urgent: bool) -> None:
+    def start_transfer(
+        self, key: Hashable, rate: int, now: float, *, is_urgent: bool, critical_seconds: float = 0
+    ) -> None:
         """`rate` is what the site expects, or 0. It counts until the first sample replaces it."""
-        self._transfers[key] = _Transfer(rate or math.inf, now, is_urgent)
+        self._transfers[key] = _Transfer(rate or math.inf, now, is_urgent, now + critical_seconds)
         self._has_admitted |= not is_urgent
 
     def record_progress(self, key: Hashable, byte_count: int, now: float) -> None:
@@ -59,25 +65,25 @@ class BandwidthBudget:
             transfer.rate = transfer.byte_count / seconds
             transfer.sampled_at, transfer.byte_count = now, 0
 
-    def has_transfer(self, key: Hashable) -> bool:
-        return key in self._transfers
-
     def end_transfer(self, key: Hashable) -> None:
         self._transfers.pop(key, None)
 
-    def request_capacity(self, required_rate: float = math.inf) -> bool:
+    def request_capacity(self, now: float, waiting_bytes: int) -> bool:
         """Whether one more transfer may start. Urgent ones use at most half of the budget.
 
-        The others get only `required_rate`, or the first budget, at their uncapped rates. A link
-        is thus never filled, nor its limit probed, for transfers that can wait.
+        While a critical transfer runs, the others get only the rate at which `waiting_bytes` are
+        not slow compared with it, or the first budget, at their uncapped rates. A link is thus
+        never filled, nor its limit probed, for transfers that can wait.
         """
-        paced_rate = max(required_rate, _INITIAL_FAST_RATE * self._max_fast_count)
-        rates = (item.rate for item in self._transfers.values() if not item.is_urgent)
-        if math.isfinite(paced_rate) and sum(rates) >= paced_rate:
-            return False
-        load_by_urgency = {False: 0.0, True: 0.0}
+        end_time, paced_rate, load_by_urgency = now, 0.0, {False: 0.0, True: 0.0}
         for transfer in self._transfers.values():
+            end_time = max(end_time, transfer.critical_end_time)
+            paced_rate += 0.0 if transfer.is_urgent else transfer.rate
             load_by_urgency[transfer.is_urgent] += min(1.0, transfer.rate / self._fast_rate)
+        if end_time > now:
+            required_rate = waiting_bytes / (SLOW_FRACTION * (end_time - now))
+            if paced_rate >= max(required_rate, _INITIAL_FAST_RATE * self._max_fast_count):
+                return False
         load = load_by_urgency[False] + min(load_by_urgency[True], self._max_fast_count / 2)
         self._has_refused |= load >= self._max_fast_count
         return load < self._max_fast_count

@@ -43,6 +43,15 @@ class TransferRequest:
         return self.is_resumed or is_small or is_critical(self.seconds_left, (self.size, self.rate))
 
     @property
+    def critical_seconds(self) -> float:
+        """The predicted duration if the round is expected to wait for this transfer, or else 0."""
+        transfer = (self.size, self.rate)
+        if self.is_resumed or not is_critical(self.seconds_left, transfer):
+            return 0.0
+        seconds = get_transfer_seconds(transfer)
+        return seconds if seconds <= self.seconds_left else 0.0
+
+    @property
     def priority(self) -> tuple[bool, float]:
         """All transfers have one deadline. An unmeasured link may be the slowest."""
         slack_seconds = get_slack_seconds(0, (self.size, self.rate)) if self.rate else -math.inf
@@ -55,21 +64,8 @@ class TransferQueue:
     ) -> None:
         self._budget, self._has_backlog = budget, has_backlog
         self._requests: list[TransferRequest] = []
-        self._critical_end_times: dict[Hashable, float] = {}
-        """Predicted, by key. The round lasts at least as long as these transfers run."""
+        self._waiting_bytes = 0
         self.is_waiting_for_disk = False
-
-    def _get_required_rate(self) -> float:
-        """Return the rate at which no waiting transfer is slow compared with the critical ones.
-
-        Only running transfers count, so a rate that was measured too low delays no other site.
-        """
-        now = get_monotonic_time()
-        end_times = {key: end for key, end in self._critical_end_times.items() if end > now}
-        self._critical_end_times = end_times
-        running_keys = filter(self._budget.has_transfer, end_times)
-        seconds = SLOW_FRACTION * (max((end_times[key] for key in running_keys), default=now) - now)
-        return sum(item.size for item in self._requests) / seconds if seconds > 0 else math.inf
 
     @property
     def is_waiting_for_bandwidth(self) -> bool:
@@ -77,11 +73,7 @@ class TransferQueue:
 
     async def acquire_transfer_slot(self, request: TransferRequest, timeout_seconds: float) -> None:
         """Raise RequestError with the code BUSY if the site must ask again."""
-        transfer, seconds_left = (request.size, request.rate), request.seconds_left
-        can_finish = get_slack_seconds(seconds_left, transfer) >= 0
-        if can_finish and is_critical(seconds_left, transfer) and not request.is_resumed:
-            end_time = get_monotonic_time() + get_transfer_seconds(transfer)
-            self._critical_end_times[request.key] = end_time
+        self._waiting_bytes += request.size
         bisect.insort(self._requests, request, key=lambda item: item.priority)
         try:
             self.start_transfers()
@@ -91,23 +83,29 @@ class TransferQueue:
         finally:
             if not request.has_started.is_set():
                 self._requests.remove(request)
+                self._waiting_bytes -= request.size
         if not request.has_started.is_set():
             raise RequestError(ErrorCode.BUSY, "other transfers are ahead; try again")
 
     def start_transfers(self) -> None:
         """If the slowest transfer lacks disk space, the fastest may release its own in time."""
-        self.is_waiting_for_disk = False
+        self.is_waiting_for_disk, now = False, get_monotonic_time()
         while self._requests:
             index = -1 if self.is_waiting_for_disk else 0
             request = self._requests[index]
             if not request.is_urgent and (
-                self._has_backlog() or not self._budget.request_capacity(self._get_required_rate())
+                self._has_backlog() or not self._budget.request_capacity(now, self._waiting_bytes)
             ):
                 return
             if request.reserve_disk():
                 del self._requests[index]
+                self._waiting_bytes -= request.size
                 self._budget.start_transfer(
-                    request.key, request.rate, get_monotonic_time(), is_urgent=request.is_urgent
+                    request.key,
+                    request.rate,
+                    now,
+                    is_urgent=request.is_urgent,
+                    critical_seconds=request.critical_seconds,
                 )
                 request.has_started.set()
             elif self.is_waiting_for_disk:
