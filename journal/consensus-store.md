@@ -57,6 +57,8 @@ was imitated only by SIGKILL.
   been away. A member recorded the active set from its last poll, up to 0.5 s old and so possibly older than a peer's start. The same stale view
   undid a returning replica's admission barrier at once, with a second barrier. A replica now leaves the set only if a poll that began
   after the barrier misses it too, and the test has no wait. With a silent peer, a barrier takes 1 s longer.
+  A member whose own link or event loop is slow can miss both polls of every peer while its barrier succeeds, so a recorded set
+  below a quorum is replaced by all replicas.
 - **A flipped value was served.** The test that edits a value in the database file failed: etcd checksums its log but not
   its database, and the gateway of 3.4 has no `hashkv`. Values now carry a CRC-32, and a background scan replaces the member.
 - **Simultaneous first boots waited for each other.** A new member queries its peers before it answers them. Boots took 0.94 to 3.16 s

@@ -25,8 +25,12 @@ class BarrierGateway:
 
 @pytest.mark.parametrize(
     ("before", "after", "expected"),
-    [((1,), (1, 2), (0, 1, 2)), ((1, 2), (1,), (0, 1, 2)), ((1,), (1,), (0, 1))],
-    ids=["stale_poll", "one_missed_poll", "absent"],
+    [
+        pytest.param((1,), (1, 2), (0, 1, 2), id="stale_poll"),
+        pytest.param((1, 2), (1,), (0, 1, 2), id="one_missed_poll"),
+        pytest.param((1,), (1,), (0, 1), id="absent"),
+        pytest.param((), (), (0, 1, 2), id="no_quorum_answers_the_polls"),
+    ],
 )
 def test_barrier_omits_only_a_replica_that_misses_both_polls(tmp_path, before, after, expected):
     gateway = BarrierGateway()

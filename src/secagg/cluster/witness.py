@@ -46,6 +46,11 @@ class Witness:
         """A replica that only a peer can reach can still form a quorum with that peer."""
         return self.reachable_names.union(*(r.reachable_names for r in self._reports.values()))
 
+    def _expand_minority(self, names: frozenset[str]) -> frozenset[str]:
+        """Return all replicas if `names` is a minority: unknown others acknowledge its writes."""
+        replica_names = frozenset(replica.name for replica in self._config.replicas)
+        return names if len(names) >= get_quorum_size(len(replica_names)) else replica_names
+
     async def verify_member(self) -> None:
         """Catch up with the cluster, then record that the files are this member's current ones."""
         own_id = secrets.token_hex(8).encode()
@@ -82,7 +87,7 @@ class Witness:
         reply = await self._gateway.call_with_resend("kv/put", {"key": _BARRIER_KEY})
         revision = int(reply["header"]["revision"])
         self.observe_reports(await self._fetch_peer_reports())
-        active_names |= self._get_active_names()
+        active_names = self._expand_minority(active_names | self._get_active_names())
         await self._disk.update_state(
             lambda state: (
                 replace(state, active_names=active_names, barrier_revision=revision)
@@ -95,7 +100,7 @@ class Witness:
     async def record_active_names(self) -> None:
         """Wait until the active replicas differ from the recorded ones, then run a barrier."""
         await self._changed.wait_until(
-            lambda: self._get_active_names() != self._disk.state.active_names
+            lambda: self._expand_minority(self._get_active_names()) != self._disk.state.active_names
         )
         await self.run_barrier()
 
