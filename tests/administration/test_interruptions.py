@@ -21,8 +21,8 @@ from secagg.cluster.etcd_process import runs_etcd_member
 from secagg.cluster.guarded_disk import GuardedDisk
 from secagg.coordinator.leader.state_store import read_state
 from secagg.errors import ConfigurationError
-from secagg.protocol.rounds.state import STATE_KEY, get_version_key
-from secagg.protocol.wire import compute_digest, encode
+from secagg.protocol.rounds.state import STATE_KEY, get_revealed_set_key, get_version_key
+from secagg.protocol.wire import compute_digest, create_blob_ref, encode, pack_indexes
 from secagg.site.guard import read_guard_state
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import read_intact_blob
@@ -161,6 +161,22 @@ def test_recover_ignores_the_time_that_a_wrong_clock_has_stored(tmp_path):
 
     state = read_stored_state(node)
     assert state.updated_at <= time.time() and state.slot_at is None
+
+
+def test_recover_to_an_earlier_version_keeps_credentials_and_aborted_sums(tmp_path):
+    federation = extract_archive(tmp_path, 1)
+    [node], manifests = federation.node_directories, read_backup_manifests(federation)
+    credentials = {"signed_revocations": (b"revocation",), "renewals": create_blob_ref(0, b"x")}
+    write_record(node, STATE_KEY, encode(replace(read_stored_state(node), **credentials)))
+    for version in (6, 7):
+        key = get_revealed_set_key(manifests[version].model.digest, version + 1)
+        write_record(node, key, pack_indexes([0, version]))
+
+    asyncio.run(restore.recover_from_disk(node, 7))
+
+    state = read_stored_state(node)
+    assert {name: getattr(state, name) for name in credentials} == credentials
+    assert state.revealed_sets[:-1] == (pack_indexes([0, 7]),)  # The last is that of version 8.
 
 
 def test_killed_accept_loss_keeps_a_pin_and_can_be_repeated(tmp_path):

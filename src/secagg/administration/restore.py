@@ -41,9 +41,11 @@ from secagg.protocol.rounds.state import (
     ClusterState,
     get_attempt_key,
     get_audit_key,
+    get_revealed_set_range,
     get_roster_key,
     get_version_key,
 )
+from secagg.protocol.rounds.transitions import MAX_REVEALED_SET_COUNT
 from secagg.protocol.settings import Settings
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import is_snapshot, list_stored_blobs, read_intact_blob, read_model
@@ -198,10 +200,17 @@ async def _rewrite_state(
             for item in attempts
             if wire.decode(item.value, AttemptRecord).base_version >= version
         ]
+        membership = (state.signed_policy, state.roster)
+        earlier_state = _create_state(items, version, blobs, membership, state.settings)
+        aborted = await _list_records(
+            store, *get_revealed_set_range(items[version].manifest.model.digest)
+        )
+        revealed_sets = (*(item.value for item in aborted), *earlier_state.revealed_sets)
         state = replace(
-            _create_state(
-                items, version, blobs, (state.signed_policy, state.roster), state.settings
-            ),
+            earlier_state,
+            revealed_sets=revealed_sets[-MAX_REVEALED_SET_COUNT:],
+            signed_revocations=state.signed_revocations,
+            renewals=state.renewals,
             attempt_count=state.attempt_count,
             epoch=state.epoch,
             sequence_number=state.sequence_number,

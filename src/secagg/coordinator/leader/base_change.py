@@ -6,7 +6,7 @@ from secagg.errors import ConfigurationError
 from secagg.protocol.chain import get_survivor_indexes
 from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.manifest import Evidence
-from secagg.protocol.rounds.state import ClusterState, get_revealed_set_key
+from secagg.protocol.rounds.state import ClusterState, get_revealed_set_range
 from secagg.protocol.signed_base import SignedBase, verify_base
 from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import BlobRef, decode, pack_indexes
@@ -21,9 +21,7 @@ async def prepare_base(
     data = await services.blobs.load_blob(base.model)
     Model(data, base.model_size)  # No node could load a state that names an invalid file.
     records = await store.list_range(
-        get_revealed_set_key(base.model_digest, 0),
-        get_revealed_set_key(base.model_digest, 10**12 - 1),
-        limit=MAX_PAGE_SIZE,
+        *get_revealed_set_range(base.model_digest), limit=MAX_PAGE_SIZE
     )
     revealed_sets = [record.value for record in records]
     for blob in await _list_evidence_on_model(services, state, base):

@@ -165,6 +165,10 @@ def get_revealed_set_key(model_digest: bytes, attempt: int) -> str:
     return f"secagg/revealed/{model_digest.hex()}/{attempt:012d}"
 
 
+def get_revealed_set_range(model_digest: bytes) -> tuple[str, str]:
+    return get_revealed_set_key(model_digest, 0), get_revealed_set_key(model_digest, 10**12 - 1)
+
+
 def get_roster_key(digest: bytes) -> str:
     return f"secagg/rosters/{digest.hex()}"
 
