@@ -26,7 +26,7 @@ def escape_control_characters(text: str) -> str:
 
 @functools.lru_cache(2**15)
 def warn_once(logger: logging.Logger, message: str) -> None:
-    """For a fault that a peer repeats at every reconnection."""
+    """For a fault that repeats, as at every reconnection of a peer."""
     logger.warning("%s", message)
 
 

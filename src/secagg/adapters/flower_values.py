@@ -4,7 +4,6 @@ A safetensors file does not retain the order of its tensors, so a tensor's name 
 `parameter_0003` in a parameter list, and `parameter_0003:KEY` in an `ArrayRecord` with names.
 """
 
-import functools
 import logging
 import numbers
 from collections.abc import Callable, Mapping, Sequence
@@ -14,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from secagg.errors import ConfigurationError
+from secagg.logs import warn_once
 from secagg.site.training import InvalidResultError, TrainContext
 
 logger = logging.getLogger(__name__)
@@ -88,13 +88,11 @@ def convert_metrics(metrics: Mapping[str, Any]) -> dict[str, float]:
         if isinstance(number, numbers.Real):
             converted[name] = float(number)
         elif not isinstance(value, str | bytes):
-            _warn_once(name, type(value).__name__)
+            kind = type(value).__name__
+            warn_once(
+                logger, f"metric {name!r} of type {kind} is not one number, so it is not sent"
+            )
     return converted
-
-
-@functools.cache
-def _warn_once(name: str, type_name: str) -> None:
-    logger.warning("metric %r of type %s is not one number, so it is not sent", name, type_name)
 
 
 def _format_name(index: int, key: str) -> str:

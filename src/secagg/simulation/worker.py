@@ -23,11 +23,11 @@ from secagg.simulation.records.channel import (
 from secagg.simulation.records.oracle import compare_with_average
 from secagg.simulation.sites.relay import Relay
 from secagg.simulation.sites.shaping_proxy import ShapingProxy
+from secagg.simulation.sites.shared_models import map_file
 from secagg.simulation.sites.site_host import SiteHost
 from secagg.simulation.sites.site_sockets import TrackingLoop
 from secagg.simulation.workload.population import Population
 from secagg.simulation.workload.update_sources import create_update_source
-from secagg.storage.blobs import map_file
 
 _SITE_THREAD_COUNT = 3
 

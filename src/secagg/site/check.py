@@ -21,7 +21,7 @@ from secagg.concurrency import get_monotonic_time
 from secagg.configuration import ClientDirectory
 from secagg.errors import ConfigurationError, FormatVersionError, ProtocolError, SecaggError
 from secagg.identity.certificates import load_certificate, parse_subject
-from secagg.identity.renewal import EXPIRY_WARNING_PERIOD
+from secagg.identity.renewal import is_expiring
 from secagg.identity.tls import create_client_context
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import TrainerConfig, verify_policy
@@ -121,8 +121,7 @@ class SiteCheck:
             detail = f"the certificate expired on {expiry:%Y-%m-%d}"
             raise _CheckFailedError("credentials", detail, _RENEWAL_REMEDY)
         detail = f"site {name}; the certificate expires on {expiry:%Y-%m-%d}"
-        is_expiring = expiry - now < EXPIRY_WARNING_PERIOD
-        self._report_result("credentials", detail, _RENEWAL_REMEDY if is_expiring else None)
+        self._report_result("credentials", detail, _RENEWAL_REMEDY if is_expiring(expiry) else None)
 
     def _report_result(self, check: str, detail: str, remedy: str | None = None) -> None:
         outcome = Outcome.WARNING if remedy else Outcome.OK

@@ -9,7 +9,6 @@ import contextlib
 import fcntl
 import logging
 import math
-import mmap
 import os
 import shutil
 import tempfile
@@ -33,14 +32,6 @@ logger = logging.getLogger(__name__)
 PUBLISHED_SUFFIX = ".published"
 PIECE_BYTES = 2**20
 _MAX_READER_COUNT = 1024
-
-
-def map_file(path: Path) -> memoryview:
-    """Return the file's bytes, read-only. They change with the file, and so cannot be verified."""
-    with path.open("rb") as file:
-        if os.fstat(file.fileno()).st_size == 0:
-            return memoryview(b"")
-        return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
 
 
 def _quarantine_file(path: Path, inode: int) -> None:

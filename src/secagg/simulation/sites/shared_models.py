@@ -5,6 +5,7 @@ transfer matched the digest. The copies are memory-mapped files that all site pr
 """
 
 import fcntl
+import mmap
 import os
 import threading
 import weakref
@@ -18,7 +19,14 @@ from secagg.protocol.manifest import Manifest
 from secagg.protocol.vector.delta import apply_delta
 from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import BlobRef, verify_digest
-from secagg.storage.blobs import map_file
+
+
+def map_file(path: Path) -> memoryview:
+    """Return the file's bytes, read-only. They change with the file, and so cannot be verified."""
+    with path.open("rb") as file:
+        if os.fstat(file.fileno()).st_size == 0:
+            return memoryview(b"")
+        return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
 
 
 class SharedModels:
