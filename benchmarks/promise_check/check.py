@@ -7,7 +7,7 @@ from itertools import pairwise
 from pathlib import Path
 
 from history import load_history
-from plants import PLANTS, find_undetected_plants
+from injections import INJECTIONS, find_undetected_injections
 from promises import CHECKS
 
 
@@ -36,13 +36,17 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directories", type=Path, nargs="+", help="hold *.jsonl and SITE_ID.audit")
     parser.add_argument("--faults", type=Path, required=True, help="CSV; see README.md")
-    parser.add_argument("--plant", action="store_true", help="also check planted violations")
+    parser.add_argument(
+        "--inject-violations", action="store_true", help="also check injected violations"
+    )
     arguments = parser.parse_args()
     history = load_history(arguments.directories, arguments.faults)
     print_summary(history)
     results = {check.__name__: list(check(history)) for check in CHECKS}
-    if arguments.plant:
-        results[f"{len(PLANTS)} planted violations"] = list(find_undetected_plants(history))
+    if arguments.inject_violations:
+        results[f"{len(INJECTIONS)} injected violations"] = list(
+            find_undetected_injections(history)
+        )
     for name, violations in results.items():
         print(
             "FAIL" if violations else "pass", name, *violations, sep="\n    " if violations else " "

@@ -229,7 +229,7 @@ def main():
     record_exit_code = subprocess.call([*unshare, sys.executable, *sys.argv], env=environment)
     for path in directory.glob("federation/sites/*/data/audit.jsonl"):
         shutil.copy(path, directory / "records" / f"{path.parents[1].name}.audit")
-    options = [directory / "records", "--faults", directory / "faults.csv", "--plant"]
+    options = [directory / "records", "--faults", directory / "faults.csv", "--inject-violations"]
     check_exit_code = subprocess.call([sys.executable, SCRIPT_DIRECTORY / "check.py", *options])
     return record_exit_code or check_exit_code
 

@@ -111,7 +111,7 @@ def test_chain_of_several_pages_is_listed_and_verified(
 
 
 @pytest.mark.parametrize(
-    ("defect", "expected_message"),
+    ("corruption", "expected_message"),
     [
         ("signature", "invalid statement signature"),
         ("policy", "version 2 has an older policy"),
@@ -120,18 +120,20 @@ def test_chain_of_several_pages_is_listed_and_verified(
         ("model", "no replica served /v1/versions/1/model"),
     ],
 )
-def test_defective_chain_is_refused(federation, replica, publish_version, defect, expected_message):
+def test_invalid_chain_is_refused(
+    federation, replica, publish_version, corruption, expected_message
+):
     authority = Authority.load(federation.authority_path)
     state = authority.read_state()
-    if defect == "policy":
+    if corruption == "policy":
         state = change_policy(authority, state, {"min_organizations": 2}).state
-    publish_version(state, forged_signer="site-1" if defect == "signature" else None)
+    publish_version(state, forged_signer="site-1" if corruption == "signature" else None)
     publish_version()
-    if defect == "evidence":
+    if corruption == "evidence":
         replica.evidence[1] = replica.evidence[2]
-    if defect == "roster":
+    if corruption == "roster":
         replica.signed_roster += b"\0"
-    if defect == "model":
+    if corruption == "model":
         replica.models[1] = b"other"
 
     with pytest.raises(ProtocolError, match=expected_message):

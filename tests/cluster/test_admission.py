@@ -58,13 +58,13 @@ def test_model_detects_a_rule_that_ignores_log_order(monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("peer_state", "expected_defect"),
+    ("peer_state", "expected_error"),
     [({"peer_revisions": {"a": 6}}, "older copy"), ({"generation": 1}, "operator override")],
 )
-def test_peer_record_disqualifies_a_disk(peer_state, expected_defect):
+def test_peer_record_disqualifies_a_disk(peer_state, expected_error):
     reports = {"a": create_report("a", revision=5), "b": create_report("b", **peer_state)}
-    assert expected_defect in admission.find_defect(reports["a"], reports)
-    assert admission.find_defect(reports["b"], reports) is None
+    assert expected_error in admission.find_disk_error(reports["a"], reports)
+    assert admission.find_disk_error(reports["b"], reports) is None
 
 
 def test_copied_disks_vote_only_if_all_replicas_are_present():

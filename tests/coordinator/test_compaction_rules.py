@@ -81,10 +81,10 @@ def list_old_whole_versions(store, manifests):
     return [manifest.version for manifest in old_manifests if store.has_blob(manifest.model)]
 
 
-@pytest.mark.parametrize("defect", ["malformed", "other_model"])
-def test_model_that_its_delta_does_not_rebuild_stays_whole(history, defect):
+@pytest.mark.parametrize("corruption", ["malformed", "other_model"])
+def test_model_that_its_delta_does_not_rebuild_stays_whole(history, corruption):
     store, manifests = history
-    if defect == "malformed":
+    if corruption == "malformed":
         manifests[5] = replace(manifests[5], delta=store.write_blob(5, b"not a delta"))
         expected_versions = [0, 5, 16]
     else:

@@ -1,4 +1,4 @@
-"""A short form of benchmarks/site_bugs, and violations planted in its record."""
+"""A short form of benchmarks/site_bugs, and violations injected into its record."""
 
 import copy
 
@@ -66,6 +66,6 @@ def test_each_bug_costs_at_most_one_attempt(tmp_path):
 
     assert list_violations(record) == []
     assert len(record.injections) == len(OUTCOMES) and record.restart_count > 0
-    for plant_violation, expected_text in EXPECTED_VIOLATIONS.items():
-        plant_violation(changed_record := copy.deepcopy(record))
+    for inject_violation, expected_text in EXPECTED_VIOLATIONS.items():
+        inject_violation(changed_record := copy.deepcopy(record))
         assert any(expected_text in item for item in list_violations(changed_record)), expected_text

@@ -1,4 +1,4 @@
-"""Each test plants one violation in a correct history of two versions."""
+"""Each test injects one violation into a correct history of two versions."""
 
 import pytest
 from msgspec.structs import replace
@@ -95,7 +95,7 @@ OUTLIER_ABORT = [
     events.SharesRevealed(b"run-3", 1, b"\x0f", b"\x07"),
     create_abort(3, AbortReason.POSSIBLE_OUTLIER),
 ]
-PLANTED = {
+INJECTED_VIOLATIONS = {
     "double_count": (
         change_last(events.AccuracyMeasured, max_abs_error=0.1, max_excess_error=0.1),
         "P2: version 2 differs from the average",
@@ -216,9 +216,9 @@ ALLOWED = {
 }
 
 
-@pytest.mark.parametrize("name", PLANTED)
-def test_planted_violation_is_reported(name):
-    history, expected_prefix = PLANTED[name]
+@pytest.mark.parametrize("name", INJECTED_VIOLATIONS)
+def test_injected_violation_is_reported(name):
+    history, expected_prefix = INJECTED_VIOLATIONS[name]
 
     violations = check_history(events.History(history), LIMITS)
 

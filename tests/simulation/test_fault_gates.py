@@ -58,7 +58,7 @@ def test_upload_progress_uses_the_real_sizes():
     assert run_phase({0: 1000, 1: 1000, 2: 500, 3: 500}, progress, [0.9], 10) == [2700, 3000]
 
 
-def test_vanishing_and_cut_off_sites_do_not_count():
+def test_dropped_and_cut_off_sites_do_not_count():
     progress = PhaseProgress({0: 0, 1: 0}, 1000, None)
     progress.record_report(Progress(1, "upload", site=0, size=1000, done=400, requested=500))
     progress.record_report(Progress(1, "upload", site=7, size=1000, done=900, requested=1000))

@@ -83,7 +83,7 @@ def get_quorum_size(member_count: int) -> int:
     return member_count // 2 + 1
 
 
-def find_defect(report: Report, reports: Mapping[str, Report]) -> str | None:
+def find_disk_error(report: Report, reports: Mapping[str, Report]) -> str | None:
     """Return why the disk of `report` is known to be unfit to vote, or None."""
     if report.condition is DiskCondition.UNUSABLE:
         return "is empty, corrupt or belongs to another address"
@@ -144,27 +144,33 @@ def decide_without_quorum(
             f"first boot requires {quorum_size} new replicas; reachable: {sorted(reports)}",
         )
 
-    defects = {peer: defect for peer in reports if (defect := find_defect(reports[peer], reports))}
+    disk_errors = {
+        peer: disk_error
+        for peer in reports
+        if (disk_error := find_disk_error(reports[peer], reports))
+    }
     copied_names = {peer for peer in reports if reports[peer].condition is DiskCondition.COPIED}
     # Moved or re-owned files also look copied, so copies may vote if nothing else can form a
     # quorum and every replica is present to contradict them.
-    original_count = len(reports.keys() - defects.keys() - copied_names)
+    original_count = len(reports.keys() - disk_errors.keys() - copied_names)
     if original_count >= quorum_size or len(reports) < len(replica_names):
-        defects = dict.fromkeys(copied_names, "is a restored copy") | defects
-    candidates = [report for report in reports.values() if report.name not in defects]
+        disk_errors = dict.fromkeys(copied_names, "is a restored copy") | disk_errors
+    candidates = [report for report in reports.values() if report.name not in disk_errors]
     absent_names = set(replica_names) - reports.keys()
-    findings = [f"the disk of {peer} {defect}" for peer, defect in sorted(defects.items())]
+    findings = [
+        f"the disk of {peer} {disk_error}" for peer, disk_error in sorted(disk_errors.items())
+    ]
     findings += [f"{peer} is unreachable" for peer in sorted(absent_names)]
     summary = "; ".join(findings)
 
-    if name in defects:
+    if name in disk_errors:
         return Decision(Action.WAIT, f"rejoining requires a running quorum: {summary}")
     if len(candidates) < quorum_size:
         return Decision(Action.WAIT, f"fewer than {quorum_size} usable replicas: {summary}")
 
     active_names = _get_last_active_names(candidates) or set(replica_names)
     has_unverified_disk = any(not r.is_verified and r.name in active_names for r in candidates)
-    lost_disk_count = max(len(active_names & defects.keys()), int(has_unverified_disk))
+    lost_disk_count = max(len(active_names & disk_errors.keys()), int(has_unverified_disk))
     if len(active_names & absent_names) + lost_disk_count >= quorum_size:
         return Decision(
             Action.WAIT,

@@ -206,8 +206,8 @@ class ReplicaMember:
         if conflict := await asyncio.to_thread(_find_version_conflict, reports):
             self._failure_count = 0  # The executable explains them, not the data.
             return conflict
-        defect = admission.find_defect(reports[name], reports)
-        if self._disk.state.is_forced and not defect:
+        disk_error = admission.find_disk_error(reports[name], reports)
+        if self._disk.state.is_forced and not disk_error:
             await asyncio.to_thread(commit_whole_log, self._disk.etcd_directory)
             return _Launch(["--force-new-cluster"])
 
@@ -219,9 +219,9 @@ class ReplicaMember:
         )
         voter_counts = {peer: r.voter_count for peer, r in replies.items() if not r.refusal}
         if voter_counts and 2 * len(voter_counts) > max(voter_counts.values()):
-            if not defect and self._disk.condition is DiskCondition.PRESENT:
+            if not disk_error and self._disk.condition is DiskCondition.PRESENT:
                 return _Launch()
-            return await self._prepare_rejoin(min(voter_counts), defect or "is a restored copy")
+            return await self._prepare_rejoin(min(voter_counts), disk_error or "is a restored copy")
 
         self._is_rejoining = False
         reports = await self._collect_reports(with_log_position=True)
@@ -243,7 +243,7 @@ class ReplicaMember:
         quorum_size = admission.get_quorum_size(len(self._replica_names))
         return len(verified) >= quorum_size or any(r.state.is_forced for r in verified)
 
-    async def _prepare_rejoin(self, voter_name: str, defect: str) -> _Launch | str:
+    async def _prepare_rejoin(self, voter_name: str, disk_error: str) -> _Launch | str:
         """Replace the member with a learner. A quorum without it has just passed a barrier."""
         # One replica at a time: removing two of five voters would shrink the quorum to two.
         # Each announces itself before it looks, so at least one of two sees the other.
@@ -257,7 +257,7 @@ class ReplicaMember:
                 not peer.is_running and peer.name > self._config.name for peer in competitors
             )
             return f"{competitors[0].name} rejoins first"
-        logger.warning("rejoining as a learner: the disk of %s %s", self._config.name, defect)
+        logger.warning("rejoining as a learner: the disk of %s %s", self._config.name, disk_error)
         await asyncio.to_thread(self._disk.discard_log)
         self._disk.condition = DiskCondition.UNUSABLE
         voter_state = reports[voter_name].state if voter_name in reports else None

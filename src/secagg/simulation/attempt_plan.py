@@ -90,7 +90,7 @@ class AttemptPlan:
         return PhaseProgress(groups, self._parameter_count * self._settings.modulus_bits // 8, None)
 
     def _is_present(self, site: int, last_phase: DropoutPhase) -> bool:
-        """Whether `site` does not vanish at `last_phase` or earlier."""
+        """Whether `site` does not drop out at `last_phase` or earlier."""
         dropout = self._dropouts.get(site)
         return not dropout or DROPOUT_PHASES.index(dropout.phase) > DROPOUT_PHASES.index(last_phase)
 

@@ -8,7 +8,7 @@ from secagg.errors import UnavailableError
 
 
 class Watchdog:
-    """Counts ticks without a message, not seconds, so a stall of this process blames no peer."""
+    """Counts ticks without a message, not seconds, so a stall of this process is no timeout."""
 
     def __init__(self, peer_name: str) -> None:
         self._peer_name = peer_name

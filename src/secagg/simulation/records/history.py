@@ -31,7 +31,7 @@ class PhaseStarted(Event, frozen=True):
     phase: FaultPhase
 
 
-class SiteVanished(Event, frozen=True):
+class SiteDropped(Event, frozen=True):
     attempt: int
     site: int
 

@@ -36,14 +36,14 @@ def _check_sums(history: History) -> Iterator[str]:
 
 
 def _check_exclusions(history: History) -> Iterator[str]:
-    """A site that vanished, or whose training ended after the cutoff, could not withdraw."""
+    """A site that dropped out, or whose training ended after the cutoff, could not withdraw."""
     records = {record.attempt: record for record in history.list_records() if record.version}
-    vanished = {(item.attempt, item.site) for item in history.list_events(events.SiteVanished)}
+    dropped = {(item.attempt, item.site) for item in history.list_events(events.SiteDropped)}
     for bug in history.list_events(events.BuggyUpdateProduced):
         record = records.get(bug.attempt)
         if (
             record
-            and (bug.attempt, bug.site) not in vanished
+            and (bug.attempt, bug.site) not in dropped
             and bug.time < (record.upload_cutoff_at or math.inf)
             and bug.site not in unpack_indexes(record.exclusions.get(Exclusion.OUTLIER, b""))
         ):

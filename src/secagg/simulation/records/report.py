@@ -17,7 +17,7 @@ from secagg.simulation.workload.scenario import FAULT_PHASES, Scenario
 
 AttemptEventT = TypeVar(
     "AttemptEventT",
-    events.SiteVanished,
+    events.SiteDropped,
     events.BuggyUpdateProduced,
     events.PhaseStarted,
     events.BytesTransferred,
@@ -70,7 +70,7 @@ class _AttemptReporter:
         self._samples = {item.attempt: item.sample for item in list_events(events.AttemptPlanned)}
         self._audits = {item.attempt: item for item in list_events(events.VersionAudited)}
         self._accuracies = {item.version: item for item in list_events(events.AccuracyMeasured)}
-        self._vanished_events = _group_by_attempt(list_events(events.SiteVanished))
+        self._dropout_events = _group_by_attempt(list_events(events.SiteDropped))
         self._bug_events = _group_by_attempt(list_events(events.BuggyUpdateProduced))
         self._phase_starts = _group_by_attempt(list_events(events.PhaseStarted))
         self._transfers = _group_by_attempt(list_events(events.BytesTransferred))
@@ -96,7 +96,7 @@ class _AttemptReporter:
         start_time = self._end_times.get(record.attempt - 1, record.opened_at)
         end_time = self._end_times[record.attempt]
         previous_time = self._read_times.get(version - 1)
-        vanished = {event.site for event in self._vanished_events[record.attempt]}
+        dropped = {event.site for event in self._dropout_events[record.attempt]}
         buggy = {event.site for event in self._bug_events[record.attempt]}
         audit, accuracy = self._audits.get(record.attempt), self._accuracies.get(version)
         delta = self._manifests[version].delta if audit else None
@@ -107,11 +107,11 @@ class _AttemptReporter:
             "abort_message": record.abort_message,
             "version": record.version,
             "sampled_count": record.sampled_count,
-            "vanished_count": len(vanished),
+            "vanished_count": len(dropped),
             "buggy_count": len(buggy),
             "survivor_count": len(audit.survivors) if audit else record.survivor_count,
             "sampled_by_link": self._count_by_link(sample),
-            **self._describe_cut_offs(set(sample) - vanished - buggy, audit),
+            **self._describe_cut_offs(set(sample) - dropped - buggy, audit),
             "exclusions": {
                 str(reason): len(unpack_indexes(indexes))
                 for reason, indexes in record.exclusions.items()

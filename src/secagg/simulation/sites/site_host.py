@@ -158,7 +158,7 @@ class SiteHost:
             self.record_event(events.RunFailed(f"site {site} crashed: {error!r}"))
 
     async def _run_until_return(self, site: int, models: SimulatedModelCache) -> None:
-        """Run one agent until it vanishes, and wait until the site is due to return."""
+        """Run one agent until it drops out, and wait until the site is due to return."""
         proxy_ports, link_index = self._task.proxy_ports, self._population.link_indexes[site]
         link = self._scenario.proxy_links[link_index] if proxy_ports else None
         self._probes[site] = probe = SiteProbe(self, site, link)
@@ -175,10 +175,10 @@ class SiteHost:
         # Unsampled sites verify no version, so a few are told to read the last one.
         is_reader = site in self._task.site_indexes[:_FINAL_READER_COUNT]
         agent_task = asyncio.create_task(agent.run(self._scenario.versions if is_reader else None))
-        probe.vanished.add_done_callback(lambda _: agent_task.cancel())
+        probe.dropped.add_done_callback(lambda _: agent_task.cancel())
         with contextlib.suppress(asyncio.CancelledError):
             await agent_task
-        attempt, dropout = await probe.vanished
+        attempt, dropout = await probe.dropped
         probe.flush_transfers()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(RESTART_SECONDS if dropout.mode == "restart" else None):

@@ -70,7 +70,7 @@ class SiteProbe(SiteObserver):
     def __init__(self, host: Host, site: int, link: Link | None) -> None:
         self._host, self._site = host, site
         self.sockets = SiteSockets(link)
-        self.vanished: asyncio.Future[tuple[int, Dropout]] = asyncio.Future()
+        self.dropped: asyncio.Future[tuple[int, Dropout]] = asyncio.Future()
         self._plan: RunPlan | None = None
         self._statement: Statement | None = None
         self._upload_state = messages.UploadState.PENDING
@@ -84,7 +84,7 @@ class SiteProbe(SiteObserver):
         self._host.record_connection(self._site)
 
     def on_received(self, message: messages.NodeMessage) -> None:
-        if self.vanished.done():
+        if self.dropped.done():
             return
         if isinstance(message, messages.KeysRequest):
             self._enter_run(self._host.get_plan(message.descriptor))
@@ -104,13 +104,13 @@ class SiteProbe(SiteObserver):
                 )
         if isinstance(message, messages.RevealRequest):
             self._statement = message.statement
-            self._vanish_at("before_reveal")
+            self._drop_out_at("before_reveal")
 
     async def before_send(self, message: messages.SiteMessage) -> None:
         phase = _get_phase(message) if self._is_current(message.run) else None
         if phase in ("keys", "shares"):
-            self._vanish_at("before_keys" if phase == "keys" else "before_shares")
-        await self._block_if_vanished()
+            self._drop_out_at("before_keys" if phase == "keys" else "before_shares")
+        await self._block_if_dropped()
         if phase and (progress := self._create_progress(phase, size=1, done=0, requested=1)):
             await self._host.request_permit(progress)
 
@@ -135,10 +135,10 @@ class SiteProbe(SiteObserver):
     async def before_upload_chunk(self, run: bytes, offset: int, size: int) -> None:
         if not self._is_current(run):
             return
-        self._vanish_at("before_upload")
+        self._drop_out_at("before_upload")
         if offset >= size // 2 or offset >= max(1, size - CHUNK_BYTES):  # At most the last chunk.
-            self._vanish_at("mid_upload")
-        await self._block_if_vanished()
+            self._drop_out_at("mid_upload")
+        await self._block_if_dropped()
         if not self._upload_size:
             self._host.record_event(events.UploadStarted(run, self._site, self._is_buggy))
         if offset + CHUNK_BYTES >= size:
@@ -211,9 +211,9 @@ class SiteProbe(SiteObserver):
         elif status.upload_state is messages.UploadState.COMMITTED:
             self._host.record_event(events.UploadCommitted(plan.run, self._site))
             self._report_progress("upload", size=self._upload_size, done=self._upload_size)
-            self._vanish_at("after_upload")
+            self._drop_out_at("after_upload")
             if self._site not in plan.committee:  # It gets no further request.
-                self._vanish_at("before_reveal")
+                self._drop_out_at("before_reveal")
 
     def _create_progress(
         self, phase: FaultPhase, *, size: int, done: int, requested: int = 0
@@ -226,15 +226,15 @@ class SiteProbe(SiteObserver):
         if progress := self._create_progress(phase, size=size, done=done):
             self._host.record_event(progress)
 
-    def _vanish_at(self, phase: DropoutPhase) -> None:
+    def _drop_out_at(self, phase: DropoutPhase) -> None:
         plan = self._plan
         dropout = plan.pending_dropouts.get(self._site) if plan else None
         if plan and dropout and dropout.phase == phase and plan.attempt > self._host.ended_attempt:
             del plan.pending_dropouts[self._site]
             self.sockets.drop_connections(is_silent=dropout.mode == "silent")
-            self._host.record_event(events.SiteVanished(plan.attempt, self._site))
-            self.vanished.set_result((plan.attempt, dropout))
+            self._host.record_event(events.SiteDropped(plan.attempt, self._site))
+            self.dropped.set_result((plan.attempt, dropout))
 
-    async def _block_if_vanished(self) -> None:
-        if self.vanished.done():
+    async def _block_if_dropped(self) -> None:
+        if self.dropped.done():
             await wait_until_cancelled()  # The host cancels the agent.

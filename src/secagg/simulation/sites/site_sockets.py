@@ -1,4 +1,4 @@
-"""Tracking of a simulated site's sockets, so that it can vanish without sending a goodbye."""
+"""Tracking of a simulated site's sockets, so that it can drop out without a close frame."""
 
 import asyncio
 import contextlib
@@ -83,7 +83,7 @@ class SiteSockets:
 
     def create_socket(self, address_info: Any) -> socket.socket:
         if self.is_disconnected:
-            raise ConnectionAbortedError("the simulated site has vanished")
+            raise ConnectionAbortedError("the simulated site has dropped out")
         endpoint = _TrackedSocket(*address_info[:3])
         if self._link:
             limit_send_buffer(endpoint, self._link)

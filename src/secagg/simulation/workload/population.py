@@ -83,7 +83,7 @@ class Population:
         return seconds
 
     def draw_dropouts(self, attempt: int, sample: Sequence[int]) -> dict[int, Dropout]:
-        """Return the dropout of each vanishing site. Earlier table entries choose first."""
+        """Return the dropout of each site that drops out. Earlier table entries choose first."""
         generator = create_generator(self._scenario.seed, Stream.DROPOUTS, attempt)
         remaining = np.sort(np.array(sample))
         dropouts: dict[int, Dropout] = {}
@@ -111,7 +111,7 @@ class Population:
     def _get_priorities(
         self, dropout: Dropout, generator: np.random.Generator
     ) -> NDArray[np.float64] | NDArray[np.int64]:
-        """Return a sort key for each site; sites with the lowest keys vanish."""
+        """Return a sort key for each site; sites with the lowest keys drop out."""
         if dropout.select == "largest":
             return -self.sample_counts
         if dropout.select == "organization":
