@@ -18,7 +18,7 @@ LAYERS = [
     {"transport"},
     {"identity"},
     {"storage"},
-    {"configuration", "concurrency", "core_dumps", "logs", "release"},
+    {"configuration", "concurrency", "connection_pool", "core_dumps", "logs", "release"},
     {"protocol"},
     {"errors"},
 ]

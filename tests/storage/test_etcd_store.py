@@ -1,6 +1,7 @@
 """`EtcdStore` while the leader fails, and re-sending against a mock of the gateway."""
 
 import asyncio
+import functools
 import signal
 import ssl
 
@@ -8,6 +9,7 @@ import pytest
 from aiohttp import ClientTimeout, web
 from aiohttp.test_utils import TestServer as MockServer
 
+from secagg.storage.etcd_gateway import EtcdGateway
 from secagg.storage.etcd_store import EtcdStore
 from tests.support.replica_group import (
     close_on_exit,
@@ -92,3 +94,31 @@ def test_default_timeout_of_aiohttp_does_not_limit_a_request(monkeypatch):
 
     monkeypatch.setattr("aiohttp.client.DEFAULT_TIMEOUT", ClientTimeout(total=0.05))
     assert commit_to_mock(handle_transaction, lambda: 2, {}) == (7, 1)
+
+
+def test_sequential_reads_after_a_burst_use_one_connection():
+    """Otherwise a core's periodic reads keep every connection of its largest burst open."""
+    client_ports, burst_size = [], 8
+    barrier = asyncio.Barrier(burst_size)
+
+    async def handle_range(request):
+        client_ports.append(request.transport.get_extra_info("peername")[1])
+        if len(client_ports) <= burst_size:
+            await barrier.wait()
+        return web.json_response({"header": {"revision": "7"}})
+
+    async def run_reads():
+        application = web.Application()
+        application.router.add_post("/v3/kv/range", handle_range)
+        async with MockServer(application) as server:
+            gateway = EtcdGateway(str(server.make_url("")), ssl.create_default_context())
+            async with close_on_exit(gateway):
+                read_key = functools.partial(gateway.call_method, "kv/range", {"key": b"key"})
+                await asyncio.gather(*(read_key() for _ in range(burst_size)))
+                for _ in range(burst_size):
+                    await read_key()
+
+    asyncio.run(run_reads())
+
+    assert len(set(client_ports[:burst_size])) == burst_size
+    assert len(set(client_ports[burst_size:])) == 1

@@ -12,6 +12,7 @@ from aiohttp import web
 
 from secagg.cluster.admission import Report
 from secagg.configuration import NodeAddress, NodeConfig, format_url
+from secagg.connection_pool import LifoConnector
 from secagg.errors import ConfigurationError, UnavailableError
 from secagg.transport.listeners import create_listener
 
@@ -75,7 +76,7 @@ class PeerClient:
     def __init__(self, config: NodeConfig, ssl_context: ssl.SSLContext) -> None:
         self._address = config.address
         self._peers = {peer.name: peer for peer in config.replicas if peer.name != config.name}
-        self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=ssl_context))
+        self._session = aiohttp.ClientSession(connector=LifoConnector(ssl=ssl_context))
 
     async def fetch_reports(
         self, names: Collection[str], *, with_log_position: bool = False

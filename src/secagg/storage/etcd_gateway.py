@@ -16,6 +16,7 @@ from typing import Any
 import aiohttp
 import msgspec
 
+from secagg.connection_pool import LifoConnector
 from secagg.errors import UnavailableError
 
 REQUEST_TIMEOUT_SECONDS = 30.0
@@ -82,7 +83,7 @@ class EtcdGateway:
 
     async def _send_request(self, path: str, body: bytes | None, timeout_seconds: float) -> Reply:
         if self._session is None:
-            connector = aiohttp.TCPConnector(ssl=self._ssl_context, limit=0)
+            connector = LifoConnector(ssl=self._ssl_context, limit=0)
             timeout = aiohttp.ClientTimeout(total=None)  # The default would cap `timeout_seconds`.
             self._session = aiohttp.ClientSession(connector=connector, timeout=timeout)
         url = f"{self._endpoint_url}/{path}"

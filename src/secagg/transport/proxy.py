@@ -9,9 +9,9 @@ from functools import cached_property
 import aiohttp
 from yarl import URL
 
+from secagg.connection_pool import LifoConnector
 from secagg.errors import ConfigurationError
 from secagg.protocol.messages import Endpoint
-from secagg.transport.pool import LifoConnector
 
 _LOOPBACK_NETWORKS = ("127.0.0.0/8", "::1")
 

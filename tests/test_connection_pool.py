@@ -6,7 +6,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from secagg.transport.pool import LifoConnector
+from secagg.connection_pool import LifoConnector
 
 BURST_SIZE = 4
 BODY_BYTES = 64 * 2**20
@@ -71,7 +71,7 @@ def test_cancelled_request_discards_its_unsent_bytes():
 @pytest.mark.parametrize(("content_length", "reset_count"), [(1, 0), (2, 1)])
 def test_only_an_incomplete_response_is_reset(monkeypatch, content_length, reset_count):
     reset_protocols = []
-    monkeypatch.setattr("secagg.transport.pool._reset_connection", reset_protocols.append)
+    monkeypatch.setattr("secagg.connection_pool._reset_connection", reset_protocols.append)
 
     async def handle_request(request):
         response = web.StreamResponse(headers={"Content-Length": str(content_length)})
@@ -94,7 +94,7 @@ def test_only_an_incomplete_response_is_reset(monkeypatch, content_length, reset
 
 def test_websocket_that_closes_without_an_answer_is_not_reset(monkeypatch):
     reset_protocols, has_closed = [], asyncio.Event()
-    monkeypatch.setattr("secagg.transport.pool._reset_connection", reset_protocols.append)
+    monkeypatch.setattr("secagg.connection_pool._reset_connection", reset_protocols.append)
 
     async def handle_request(request):
         websocket = web.WebSocketResponse()
