@@ -8,6 +8,7 @@ The first replica is paused and partitioned but never killed, so that its proces
 import argparse
 import asyncio
 import contextlib
+import itertools
 import random
 import signal
 import statistics
@@ -68,6 +69,7 @@ class Soak:
         self._version_count, self._generator = version_count, random.Random(seed)
         self.samples: list[Sample] = []
         self.idle_file_growth: int | None = None
+        self._idle_growth_by_role: Counter[str] = Counter()
         self.fault_counts: Counter[str] = Counter()
         self.version_bytes = 0
 
@@ -90,7 +92,7 @@ class Soak:
         for name in control.names:
             await asyncio.to_thread(control.cluster.snapshot_node, name, "old")
         is_short = self._version_count < MIN_LONG_RUN_VERSION_COUNT
-        initial_file_count = await _measure_initial_file_count(control) if is_short else 0
+        initial_counts = await _measure_initial_file_counts(control) if is_short else Counter()
         await control.train_until(self._version_count)
         while True:
             await control.wait_for_recovery()
@@ -107,7 +109,7 @@ class Soak:
             await self._inject_fault(control, action, names)
         await self._wait_for_pruning(control)
         if is_short:
-            await self._measure_idle_file_growth(control, initial_file_count)
+            await self._measure_idle_file_growth(control, initial_counts)
 
     def _select_targets(self, action: str, names: list[str], leader: str) -> list[str]:
         if action == "outage":
@@ -163,13 +165,18 @@ class Soak:
         except AssertionError:
             raise AssertionError(f"files were never deleted: {list_extra_files()}") from None
 
-    async def _measure_idle_file_growth(self, control: ClusterControl, initial_count: int) -> None:
+    async def _measure_idle_file_growth(
+        self, control: ClusterControl, initial_counts: Counter[str]
+    ) -> None:
         def is_within_limit() -> bool:
-            self.idle_file_growth = _count_open_files(control) - initial_count
+            counts = _count_open_files(control)
+            self.idle_file_growth = counts.total() - initial_counts.total()
+            self._idle_growth_by_role = counts - initial_counts
             return self.idle_file_growth <= MAX_GROWTH["open_files"]
 
         with contextlib.suppress(AssertionError):  # `list_leaks` reports what remains.
             await control.wait_until("pooled connections to expire", is_within_limit)
+        print(f"the idle cluster has more open files: {dict(self._idle_growth_by_role)}")
 
     def compute_quarter_medians(self, key: str) -> list[float]:
         quarters: list[list[float]] = [[], [], [], []]
@@ -211,21 +218,20 @@ def _list_files(directory: Path) -> list[Path]:
             return [path for path in directory.rglob("*") if path.is_file()]
 
 
-async def _measure_initial_file_count(control: ClusterControl) -> int:
+async def _measure_initial_file_counts(control: ClusterControl) -> Counter[str]:
     await control.publish_until(1)
     await asyncio.sleep(POOL_EXPIRY_SECONDS)
     return _count_open_files(control)
 
 
-def _count_open_files(control: ClusterControl) -> int:
+def _count_open_files(control: ClusterControl) -> Counter[str]:
     """Count on all replicas, because the sites' sessions and the leadership move between them."""
     while True:
+        counts: Counter[str] = Counter()
         with contextlib.suppress(psutil.NoSuchProcess):
-            return sum(
-                process.num_fds()
-                for name in control.names
-                for process in control.list_processes(name, "supervisor", *PROCESS_ROLES)
-            )
+            for name, role in itertools.product(control.names, ("supervisor", *PROCESS_ROLES)):
+                counts[role] += sum(item.num_fds() for item in control.list_processes(name, role))
+            return counts
 
 
 def _count_site_connections(control: ClusterControl, names: list[str]) -> int:
