@@ -67,8 +67,7 @@ class Run:
             trainer.create_model(),
             create_numbered_rows(SITE_COUNT),
             replica_count=replica_count,
-            # One worker holds one session for each site, so a clone would be named only by chance.
-            settings={"round_seconds": ROUND_SECONDS, "back_to_back": True, "worker_count": 2},
+            settings={"round_seconds": ROUND_SECONDS, "back_to_back": True, "worker_count": 1},
         )
         self._site_ids = list(self._federation.site_ids)
         self._processes: dict[str, subprocess.Popen[bytes]] = {}

@@ -6,6 +6,7 @@ import functools
 import gc
 import logging
 import random
+import shutil
 from collections import Counter
 from pathlib import Path
 
@@ -48,6 +49,9 @@ class _SiteMonitor(SiteObserver):
     def on_received(self, message):
         if isinstance(message, Status):
             self._world.run_check(self._checker.check_read, self._connection, message.head_digest)
+            if message.is_duplicated:
+                has_copy = self._machine.name in self._world.copied_site_ids
+                self._world.run_check(require, has_copy, f"P7: {self._machine} has no copy")
 
     async def before_send(self, message):
         if not isinstance(message, Report):
@@ -92,6 +96,7 @@ class World:
         self.tolerated_errors = ()
         """Types of exception with which a process may exit."""
         self.is_refusal_allowed = True
+        self.copied_site_ids = set()
         self._verification_cache = VerificationCache()
 
         federation, site_ids = write_federation(layout, directory)
@@ -147,6 +152,13 @@ class World:
         machine = self._add_machine(directory, host, SITE_BYTES_PER_SECOND, latency)
         machine.programs["main"] = functools.partial(run_program, machine, *arguments)
         return machine
+
+    def add_site_copy(self, index):
+        """Start a machine that runs a copy of the site's directory."""
+        directory = self.sites[index].directory
+        path = shutil.copytree(directory.path, directory.path.with_suffix(".copy"))
+        self.copied_site_ids.add(directory.config.name)
+        return self._add_client(type(directory)(path), self._run_site, index)
 
     async def _run_node_process(self, node, is_worker):
         async def report_step(run, step):

@@ -153,18 +153,26 @@ def test_retry_publishes_unaided_when_a_site_returns_after_a_revealed_sum(train_
 
 
 def test_copy_of_a_site_costs_no_attempt_and_is_named(create_deployment, tmp_path):
-    deployment = create_deployment(SITE_COUNT, max_versions=200, worker_count=2)
+    deployment = create_deployment(SITE_COUNT, max_versions=200, worker_count=1)
     shutil.copytree(deployment.get_site_directory(BUGGY_SITE).path, tmp_path / "copy")
     trainer = ScriptedTrainer(lambda site_id, version: (1, 2000))
     agent = SiteAgent(ClientDirectory(tmp_path / "copy"), TrainerRunner(trainer).produce_update)
     deployment.threads["copy"] = SiteThread(agent.run())
 
     deployment.start_training(trainer)
-    deployment.wait_for_version(12)
 
-    def is_copy_named():  # Only a run that reaches both processes can detect the copy.
+    def is_copy_named():
+        problems = deployment.get_status().problems
+        site_ids = [item.site_ids for item in problems if item.code == "duplicate_identity"]
+        return site_ids == [(BUGGY_SITE,)]
+
+    def is_site_left_out():
         exclusions = map(deployment.list_exclusions, deployment.list_attempts())
         return {BUGGY_SITE: Exclusion.DUPLICATE_IDENTITY} in exclusions
 
-    wait_until(is_copy_named, "an attempt names the duplicate identity")
+    wait_until(is_copy_named, "the leader names the duplicate identity")
+    wait_until(is_site_left_out, "an attempt names the duplicate identity")
+    deployment.wait_for_version(12)
+
     assert list_aborts(deployment) == []
+    assert f"Sites:  {BUGGY_SITE}\n" in run_command("status", deployment.path).stdout

@@ -253,6 +253,22 @@ def test_forked_version_is_refused_after_restart(scenario, fork_length):
     scenario.run_script(script)
 
 
+def test_request_of_an_ended_attempt_is_ignored(scenario, caplog):
+    """It can wait in the site's queue while the next version is published."""
+    outdated_request = scenario.get_request(KeysRequest)
+    scenario.rounds.complete_round()
+    scenario.status_changes = {"ended_attempt": 1}
+
+    async def script():
+        await scenario.exchange_phase()
+        await scenario.send_requests(outdated_request)
+        await scenario.close_shares()
+
+    scenario.run_script(script)
+
+    assert "refuses" not in caplog.text
+
+
 def test_older_version_is_refused_after_restart(scenario):
     scenario.rounds.complete_round()
 

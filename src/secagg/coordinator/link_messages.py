@@ -3,10 +3,13 @@
 Each process keeps one link to each replica, so a new leader is heard without any discovery.
 """
 
+from msgspec import field
+
 from secagg.configuration import NodeAddress
 from secagg.protocol.health import Degradations, HealthReport
 from secagg.protocol.messages import SiteMessage
 from secagg.protocol.rounds.presence import Departure
+from secagg.protocol.rounds.site_processes import ProcessConflict, SiteProcess
 from secagg.protocol.settings import Settings
 from secagg.protocol.wire import Document
 
@@ -34,6 +37,8 @@ class Hints(Document, frozen=True, kw_only=True):
     expected_upload_end: float = 0.0
     cut_off: frozenset[int] = frozenset()
     nodes: tuple[NodeAddress, ...] = ()
+    process_conflicts: dict[int, ProcessConflict] = field(default_factory=dict)
+    """By roster index."""
 
 
 class LeaderUpdate(Document, frozen=True, kw_only=True):
@@ -49,7 +54,7 @@ class LeaderUpdate(Document, frozen=True, kw_only=True):
 
 
 class SiteEvent(Document, frozen=True, array_like=True):
-    """News of the site at roster index `index`; without any other field, its arrival."""
+    """News of the site at roster index `index`."""
 
     index: int
     message: SiteMessage | None = None
@@ -58,6 +63,8 @@ class SiteEvent(Document, frozen=True, array_like=True):
     """With `departure`: the age of the site's last message."""
     staged_run: bytes | None = None
     """From a core: the run of the site's base part that it has verified; empty if that is lost."""
+    processes: tuple[SiteProcess, ...] = ()
+    """With an arrival, and whenever they change: all that the worker holds, the newest last."""
 
 
 class EventBatch(Document, frozen=True):

@@ -17,6 +17,8 @@ from secagg.protocol.wire import Count, Digest, Document
 PublicKey = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 Signature = Annotated[bytes, msgspec.Meta(min_length=64, max_length=64)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
+MAX_PROCESS_COUNT = 4
+ProcessIds = Annotated[tuple[Count, ...], msgspec.Meta(max_length=MAX_PROCESS_COUNT)]
 
 
 class Message(Document, frozen=True, tag=True):
@@ -62,6 +64,10 @@ class Status(Message, frozen=True, kw_only=True):
     model_bytes: Count = 0
     upload_bytes: Count = 0
     """The estimated size of an upload at full width."""
+    process_ids: ProcessIds = ()
+    """Of the processes that have a session under this identity, if there are several."""
+    is_duplicated: bool = False
+    """Whether two of them ran at the same time, as with a copy of the site's directory."""
 
 
 class Endpoints(Message, frozen=True):
@@ -144,6 +150,8 @@ class Report(Message, frozen=True, kw_only=True):
     """The best rate that the link is expected to sustain."""
     certificate_expires_at: Annotated[int, msgspec.Meta(ge=0, le=2**36)] | None = None
     """Unix seconds. None until the site's certificate is in its warning period."""
+    process_ids: ProcessIds = ()
+    """Those of the latest `Status`."""
 
 
 class KeysAnswer(Message, frozen=True):

@@ -53,7 +53,11 @@ from secagg.protocol.wire import compute_digest
 
 
 class DuplicateIdentityError(ProtocolError):
-    pass
+    def __init__(self, evidence: str) -> None:
+        super().__init__(
+            f"{evidence} under this site's identity; "
+            "stop the site that runs from a copy of this directory"
+        )
 
 
 def split_rows(data: bytes, row_count: int, row_bytes: int, description: str) -> list[bytes]:
@@ -112,10 +116,7 @@ class Participant:
             )
             own_keys = self._mask_key.public_key + self._share_key.public_key
             if position == self.position and keys != own_keys:
-                raise DuplicateIdentityError(
-                    "another process posted keys under this site's identity; "
-                    "stop the site that runs from a copy of this directory"
-                )
+                raise DuplicateIdentityError("another process posted keys")
             mask_keys[position] = keys[:KEY_BYTES]
             if position in members:
                 member_secrets[position] = self._exchange(keys[KEY_BYTES:])

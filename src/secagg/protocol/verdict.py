@@ -31,6 +31,7 @@ class ProblemCode(StrEnum):
     TOO_FEW_SITES = "too_few_sites"
     ATTEMPTS_ABORT = "attempts_abort"
     ATTEMPT_OVERDUE = "attempt_overdue"
+    DUPLICATE_IDENTITY = "duplicate_identity"
     PAUSED = "paused"
     NODE_DOWN = "node_down"
     NODE_DEGRADED = "node_degraded"

@@ -126,6 +126,7 @@ class SiteAgent:
             download_bytes_left=self._downloader.bytes_left,
             upload_bytes_left=self._runs.upload_bytes_left,
             certificate_expires_at=self._credentials.expires_at,
+            process_ids=status.process_ids if status else (),
             **self._link.get_report_fields(),
         )
 

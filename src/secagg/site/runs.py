@@ -87,7 +87,7 @@ class RunHandler:
         self._updates, self._link, self._observer = updates, link, observer
         self._run: _Run | None = None
         self._duplicate: Withdrawal | None = None
-        """The answer to every request of the run in which another process posted the keys."""
+        """The answer to every request of a run in which this process found another one."""
 
     def _get_current_run(self) -> _Run | None:
         status = self._connection.status
@@ -140,6 +140,8 @@ class RunHandler:
     async def _answer_requests(self) -> NoReturn:
         while True:
             request = await self._connection.requests.get()
+            if self._is_outdated(request):
+                continue
             digest = (
                 compute_digest(request.descriptor)
                 if isinstance(request, KeysRequest)
@@ -148,6 +150,8 @@ class RunHandler:
             try:
                 answer = await self._build_answer(request, digest)
             except (SecaggError, OSError) as error:
+                if self._is_outdated(request):
+                    continue
                 logger.error(
                     "site %s refuses %s: %s", self._config.name, type(request).__name__, error
                 )
@@ -160,10 +164,22 @@ class RunHandler:
             if answer is not None:
                 await self._connection.send(answer)
 
+    def _is_outdated(self, request: Request) -> bool:
+        """Whether `request` invites the site to an attempt that has ended since it was sent."""
+        status = self._connection.status
+        if status is None or not isinstance(request, KeysRequest):
+            return False
+        try:
+            return decode(request.descriptor, Descriptor).attempt <= status.ended_attempt
+        except ProtocolError:
+            return False
+
     async def _build_answer(self, request: Request, digest: bytes) -> Answer | None:
         if self._duplicate is not None and self._duplicate.run == digest:
             return self._duplicate
         run = self._run if self._run and self._run.digest == digest else None
+        if run is None and (status := self._connection.status) and status.is_duplicated:
+            raise DuplicateIdentityError("another process is connected")
         if isinstance(request, KeysRequest):
             run = run or await self._join_run(request)
         if run is None:

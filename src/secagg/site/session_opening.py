@@ -2,14 +2,17 @@
 
 import asyncio
 import contextlib
+import secrets
 from collections.abc import Sequence
 from typing import NoReturn
+from urllib.parse import urlencode
 
 import aiohttp
 
 from secagg.concurrency import run_until_first_returns, sleep_excluding_stalls
 from secagg.errors import UnavailableError
 from secagg.protocol.messages import Endpoint
+from secagg.release import SOFTWARE_VERSION
 from secagg.transport.client import NodeClient, translate_network_errors
 from secagg.transport.errors import RequestError
 
@@ -29,6 +32,8 @@ async def close_websocket(websocket: aiohttp.ClientWebSocketResponse, code: int)
 class SessionOpener:
     def __init__(self, client: NodeClient) -> None:
         self._client = client
+        query = {"process_id": secrets.randbits(62), "software_version": SOFTWARE_VERSION}
+        self._path = f"/v1/session?{urlencode(query)}"
         self._unhedged_attempt_count = 0
         """Consecutive attempts that failed before their first hedge."""
 
@@ -50,7 +55,7 @@ class SessionOpener:
         async def connect_node(endpoint: Endpoint) -> None:
             websocket = await self._client.connect_websocket(
                 endpoint,
-                "/v1/session",
+                self._path,
                 timeout_seconds=None,
                 max_message_bytes=_MAX_NODE_MESSAGE_BYTES,
             )

@@ -148,6 +148,16 @@ def _find_aborts(record: AttemptRecord | None, abort_count: int, roster: Roster)
     return _name_sites(problem, roster, indexes)
 
 
+def list_duplicate_problems(roster: Roster, indexes: Sequence[int]) -> Iterator[Problem]:
+    if indexes:
+        problem = Problem(
+            ProblemCode.DUPLICATE_IDENTITY,
+            f"{len(indexes)} site(s) are left out, because several processes use one identity",
+            REMEDY_BY_EXCLUSION[Exclusion.DUPLICATE_IDENTITY],
+        )
+        yield _name_sites(problem, roster, indexes)
+
+
 def list_node_problems(nodes: Sequence[NodeStatus], leader: str) -> Iterator[Problem]:
     for node in nodes:
         if node.certificate_expires_at is not None:

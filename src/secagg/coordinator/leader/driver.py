@@ -130,8 +130,10 @@ class Driver:
                     presence.disconnect_site(
                         link.name, event.index, event.departure, now, event.silent_seconds
                     )
+                    self.leader.processes.set_processes(link.name, event.index, ())
                 else:
                     presence.connect_site(link.name, event.index, now)
+                    self.leader.processes.set_processes(link.name, event.index, event.processes)
             is_suspected = link.hello.address.name in hub.suspected_names
             if is_suspected or now - link.last_received_at > max_silent_seconds:
                 presence.suspend_link(link.name, link.last_received_at)
@@ -223,6 +225,7 @@ class Driver:
                 expected_upload_end=collection.expected_upload_end if collection else 0.0,
                 cut_off=frozenset(collection.cut_off if collection else ()),
                 nodes=self._hub.list_nodes(),
+                process_conflicts=dict(self.leader.processes.conflicts),
             )
         )
 

@@ -71,6 +71,9 @@ def build_status(leader: Leader, hub: LinkHub, peers: Peers, now: float) -> Clus
             *diagnosis.list_training_problems(
                 state, leader.view.policy, leader.view.roster, leader.presence.connected, now
             ),
+            *diagnosis.list_duplicate_problems(
+                leader.view.roster, leader.processes.list_duplicated_sites()
+            ),
             *diagnosis.list_node_problems(nodes, state.leader),
             *diagnosis.list_expiry_problems(expiries),
         ),

@@ -3,14 +3,17 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Iterable
+import re
+from collections.abc import Iterable, Iterator
 from typing import NoReturn, cast
 
 import numpy as np
 from aiohttp import WSCloseCode, WSMsgType, web
+from msgspec.structs import replace
 
 from secagg.coordinator.credentials import CredentialCache
 from secagg.coordinator.follower import Follower
+from secagg.coordinator.http import parse_integer
 from secagg.coordinator.link_messages import Hints, SiteEvent
 from secagg.coordinator.worker.admission import Admission, find_site_index, get_connection
 from secagg.errors import SecaggError, UnavailableError
@@ -28,9 +31,11 @@ from secagg.protocol.messages import (
 from secagg.protocol.rounds.presence import Departure
 from secagg.protocol.rounds.requests import accept_answer, build_requests
 from secagg.protocol.rounds.scheduling import get_idle_seconds
+from secagg.protocol.rounds.site_processes import ProcessConflict, SiteProcess
 from secagg.protocol.rounds.state import Phase
 from secagg.protocol.rounds.view import StateView
 from secagg.protocol.wire import decode_message, encode
+from secagg.transport.errors import ErrorCode, RequestError
 from secagg.transport.tls_server import TlsTransport
 from secagg.transport.websocket import Watchdog
 
@@ -41,11 +46,31 @@ _IDLE_HEARTBEAT_FACTOR = 5
 _MAX_MISSED_HEARTBEATS = 5
 _REPLY_DELAY_FRACTION = 0.04
 """Of the heartbeat interval. Replies in a batch cost less than one after each wake-up."""
+_SOFTWARE_VERSION_PATTERN = re.compile(r"[0-9A-Za-z.!+_-]{0,32}")
+_NO_CONFLICT = ProcessConflict()
+
+
+def _parse_process(request: web.Request) -> SiteProcess:
+    software_version = request.query.get("software_version", "")
+    if not _SOFTWARE_VERSION_PATTERN.fullmatch(software_version):
+        raise RequestError(
+            ErrorCode.BAD_REQUEST,
+            f"software_version must match {_SOFTWARE_VERSION_PATTERN.pattern}",
+        )
+    process_id = parse_integer(request, "process_id", default=0, maximum=2**62)
+    return SiteProcess(process_id, software_version)
 
 
 class _Session:
-    def __init__(self, request: web.Request, websocket: web.WebSocketResponse, index: int) -> None:
+    def __init__(
+        self,
+        request: web.Request,
+        websocket: web.WebSocketResponse,
+        index: int,
+        process: SiteProcess,
+    ) -> None:
         self.connection, self.websocket, self.index = get_connection(request), websocket, index
+        self.process = process
         self.transport = cast(TlsTransport, request.transport)
         self.watchdog = Watchdog(self.connection.identity.name)
         self.should_send = asyncio.Event()
@@ -82,7 +107,8 @@ class SessionHub:
     ) -> None:
         self._credentials = credentials
         self._follower, self._admission = follower, admission
-        self._sessions: dict[int, _Session] = {}
+        self._sessions: dict[int, dict[int, _Session]] = {}
+        """By roster index and process ID, the newest last."""
         self._endpoints = Endpoints(())
         self._unanswered: list[_Session] = []
         follower.on_attached = self._resend_sessions
@@ -98,15 +124,14 @@ class SessionHub:
         await self._follower.wait_for_first_leader()
         await self.confirm_readiness(request)
         index = self._admission.get_site_index(request)
+        process = _parse_process(request)
         # `autoclose` would replace the site's close code with 1006 if the reply cannot be sent.
         websocket = web.WebSocketResponse(
             max_msg_size=MAX_SITE_MESSAGE_BYTES, compress=False, timeout=0.1, autoclose=False
         )
         await websocket.prepare(request)
-        if (previous := self._sessions.get(index)) is not None:
-            previous.abort()
-        session = self._sessions[index] = _Session(request, websocket, index)
-        self._follower.send_event(SiteEvent(index))
+        session = _Session(request, websocket, index, process)
+        self._add_session(session)
         sender = asyncio.create_task(self._send_messages(session))
         try:
             while (frame := await websocket.receive()).type is WSMsgType.BINARY:
@@ -126,10 +151,34 @@ class SessionHub:
             )
         finally:
             sender.cancel()
-            if self._sessions.get(index) is session:
-                del self._sessions[index]
-                self._follower.send_event(session.create_departure_event())
+            self._remove_session(session)
         return websocket
+
+    def _add_session(self, session: _Session) -> None:
+        """Sessions of different processes coexist, or two live ones would displace each other."""
+        sessions = self._sessions.setdefault(session.index, {})
+        if (previous := sessions.pop(session.process.process_id, None)) is not None:
+            previous.abort()
+        sessions[session.process.process_id] = session
+        self._send_processes(session.index)
+
+    def _remove_session(self, session: _Session) -> None:
+        sessions = self._sessions.get(session.index, {})
+        if sessions.get(session.process.process_id) is not session:
+            return
+        del sessions[session.process.process_id]
+        if sessions:
+            self._send_processes(session.index)
+        else:
+            del self._sessions[session.index]
+            self._follower.send_event(session.create_departure_event())
+
+    def _send_processes(self, index: int) -> None:
+        processes = tuple(session.process for session in self._sessions[index].values())
+        self._follower.send_event(SiteEvent(index, processes=processes))
+
+    def _iterate_sessions(self) -> Iterator[_Session]:
+        return (session for sessions in self._sessions.values() for session in sessions.values())
 
     def _receive_message(self, session: _Session, message: SiteMessage) -> None:
         if isinstance(message, Report):
@@ -140,6 +189,9 @@ class SessionHub:
             if has_new_expiry or (session.is_reporting and message != previous):
                 event = SiteEvent(session.index, message)
                 self._follower.send_event(event, is_urgent=False)
+            if message.process_ids != session.process.echoed_ids and not session.departure:
+                session.process = replace(session.process, echoed_ids=message.process_ids)
+                self._send_processes(session.index)
             self._schedule_reply(session)
             return
         run = self._follower.view.run if self._follower.view else None
@@ -161,8 +213,9 @@ class SessionHub:
             self._unanswered.pop().should_send.set()
 
     def _resend_sessions(self) -> None:
-        for session in self._sessions.values():
-            self._follower.send_event(SiteEvent(session.index))
+        for index in self._sessions:
+            self._send_processes(index)
+        for session in self._iterate_sessions():
             if session.report is not None:
                 self._follower.send_event(SiteEvent(session.index, session.report))
             if session.step is not None:
@@ -196,6 +249,7 @@ class SessionHub:
         if is_active != session.is_active:
             session.is_active = is_active
             session.watchdog.discount_ticks(2 * _IDLE_HEARTBEAT_FACTOR)
+        conflict = self._follower.hints.process_conflicts.get(session.index, _NO_CONFLICT)
         status = Status(
             head_version=state.head_manifest.version,
             head_digest=state.head_digest,
@@ -209,6 +263,8 @@ class SessionHub:
             is_in_next_sample=is_in_next_sample,
             model_bytes=view.pacing.model_size,
             upload_bytes=view.pacing.upload_size,
+            process_ids=conflict.process_ids,
+            is_duplicated=conflict.is_duplicated,
         )
         messages: list[NodeMessage] = []
         if status != session.status:
@@ -256,13 +312,17 @@ class SessionHub:
             if view is None:
                 continue
             if previous_view is not None and view.roster is not previous_view.roster:
-                for session in self._sessions.values():
+                for session in self._iterate_sessions():
                     if find_site_index(view.roster, session.connection.identity) is None:
                         session.abort(Departure.STOPPED)
             cut_off = hints.cut_off - previous_hints.cut_off
-            for index in self._list_affected_sites(previous_view, view, cut_off):
-                if (affected := self._sessions.get(index)) is not None:
-                    affected.should_send.set()
+            conflicts = hints.process_conflicts.items() ^ previous_hints.process_conflicts.items()
+            for index in (
+                *self._list_affected_sites(previous_view, view, cut_off),
+                *sorted(index for index, _ in conflicts),
+            ):
+                for session in self._sessions.get(index, {}).values():
+                    session.should_send.set()
 
     def _update_endpoints(self) -> None:
         """Sites learn of a change with their next status; those of a degraded node, at once."""
@@ -270,7 +330,7 @@ class SessionHub:
         if endpoints != self._endpoints:
             self._endpoints = endpoints
             if endpoints.is_sender_degraded:
-                for session in self._sessions.values():
+                for session in self._iterate_sessions():
                     session.should_send.set()
 
     def _list_affected_sites(
@@ -303,7 +363,7 @@ class SessionHub:
             view = self._follower.view
             await asyncio.sleep(view.state.current_settings.heartbeat_seconds if view else 0.5)
             is_ready = self._follower.is_ready
-            for session in self._sessions.values():
+            for session in self._iterate_sessions():
                 factor = 1 if session.is_active else _IDLE_HEARTBEAT_FACTOR
                 try:
                     session.watchdog.tick(_MAX_MISSED_HEARTBEATS * factor)

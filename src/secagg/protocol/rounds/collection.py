@@ -95,7 +95,7 @@ class PhaseCollection:
         if is_duplicate and self.view.run.phase is Phase.SHARES and position in self.answers:
             del self.answers[position]  # Nobody can tell which process is the original.
             self.pending.add(position)
-        if position not in self.pending or self._is_duplicate(position):
+        if position not in self.pending or self._is_excluded_duplicate(position):
             return
         if isinstance(answer, Withdrawal):
             exclusion = Exclusion(answer.reason.value)
@@ -105,8 +105,10 @@ class PhaseCollection:
             self.answers[position] = answer
             self.pending.remove(position)
 
-    def _is_duplicate(self, position: int) -> bool:
-        return self._withdrawals.get(position) is Exclusion.DUPLICATE_IDENTITY
+    def _is_excluded_duplicate(self, position: int) -> bool:
+        """In later phases, the process that holds the keys may still serve on the committee."""
+        is_setup = self.view.run.phase in (Phase.KEYS, Phase.SHARES)
+        return is_setup and self._withdrawals.get(position) is Exclusion.DUPLICATE_IDENTITY
 
     def iterate_awaited(self, now: float) -> Iterator[int]:
         return (position for position in self.pending if self.get_exclusion(position, now) is None)

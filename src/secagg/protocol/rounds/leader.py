@@ -14,6 +14,7 @@ from secagg.protocol.rounds.phases.setup import SetupPlanner
 from secagg.protocol.rounds.phases.upload import UploadPlanner
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.scheduling import Scheduler
+from secagg.protocol.rounds.site_processes import SiteProcesses
 from secagg.protocol.rounds.state import Phase
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import StateView
@@ -23,6 +24,7 @@ class Leader:
     def __init__(self, view: StateView, generator: random.Random, now: float) -> None:
         self.view = view
         self.presence = Presence(view.state, now)
+        self.processes = SiteProcesses()
         self.scheduler = Scheduler(self.presence, generator)
         self._generator = generator
         self._planned_at = now
@@ -80,6 +82,7 @@ class Leader:
 
     def disconnect_link(self, link_name: str, now: float) -> None:
         self.presence.disconnect_link(link_name, now)
+        self.processes.disconnect_link(link_name)
         if self.collection is not None:
             self.collection.forget_staged(link_name)
 
