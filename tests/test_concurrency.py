@@ -119,3 +119,28 @@ def test_failure_of_a_cancelled_thread_is_not_logged(caplog):
     assert asyncio.run(run_test())
     gc.collect()
     assert "never retrieved" not in caplog.text
+
+
+def test_file_is_closed_if_its_caller_is_cancelled_while_it_opens(tmp_path):
+    files, is_opening, may_open = [], threading.Event(), threading.Event()
+
+    def open_file():
+        is_opening.set()
+        may_open.wait()
+        files.append((tmp_path / "file").open("wb", buffering=0))
+        return files[0]
+
+    async def use_file():
+        async with concurrency.open_in_thread(open_file):
+            pytest.fail("the body ran after the cancellation")
+
+    async def run_test():
+        task = asyncio.create_task(use_file())
+        await asyncio.to_thread(is_opening.wait)
+        task.cancel()
+        may_open.set()
+        await asyncio.wait([task])
+
+    asyncio.run(run_test())
+
+    assert files[0].closed

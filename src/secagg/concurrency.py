@@ -2,10 +2,11 @@
 
 import asyncio
 import contextlib
+import io
 import logging
 import os
 import time
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from typing import Any, NoReturn, TypeVar, assert_never
 
 from secagg.errors import UnavailableError
@@ -85,6 +86,16 @@ async def run_in_thread_to_completion(function: Callable[[], ResultT]) -> Result
                 await asyncio.wait([future])
         future.exception()  # Nobody needs the outcome, but asyncio logs an unretrieved failure.
         raise
+
+
+@contextlib.asynccontextmanager
+async def open_in_thread(open_file: Callable[[], io.FileIO]) -> AsyncIterator[io.FileIO]:
+    """Closing blocks too: the last descriptor of a deleted file releases its blocks."""
+    stack = contextlib.ExitStack()
+    try:
+        yield await run_in_thread_to_completion(lambda: stack.enter_context(open_file()))
+    finally:
+        await run_in_thread_to_completion(stack.close)
 
 
 async def run_until_first_returns(*coroutines: Coroutine[Any, Any, ResultT]) -> ResultT:

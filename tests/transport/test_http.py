@@ -2,8 +2,11 @@
 
 import asyncio
 import contextlib
+import errno
+import os
 import random
 import socket
+from unittest.mock import Mock
 
 import pytest
 import uvloop
@@ -11,14 +14,16 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from secagg.concurrency import run_until_first_returns
-from secagg.coordinator.http import read_body, send_bytes, serve_forever
+from secagg.coordinator.http import read_body, send_blob, send_bytes, serve_forever
 from secagg.coordinator.request_body import iterate_body
 from secagg.errors import UnavailableError
 from secagg.identity.server_tls import ServerCredentials
 from secagg.identity.tls import create_client_context
+from secagg.storage.blobs import PIECE_BYTES, BlobStore
 from secagg.transport.client import CHUNK_BYTES, HttpClient, iterate_chunks
 from secagg.transport.errors import ErrorCode, RequestError
 from secagg.transport.tls_server import TlsTransport
+from tests.support.corruption import CORRUPTIONS
 from tests.support.federations import create_small_federation
 from tests.support.polling import wait_until
 from tests.support.tls_servers import reset_socket, wait_until_acknowledged
@@ -84,6 +89,39 @@ def test_invalid_range_is_refused_without_a_retry(run_scenario, text):
         assert refusal.value.code is ErrorCode.BAD_REQUEST
 
     run_scenario(send_data, scenario)
+
+
+@pytest.mark.parametrize(
+    "read_without_waiting",
+    [
+        pytest.param(os.preadv, id="cached"),
+        pytest.param(Mock(side_effect=BlockingIOError), id="not_cached"),
+        pytest.param(Mock(return_value=4096), id="partly_cached"),
+        pytest.param(Mock(side_effect=OSError(errno.EOPNOTSUPP, "")), id="unsupported"),
+    ],
+)
+def test_blob_is_served_exactly_until_a_piece_is_corrupt(
+    run_scenario, tmp_path, monkeypatch, read_without_waiting
+):
+    store = BlobStore(tmp_path / "blobs")
+    reader = store.open_blob(1, store.write_blob(1, BYPASSED_BODY).digest)
+    monkeypatch.setattr(os, "preadv", read_without_waiting)
+
+    async def send_stored_blob(request):
+        return await send_blob(request, reader)
+
+    async def scenario(client, endpoint):
+        body = await client.request(endpoint, "GET", "/", headers={"Range": "bytes=5-"})
+        assert body == BYPASSED_BODY[5:]
+
+        CORRUPTIONS[0](reader.path, 2 * PIECE_BYTES)
+        with pytest.raises(UnavailableError):
+            await client.request(endpoint, "GET", "/")
+        assert reader.path.with_suffix(".corrupt").exists()
+        with pytest.raises(UnavailableError, match="is missing"):
+            await client.request(endpoint, "GET", "/")
+
+    run_scenario(send_stored_blob, scenario)
 
 
 def test_head_response_has_no_body(run_scenario):
@@ -201,9 +239,8 @@ class BodyRecorder:
 
     async def receive_body(self, request):
         self.received.clear()
-        offset = int(request.query.get("offset", 0))
         try:
-            async with contextlib.aclosing(iterate_body(request, offset, 0.25)) as chunks:
+            async with contextlib.aclosing(iterate_body(request, 0.25)) as chunks:
                 async for chunk in chunks:
                     self.received += chunk
         finally:
@@ -226,7 +263,7 @@ def test_consumer_that_suspends_keeps_the_bypass_and_leaves_the_loop_idle(
 
     async def receive_slowly(request):
         await asyncio.sleep(0.05)
-        async with contextlib.aclosing(iterate_body(request, 0, 60)) as chunks:
+        async with contextlib.aclosing(iterate_body(request, 60)) as chunks:
             async for _ in chunks:
                 count = wake_counts[0]
                 await asyncio.sleep(0.01)
@@ -252,17 +289,14 @@ def send_body_prefix(context, endpoint, size):
     return sock
 
 
-@pytest.mark.parametrize("size", [0, 1, 2**20 - 1, 2**20, len(BYPASSED_BODY)])
-@pytest.mark.parametrize("offset", [0, 2**19 - 1])
-def test_iterated_body_is_exact_and_the_next_request_succeeds(run_scenario, size, offset):
+@pytest.mark.parametrize("size", [0, 1, 2**20 - 1, 2**20, 2**21, 2**21 + 1, len(BYPASSED_BODY)])
+def test_iterated_body_is_exact_and_the_next_request_succeeds(run_scenario, size):
     recorder = BodyRecorder()
 
     async def scenario(client, endpoint):
         for body in (BYPASSED_BODY[:size], DATA):
             # Unlike a PUT, a POST is not repeated after a connection error.
-            answer = await client.request(
-                endpoint, "POST", "/", params={"offset": offset}, body=body
-            )
+            answer = await client.request(endpoint, "POST", "/", body=body)
             assert answer == b"received"
             assert recorder.received == body
 
@@ -302,7 +336,7 @@ def test_bytes_before_a_broken_connection_are_yielded(run_scenario, close_socket
 def test_refusal_in_the_middle_of_an_iterated_body_reaches_the_client(run_scenario):
     async def refuse_midway(request):
         size = 0
-        async with contextlib.aclosing(iterate_body(request, 0, 0.25)) as chunks:
+        async with contextlib.aclosing(iterate_body(request, 0.25)) as chunks:
             async for chunk in chunks:
                 if (size := size + len(chunk)) > 2**22:
                     raise RequestError(ErrorCode.UPLOAD_CLOSED, "the upload phase has closed")

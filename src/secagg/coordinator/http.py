@@ -10,12 +10,13 @@ import aiohttp
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
+from secagg.concurrency import open_in_thread
 from secagg.coordinator.request_body import close_after_bypass
 from secagg.errors import ConfigurationError, SecaggError, UnavailableError
 from secagg.identity.revocations import RevocationSet
 from secagg.identity.server_tls import ServerCredentials
 from secagg.protocol.wire import DIGEST_BYTES, BytesLike, encode
-from secagg.storage.blobs import PIECE_BYTES
+from secagg.storage.blobs import PIECE_BYTES, BlobReader
 from secagg.transport.client import CHUNK_BYTES, read_limited
 from secagg.transport.errors import HTTP_STATUS_BY_CODE, ErrorCode, RequestError
 from secagg.transport.listeners import create_listener
@@ -139,31 +140,34 @@ def create_response(document: object) -> web.Response:
 
 async def send_bytes(request: web.Request, data: BytesLike) -> web.StreamResponse:
     async def read_piece(offset: int) -> memoryview:
-        await asyncio.sleep(0)  # A write to a fast peer never suspends; let heartbeats run.
         return memoryview(data)[offset : offset + PIECE_BYTES]
 
-    return await _send_range(request, len(data), read_piece, lambda size: None)
+    return await send_pieces(request, len(data), read_piece)
 
 
-async def send_file(
-    request: web.Request,
-    size: int,
-    read_piece: Callable[[int], memoryview],
-    on_sent: Callable[[int], None] = lambda size: None,
+async def send_blob(
+    request: web.Request, reader: BlobReader, on_sent: Callable[[int], None] = lambda size: None
 ) -> web.StreamResponse:
-    """`read_piece` runs in a thread, and returns at least one byte from the given offset."""
-    return await _send_range(
-        request, size, lambda offset: asyncio.to_thread(read_piece, offset), on_sent
-    )
+    """Only a piece that is not in the page cache costs a switch of threads."""
+
+    async def read_piece(offset: int) -> memoryview:
+        piece = reader.read_cached_piece(file, offset)
+        return piece or await asyncio.to_thread(reader.read_piece, offset)
+
+    async with open_in_thread(reader.open_file) as file:
+        return await send_pieces(request, reader.size, read_piece, on_sent)
 
 
-async def _send_range(
+async def send_pieces(
     request: web.Request,
     size: int,
     read_piece: Callable[[int], Awaitable[memoryview]],
-    on_sent: Callable[[int], None],
+    on_sent: Callable[[int], None] = lambda size: None,
 ) -> web.StreamResponse:
-    """Stream all `size` bytes, or the part that a Range header selects."""
+    """Stream all `size` bytes, or the part that a Range header selects.
+
+    `read_piece` returns at least one byte from the given offset.
+    """
     try:
         start, stop, _ = request.http_range.indices(size)
     except ValueError as error:
@@ -182,6 +186,7 @@ async def _send_range(
     if request.method == "HEAD":  # `web.get` routes it here, and `write` would send a body.
         return response
     while start < stop:
+        await asyncio.sleep(0)  # A write to a fast peer never suspends; let heartbeats run.
         piece = (await read_piece(start))[: stop - start]
         await response.prepare(request)
         await response.write(piece)

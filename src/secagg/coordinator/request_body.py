@@ -8,10 +8,13 @@ from collections.abc import AsyncGenerator
 from aiohttp import web
 
 from secagg.protocol.wire import BytesLike
-from secagg.storage.blobs import PIECE_BYTES
 from secagg.transport.tls_records import allocate_buffer
 from secagg.transport.tls_server import TlsTransport
 
+_MIN_BYPASSED_BYTES = 2**20
+"""A bypass costs the client a new connection, which a smaller body would not repay."""
+_CHUNK_BYTES = 2 * 2**20
+"""Each chunk costs a wake-up, and its consumer a switch of threads."""
 _IS_PARSER_BYPASSED = web.RequestKey("is_parser_bypassed", bool)
 
 
@@ -23,34 +26,30 @@ async def close_after_bypass(request: web.Request, response: web.StreamResponse)
 
 
 async def iterate_body(
-    request: web.Request, offset: int, max_delay_seconds: float
+    request: web.Request, max_delay_seconds: float
 ) -> AsyncGenerator[BytesLike, None]:
     """Yield the body in chunks, each valid until the next. The caller must close the generator.
 
-    A large body bypasses aiohttp's parser and its copies. Its chunks end at multiples of
-    `PIECE_BYTES` in a file where it begins at `offset`, so the page cache uses large folios.
-    The bytes of an incomplete chunk wait in the socket for up to `max_delay_seconds`.
+    A large body bypasses aiohttp's parser and its copies. The bytes of an incomplete chunk then
+    wait in the socket for up to `max_delay_seconds`.
     """
     remaining_size, transport = request.content_length or 0, request.transport
-    # A bypass costs the client a new connection, which less than one chunk would not repay.
-    if remaining_size < PIECE_BYTES or not isinstance(transport, TlsTransport):
+    if remaining_size < _MIN_BYPASSED_BYTES or not isinstance(transport, TlsTransport):
         async for chunk in request.content.iter_any():
             yield chunk
         return
-    stop = offset + remaining_size
     # Nothing is yielded before the bypass, or the parser would keep receiving meanwhile.
     parsed = b"".join(iter(request.content.read_nowait, b""))
-    if (offset := offset + len(parsed)) == stop:
+    if not (remaining_size := remaining_size - len(parsed)):
         yield parsed
         return
     request[_IS_PARSER_BYPASSED] = True
-    buffer = allocate_buffer(PIECE_BYTES)
+    buffer = allocate_buffer(_CHUNK_BYTES)
     with transport.bypass_protocol():
         if parsed:
             yield parsed
         del parsed
-        while offset < stop:
-            size = min(stop - offset, PIECE_BYTES - offset % PIECE_BYTES)
-            if size := await transport.receive_into(buffer[:size], max_delay_seconds):
-                offset += size
+        while remaining_size:
+            if size := await transport.receive_into(buffer[:remaining_size], max_delay_seconds):
+                remaining_size -= size
                 yield buffer[:size]

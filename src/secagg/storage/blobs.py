@@ -7,6 +7,7 @@ copies that were verified after the read. Every process of a node opens the same
 import asyncio
 import contextlib
 import fcntl
+import io
 import logging
 import math
 import os
@@ -50,6 +51,23 @@ class BlobReader:
     path: Path
     size: int
     checksums: list[int]
+
+    def open_file(self) -> io.FileIO:
+        """Return a file for `read_cached_piece`."""
+        try:
+            return self.path.open("rb", buffering=0)
+        except FileNotFoundError:
+            raise UnavailableError(f"blob {self.path.name} is missing") from None
+
+    def read_cached_piece(self, file: io.FileIO, offset: int) -> memoryview | None:
+        """Like `read_piece`, but never block. Return None unless the page cache has it intact."""
+        index, skipped_size = divmod(offset, PIECE_BYTES)
+        buffer = np.empty(PIECE_BYTES, np.uint8).data
+        with contextlib.suppress(OSError):  # Not every file system supports the flag.
+            size = os.preadv(file.fileno(), [buffer], index * PIECE_BYTES, os.RWF_NOWAIT)
+            if xxh3_64_intdigest(buffer[:size]) == self.checksums[index]:
+                return buffer[skipped_size:size]
+        return None
 
     def read_piece(self, offset: int) -> memoryview:
         """Return the verified bytes from `offset` to the next multiple of `PIECE_BYTES`."""

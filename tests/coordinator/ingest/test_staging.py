@@ -2,7 +2,7 @@ from pathlib import Path
 
 import pytest
 
-from secagg.coordinator.ingest.staging import StagedRun, Staging
+from secagg.coordinator.ingest.staging import StagedRun, Staging, append_to_file
 from secagg.transport.errors import ErrorCode, RequestError
 
 
@@ -35,6 +35,22 @@ def test_write_that_continues_no_prefix_is_refused(tmp_path, slot, offset):
 
     with pytest.raises(RequestError) as refusal:
         files.append_bytes(slot, offset, b"abc")
+
+    assert refusal.value.code is ErrorCode.WRONG_OFFSET
+    assert files.list_sizes() == {7: 0}
+
+
+@pytest.mark.parametrize("is_deleted", [False, True], ids=["truncated", "deleted"])
+def test_open_file_that_lost_its_prefix_refuses_the_next_write(tmp_path, is_deleted):
+    files = StagedRun(tmp_path / "3")
+    files.create_file(7)
+
+    with files.open_file(7, 0) as file:
+        append_to_file(file, 0, b"abc")
+        files.delete_file(7) if is_deleted else file.truncate(0)
+        files.create_file(7)
+        with pytest.raises(RequestError) as refusal:
+            append_to_file(file, 3, b"def")
 
     assert refusal.value.code is ErrorCode.WRONG_OFFSET
     assert files.list_sizes() == {7: 0}

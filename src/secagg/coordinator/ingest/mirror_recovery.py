@@ -8,7 +8,7 @@ from aiohttp import web
 
 from secagg.concurrency import get_monotonic_time, run_until_first_returns
 from secagg.configuration import NodeAddress
-from secagg.coordinator.http import create_response, parse_digest, parse_integer, send_file
+from secagg.coordinator.http import create_response, parse_digest, parse_integer, send_pieces
 from secagg.coordinator.ingest.messages import MIRRORS_PATH
 from secagg.coordinator.ingest.open_run import wait_for_open_run
 from secagg.coordinator.ingest.staging import StagedRun
@@ -47,7 +47,7 @@ class MirrorRecovery:
                 raise UnavailableError(f"the staged upload of slot={slot} was deleted")
             return piece
 
-        return await send_file(request, size, read_piece)
+        return await send_pieces(request, size, lambda start: asyncio.to_thread(read_piece, start))
 
     async def recover_upload(
         self, run: RunView, slot: int, offset: int, repeat_seconds: float

@@ -7,6 +7,7 @@ adds. Every method blocks. Only the core creates and deletes files.
 """
 
 import contextlib
+import io
 import os
 import shutil
 from pathlib import Path
@@ -16,6 +17,18 @@ from secagg.protocol.wire import BytesLike
 from secagg.transport.errors import ErrorCode, RequestError
 
 _SUFFIX = ".part"
+
+
+def append_to_file(file: io.FileIO, offset: int, data: BytesLike) -> int:
+    """Write the part of `data` that lies beyond the end of the file. Return the new size."""
+    status = os.fstat(file.fileno())
+    if offset > (size := status.st_size) or not status.st_nlink:
+        raise RequestError(
+            ErrorCode.WRONG_OFFSET, f"the staged file was truncated or deleted at offset={offset}"
+        )
+    while missing := memoryview(data)[size - offset :]:
+        size += os.pwrite(file.fileno(), missing, size)
+    return size
 
 
 class StagedRun:
@@ -45,15 +58,16 @@ class StagedRun:
             raise RequestError(ErrorCode.UPLOAD_CLOSED, "the run has ended") from None
         return self.get_size(slot)
 
+    def open_file(self, slot: int, offset: int) -> io.FileIO:
+        """Return a file for `append_to_file`, unless it is missing or ends before `offset`."""
+        with contextlib.suppress(FileNotFoundError):
+            if offset <= self.get_size(slot):
+                return self._get_path(slot).open("r+b", 0)
+        raise RequestError(ErrorCode.WRONG_OFFSET, f"slot={slot} has no file with offset={offset}")
+
     def append_bytes(self, slot: int, offset: int, data: BytesLike) -> int:
-        """Write the part of `data` that lies beyond the end of the file. Return the new size."""
-        size = None
-        with contextlib.suppress(FileNotFoundError), self._get_path(slot).open("r+b", 0) as file:
-            if offset <= (size := os.fstat(file.fileno()).st_size):
-                while missing := memoryview(data)[size - offset :]:
-                    size += os.pwrite(file.fileno(), missing, size)
-                return size
-        raise RequestError(ErrorCode.WRONG_OFFSET, f"offset={offset}, staged={size}")
+        with self.open_file(slot, offset) as file:
+            return append_to_file(file, offset, data)
 
     def read_into(self, slot: int, offset: int, buffer: memoryview) -> memoryview:
         """Return the filled part of `buffer`, which is shorter if the file ends."""

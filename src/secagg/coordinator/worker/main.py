@@ -11,7 +11,7 @@ from secagg.coordinator.http import (
     parse_digest,
     parse_integer,
     read_body,
-    send_file,
+    send_blob,
     serve_forever,
 )
 from secagg.coordinator.ingest.client import IngestClient
@@ -30,12 +30,12 @@ from secagg.transport.errors import ErrorCode, RequestError
 
 
 def list_blob_routes(blobs: BlobReplicator) -> list[web.RouteDef]:
-    async def send_blob(request: web.Request) -> web.StreamResponse:
+    async def send_local_blob(request: web.Request) -> web.StreamResponse:
         attempt, digest = parse_integer(request, "attempt"), parse_digest(request, "digest")
         reader = await asyncio.to_thread(blobs.local.open_blob, attempt, digest)
         if reader is None:
             raise RequestError(ErrorCode.NOT_FOUND, f"this node has no blob {digest.hex()}")
-        return await send_file(request, reader.size, reader.read_piece)
+        return await send_blob(request, reader)
 
     async def receive_blob(request: web.Request) -> web.Response:
         attempt, digest = parse_integer(request, "attempt"), parse_digest(request, "digest")
@@ -56,7 +56,7 @@ def list_blob_routes(blobs: BlobReplicator) -> list[web.RouteDef]:
 
     path = "/v1/blobs/{attempt}/{digest}"
     return [
-        web.get(path, send_blob),
+        web.get(path, send_local_blob),
         web.put(path, receive_blob),
         web.post("/v1/blobs/{attempt}", receive_stream),
         web.post("/v1/blobs", send_batch),

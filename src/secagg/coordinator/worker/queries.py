@@ -14,8 +14,8 @@ from secagg.coordinator.http import (
     parse_digest,
     parse_integer,
     read_body,
+    send_blob,
     send_bytes,
-    send_file,
 )
 from secagg.coordinator.ingest.client import IngestClient
 from secagg.coordinator.models import ModelReader
@@ -144,11 +144,11 @@ class QueryHandlers:
         self, request: web.Request, reader: BlobReader, manifest: Manifest
     ) -> web.StreamResponse:
         if "rate" not in request.query:  # Only a client that states its rate is prepared to wait.
-            return await send_file(request, reader.size, reader.read_piece)
+            return await send_blob(request, reader)
         rate = parse_integer(request, "rate")
         # The size of the model also stands for the upload that follows a small delta.
         async with self._ingest.reserve_download(manifest.model.size, rate) as transfer:
-            return await send_file(request, reader.size, reader.read_piece, transfer.add_bytes)
+            return await send_blob(request, reader, transfer.add_bytes)
 
     async def send_evidence_page(self, request: web.Request) -> web.Response:
         page = await self._list_manifests(request, MAX_EVIDENCE_PAGE_SIZE)

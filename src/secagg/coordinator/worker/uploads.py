@@ -3,10 +3,11 @@
 import asyncio
 import contextlib
 import functools
+import io
 
 from aiohttp import web
 
-from secagg.concurrency import run_in_thread_to_completion
+from secagg.concurrency import open_in_thread, run_in_thread_to_completion
 from secagg.coordinator.http import (
     create_response,
     get_content_length,
@@ -18,6 +19,7 @@ from secagg.coordinator.ingest.client import IngestClient, Transfer
 from secagg.coordinator.ingest.messages import UploadId
 from secagg.coordinator.ingest.mirror_recovery import MirrorRecovery
 from secagg.coordinator.ingest.open_run import find_open_run, wait_for_open_run
+from secagg.coordinator.ingest.staging import append_to_file
 from secagg.coordinator.ingest.state import get_stall_seconds
 from secagg.coordinator.request_body import iterate_body
 from secagg.coordinator.services import NodeServices
@@ -88,24 +90,28 @@ class UploadHandlers:
         offset = parse_integer(request, "offset")
         if offset + get_content_length(request, size) != size:
             raise RequestError(ErrorCode.BAD_REQUEST, f"offset plus Content-Length must be {size}")
-        # An empty write refuses an upload that has no reservation, or a gap, before its body.
-        await asyncio.to_thread(self._staging.get_run(run).append_bytes, upload.slot, offset, b"")
-        with self._ingest.track_transfer(upload, offset) as transfer:
-            await self._write_body(request, run, upload, transfer)
+        open_file = functools.partial(self._staging.get_run(run).open_file, upload.slot, offset)
+        async with open_in_thread(open_file) as file:
+            with self._ingest.track_transfer(upload, offset) as transfer:
+                await self._write_body(request, run, upload, transfer, file)
         await self._ingest.complete_upload(upload)
         return web.Response()
 
     async def _write_body(
-        self, request: web.Request, run: RunView, upload: UploadId, transfer: Transfer
+        self,
+        request: web.Request,
+        run: RunView,
+        upload: UploadId,
+        transfer: Transfer,
+        file: io.FileIO,
     ) -> None:
-        files, loop = self._staging.get_run(run), asyncio.get_running_loop()
-        stall_seconds = get_stall_seconds(run)
-        chunks = iterate_body(request, transfer.offset, run.attempt.settings.heartbeat_seconds / 2)
+        loop, stall_seconds = asyncio.get_running_loop(), get_stall_seconds(run)
+        chunks = iterate_body(request, run.attempt.settings.heartbeat_seconds / 2)
         async with asyncio.timeout(stall_seconds) as timeout, contextlib.aclosing(chunks):
             async for chunk in chunks:
                 timeout.reschedule(loop.time() + stall_seconds)
                 self._validate_open_slot(upload)
                 await run_in_thread_to_completion(
-                    functools.partial(files.append_bytes, upload.slot, transfer.offset, chunk)
+                    functools.partial(append_to_file, file, transfer.offset, chunk)
                 )
                 transfer.add_bytes(len(chunk))
