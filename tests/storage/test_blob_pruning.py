@@ -1,3 +1,4 @@
+import asyncio
 import subprocess
 import sys
 
@@ -32,3 +33,21 @@ def test_pruning_keeps_the_temporary_file_of_an_open_writer(tmp_path):
         store.prune_attempt(ATTEMPT, [blob.digest])
         assert writer.commit() == blob
     assert store.has_blob(blob)
+
+
+def test_pruning_deletes_the_lock_of_a_kept_blob_only_without_a_holder(tmp_path):
+    store = BlobStore(tmp_path)
+    blob = store.write_blob(ATTEMPT, b"published model")
+    blob_path = store.get_path(ATTEMPT, blob.digest)
+
+    def list_files_after_pruning():
+        store.prune_attempt(ATTEMPT, [blob.digest])
+        return sorted(tmp_path.glob("*/*"))
+
+    async def prune_with_lock():
+        async with store.lock_blob(blob):
+            return list_files_after_pruning()
+
+    assert asyncio.run(prune_with_lock()) == [blob_path, blob_path.with_suffix(".lock")]
+    blob_path.with_suffix(".lock").touch()
+    assert list_files_after_pruning() == [blob_path]

@@ -31,6 +31,7 @@ from secagg.storage.files import TEMPORARY_SUFFIX, start_writeback, sync_directo
 logger = logging.getLogger(__name__)
 
 PUBLISHED_SUFFIX = ".published"
+_LOCK_SUFFIX = ".lock"
 PIECE_BYTES = 2**20
 _MAX_READER_COUNT = 1024
 
@@ -196,7 +197,7 @@ class BlobStore:
 
         It only saves transfers. After `timeout_seconds`, the body runs without it.
         """
-        path = self.get_path(blob.attempt, blob.digest).with_suffix(".lock")
+        path = self.get_path(blob.attempt, blob.digest).with_suffix(_LOCK_SUFFIX)
         await asyncio.to_thread(path.parent.mkdir, parents=True, exist_ok=True)
         with await asyncio.to_thread(path.open, "wb") as file:
             deadline = get_monotonic_time() + timeout_seconds
@@ -268,9 +269,9 @@ class BlobStore:
             shutil.rmtree(attempt_directory, ignore_errors=True)
             return
         for path in attempt_directory.glob("*"):
-            # A temporary file with a live writer may be the repair of a kept blob.
-            is_temporary = path.suffix == TEMPORARY_SUFFIX
-            if path.stem not in kept_names and not (is_temporary and _is_locked(path)):
+            # A temporary file or a lock with a live holder may belong to the repair of a kept blob.
+            is_transient = path.suffix in (TEMPORARY_SUFFIX, _LOCK_SUFFIX)
+            if not (_is_locked(path) if is_transient else path.stem in kept_names):
                 path.unlink(missing_ok=True)
 
 
