@@ -7,14 +7,16 @@ from unittest.mock import AsyncMock
 
 import pytest
 from aiohttp import web
+from aiohttp.test_utils import make_mocked_request
 
 from secagg.coordinator.http import HANDLER_OPTIONS
 from secagg.coordinator.worker.admission import Admission
-from secagg.coordinator.worker.sessions import SessionHub
+from secagg.coordinator.worker.sessions import SessionHub, _parse_process
 from secagg.identity.tls import create_client_context
 from secagg.protocol.messages import Report
 from secagg.protocol.rounds.presence import Departure
 from secagg.protocol.wire import encode
+from secagg.transport.errors import RequestError
 from tests.support.federations import create_small_federation
 from tests.support.tls_servers import serve_tls
 
@@ -85,3 +87,19 @@ def test_departure_follows_from_the_last_frames(tmp_path, data, expected):
     federation = create_small_federation(tmp_path / "federation")
 
     assert asyncio.run(get_departure(federation, data)) is expected
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("software_version", "1" * 33),
+        ("software_version", "0.2%0A"),
+        ("software_version", "%1B[2J"),
+        ("software_version", "%3Cb%3E"),
+        ("process_id", "-1"),
+        ("process_id", 2**63),
+    ],
+)
+def test_invalid_session_parameter_is_refused(name, value):
+    with pytest.raises(RequestError, match=f"{name} must"):
+        _parse_process(make_mocked_request("GET", f"/v1/session?{name}={value}"))

@@ -1,5 +1,6 @@
 import asyncio
 import functools
+import json
 from unittest import mock
 
 import aiohttp
@@ -10,6 +11,7 @@ from secagg.errors import FormatVersionError
 from secagg.protocol import wire
 from secagg.protocol.wire import decode, decode_message, encode
 from secagg.transport.client import NodeClient
+from tests.support.commands import run_command
 from tests.support.federations import create_small_federation
 from tests.support.mock_replica import MockReplica, run_operation
 from tests.support.replica_group import wait_until
@@ -58,3 +60,10 @@ def test_site_of_version_1_gets_a_document_that_it_refuses(extract_federation):
         wait_until(
             lambda: "upgrade secagg on site-1" in deployment.cluster.read_logs(), "the node warns"
         )
+        wait_until(lambda: deployment.get_status().site_software, "the leader learns of the site")
+        lines = run_command("status", deployment.path).stdout.splitlines()
+        assert ["unknown", "1", "site-1"] in map(str.split, lines)
+        report = json.loads(run_command("status", deployment.path, "--json").stdout)
+        assert report["site_software"] == [
+            {"software_version": None, "site_count": 1, "is_behind": True, "site_ids": ["site-1"]}
+        ]

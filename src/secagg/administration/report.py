@@ -24,7 +24,13 @@ from secagg.identity.certificates import get_expiry
 from secagg.identity.renewal import list_certificate_problems
 from secagg.protocol.membership import Roster, verify_policy
 from secagg.protocol.messages import Endpoint
-from secagg.protocol.operations import AttemptRecord, AttemptStatus, ClusterStatus, Exclusion
+from secagg.protocol.operations import (
+    AttemptRecord,
+    AttemptStatus,
+    ClusterStatus,
+    Exclusion,
+    SiteSoftware,
+)
 from secagg.protocol.storage_status import StorageStatus
 from secagg.protocol.verdict import (
     NO_LEADER_PROBLEM,
@@ -110,6 +116,7 @@ class StatusReport:
     settings: dict[str, Any] | None = None
     connected_site_count: int | None = None
     enrolled_site_count: int | None = None
+    site_software: tuple[SiteSoftware, ...] = ()
     attempt: AttemptStatus | None = None
     waiting_reason: str | None = None
     last_abort: AbortReport | None = None
@@ -236,6 +243,7 @@ async def _add_leader_status(
     report.settings = collect_settings(status, client.directory.config.authority_key)
     report.attempt, report.waiting_reason = status.attempt, status.waiting_reason
     report.connected_site_count = status.connected_site_count
+    report.site_software = status.site_software
     report.problems += status.problems
     for node_status in status.nodes:
         node = _get_node_report(report, node_status.name)

@@ -59,6 +59,7 @@ def show_status(
         _print_verdict(report)
         _print_summary(report)
         _print_nodes(report)
+        _print_site_software(report)
         _print_participation(sites)
         _print_current_exclusions(report)
         _print_exclusions(report)
@@ -154,6 +155,25 @@ def _print_nodes(report: "StatusReport") -> None:
                 )
             ]
             for node in report.nodes
+        ),
+    )
+
+
+def _print_site_software(report: "StatusReport") -> None:
+    if not report.site_software:
+        return
+    print_line()
+    print_table(
+        ("SITE SOFTWARE", "SITES", "BEHIND THE LEADER"),
+        (
+            (
+                group.software_version or "unknown",
+                group.site_count,
+                _format_sites(group.site_ids[:MAX_LISTED_SITE_COUNT], group.site_count)
+                if group.is_behind
+                else "-",
+            )
+            for group in report.site_software
         ),
     )
 

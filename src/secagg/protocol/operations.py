@@ -124,6 +124,18 @@ class NodeStatus(Document, frozen=True, kw_only=True):
     software_version: str | None = None
 
 
+class SiteSoftware(Document, frozen=True, kw_only=True):
+    """The sites that stated one release when they last connected to a node of this leader."""
+
+    software_version: str | None
+    """None if they stated none, as 0.1.0 does."""
+    site_count: int
+    is_behind: bool
+    """Whether the release is older than the leader's."""
+    site_ids: tuple[str, ...]
+    """The first of them, if they are behind."""
+
+
 class AttemptStatus(Document, frozen=True, kw_only=True):
     attempt: int
     run_kind: str
@@ -148,6 +160,7 @@ class ClusterStatus(Document, frozen=True, kw_only=True):
     signed_policy: bytes
     roster_digest: bytes
     connected_site_count: int
+    site_software: tuple[SiteSoftware, ...] = ()
     nodes: tuple[NodeStatus, ...]
     attempt: AttemptStatus | None
     waiting_reason: str | None

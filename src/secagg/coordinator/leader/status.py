@@ -2,9 +2,11 @@
 
 from secagg.coordinator.leader import diagnosis
 from secagg.coordinator.leader.links import LinkHub
+from secagg.coordinator.leader.site_software import group_site_software
 from secagg.coordinator.peers import Peers
 from secagg.protocol.operations import AttemptStatus, ClusterStatus, NodeStatus
 from secagg.protocol.rounds.leader import Leader
+from secagg.release import SOFTWARE_VERSION
 
 
 def build_status(leader: Leader, hub: LinkHub, peers: Peers, now: float) -> ClusterStatus:
@@ -60,6 +62,9 @@ def build_status(leader: Leader, hub: LinkHub, peers: Peers, now: float) -> Clus
         signed_policy=state.signed_policy,
         roster_digest=state.roster.digest,
         connected_site_count=len(leader.presence.connected),
+        site_software=group_site_software(
+            leader.processes.software_versions, leader.view.roster, SOFTWARE_VERSION
+        ),
         nodes=nodes,
         attempt=attempt_status,
         waiting_reason=None if attempt_status else leader.scheduler.waiting_reason,

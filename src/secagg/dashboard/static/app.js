@@ -11,7 +11,7 @@ import {
   formatValue,
   renderSection,
 } from "./elements.js";
-import { createCurrentExclusions, createCutOffs, createParticipation } from "./sites.js";
+import { createCurrentExclusions, createCutOffs, createParticipation, createSiteSoftware } from "./sites.js";
 
 const POLL_MILLISECONDS = 1000;
 const REQUEST_TIMEOUT_MILLISECONDS = 10_000;
@@ -270,6 +270,7 @@ async function updatePage() {
   renderSection("summary", listSummaryItems(report, newestPage[0]), createSummary);
   renderSection("round", { report, now: report?.time + overview.report_age_seconds }, createRound);
   renderSection("nodes", report?.nodes ?? [], createNodes);
+  renderSection("site-software", report?.site_software ?? [], createSiteSoftware);
   renderSection(
     "excluded-now",
     report?.settings && !report.error ? [report.last_attempt, report.excluded_now] : null,

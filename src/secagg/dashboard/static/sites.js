@@ -1,4 +1,4 @@
-// The sections about sites: those left out now, the totals, and the result of a search.
+// The sections about sites: those left out now, the totals, their releases, and the result of a search.
 
 import { createLegend, createStackedBar } from "./charts.js";
 import {
@@ -53,6 +53,24 @@ export function createCutOffs([groups, unlistedCount, attemptCount]) {
     createElement("div", { class: "ranking" }, groups.map(createRow)),
     createLegend([...reasons].map((reason) => [reason, null])),
     unlistedCount > 0 && createNote(`secagg status --json lists ${formatQuantity(unlistedCount, "more organization")}.`),
+  ];
+}
+
+export function createSiteSoftware(groups) {
+  if (!groups.length) return [];
+  const createItem = (group) =>
+    createElement(
+      "p",
+      {},
+      `${group.software_version ?? "unknown"}: ${formatQuantity(group.site_count, "site")} `,
+      group.is_behind && [
+        createBadge(["warning", "behind"]),
+        createElement("small", {}, formatSites(group.site_ids, group.site_count)),
+      ],
+    );
+  return [
+    createElement("h2", {}, "Site software"),
+    createElement("div", { class: "list", tabindex: 0, "data-key": "list" }, groups.map(createItem)),
   ];
 }
 
