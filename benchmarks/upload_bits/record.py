@@ -21,6 +21,7 @@ from secagg.simulation.workload.scenario import parse_scenario
 from secagg.simulation.workload.synthetic_updates import SyntheticSource
 
 SITE_COUNT, SAMPLE_SIZE, DROPOUT_FRACTION = 2400, 600, 0.05
+PEAK_LEARNING_RATE = 1e-3
 
 
 def get_arrays(model):
@@ -66,13 +67,18 @@ class ForecasterWorkload:
         return subtract_base(model, forecaster.train_model(get_arrays(model), data, version)[0])
 
 
+def get_learning_rate(version, round_count):
+    """It rises linearly for a fifth of the rounds, and then follows a cosine to 2%."""
+    warm_up_count = round_count // 5
+    progress = max(0, version - warm_up_count) / (round_count - warm_up_count)
+    decay = 0.02 + 0.49 * (1 + math.cos(math.pi * progress))
+    return PEAK_LEARNING_RATE * min((version + 1) / warm_up_count, 1) * decay
+
+
 class AdamWorkload:
-    """A ReLU network of 150,000 parameters learns a random teacher on shifted inputs.
+    """A ReLU network of 150,000 parameters learns a random teacher on shifted inputs."""
 
-    The learning rate rises linearly for a fifth of the rounds, and then follows a cosine to 2%.
-    """
-
-    WIDTHS, STEP_COUNT, BATCH_SIZE, PEAK_LEARNING_RATE = (64, 384, 320, 8), 10, 32, 1e-3
+    WIDTHS, STEP_COUNT, BATCH_SIZE = (64, 384, 320, 8), 10, 32
 
     def __init__(self, round_count):
         self._round_count, self._teacher = round_count, self._create_layers(1)
@@ -87,12 +93,6 @@ class AdamWorkload:
 
     def create_model(self):
         return self._create_layers(0)
-
-    def _get_learning_rate(self, version):
-        warm_up_count = self._round_count // 5
-        progress = max(0, version - warm_up_count) / (self._round_count - warm_up_count)
-        decay = 0.02 + 0.49 * (1 + math.cos(math.pi * progress))
-        return self.PEAK_LEARNING_RATE * min((version + 1) / warm_up_count, 1) * decay
 
     def _compute_activations(self, model, inputs):
         activations = [inputs]
@@ -114,9 +114,10 @@ class AdamWorkload:
         shift = np.random.default_rng(site_index).standard_normal(self.WIDTHS[0], np.float32) / 2
         generator, trained = np.random.default_rng([version, site_index]), model.copy_arrays()
         means, squares = dict.fromkeys(trained, 0.0), dict.fromkeys(trained, 0.0)
+        learning_rate = get_learning_rate(version, self._round_count)
         for step in range(1, self.STEP_COUNT + 1):
             inputs = shift + generator.standard_normal((self.BATCH_SIZE, len(shift)), np.float32)
-            rate = self._get_learning_rate(version) * math.sqrt(1 - 0.999**step) / (1 - 0.9**step)
+            rate = learning_rate * math.sqrt(1 - 0.999**step) / (1 - 0.9**step)
             for name, gradient in self._compute_gradients(trained, inputs).items():
                 means[name] = 0.9 * means[name] + 0.1 * gradient
                 squares[name] = 0.999 * squares[name] + 0.001 * gradient * gradient
@@ -124,7 +125,31 @@ class AdamWorkload:
         return subtract_base(model, trained)
 
 
-WORKLOADS = {"synthetic": SyntheticWorkload, "forecaster": ForecasterWorkload, "adam": AdamWorkload}
+class TransformerWorkload:
+    """A transformer of 236,000 parameters predicts tokens, under Adam. It requires PyTorch."""
+
+    def __init__(self, round_count):
+        self._round_count = round_count
+
+    def create_model(self):
+        import transformer
+
+        return transformer.create_model()
+
+    def compute_update(self, model, version, site_index, sample_count):
+        import transformer
+
+        learning_rate = get_learning_rate(version, self._round_count)
+        trained = transformer.train_model(model.copy_arrays(), site_index, version, learning_rate)
+        return subtract_base(model, trained)
+
+
+WORKLOADS = {
+    "synthetic": SyntheticWorkload,
+    "forecaster": ForecasterWorkload,
+    "adam": AdamWorkload,
+    "transformer": TransformerWorkload,
+}
 
 
 def create_sample_counts(distribution):
