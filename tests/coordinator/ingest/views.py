@@ -11,7 +11,7 @@ SETTINGS = Settings()
 SAMPLE_SIZE = 200
 SIZE = 80_000_000
 SLOW_RATE, MEDIUM_RATE, FAST_RATE = 250_000, 625_000, 125_000_000
-EXTENSION = SAMPLE_SIZE
+NARROW_SLOT, EXTENSION = SAMPLE_SIZE - 1, SAMPLE_SIZE
 
 
 def create_view(closed_slots=(), deferred_slots=()):
@@ -22,7 +22,11 @@ def create_view(closed_slots=(), deferred_slots=()):
     return SimpleNamespace(
         attempt=SimpleNamespace(settings=SETTINGS, upload_deadline=570.0),
         context=SimpleNamespace(size=SAMPLE_SIZE),
-        upload_format=SimpleNamespace(sum_size=SIZE, get_upload_size=lambda slot: SIZE),
+        upload_format=SimpleNamespace(
+            sum_size=SIZE,
+            get_upload_size=lambda slot: SIZE,
+            is_narrow=lambda slot: slot == NARROW_SLOT,
+        ),
         open_slots=open_slots,
         addable_slots=addable_slots,
     )

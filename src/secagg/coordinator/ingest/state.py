@@ -263,6 +263,7 @@ class IngestState:
     ) -> list[MirrorRange]:
         """Return the bytes that sites could not send again by `expected_end`, least slack first.
 
+        A narrow upload is mirrored whole: the round waits for its link, whose rate may vary.
         An empty range asks the mirror node for the size of its copy. The last byte is never
         mirrored, so that the copy is not added there too.
         """
@@ -280,7 +281,10 @@ class IngestState:
             ):
                 continue
             start = upload.mirrored_size or 0
-            slack_seconds = get_slack_seconds(seconds_left, (upload.size - start, upload.link.rate))
+            slack_seconds = get_slack_seconds(
+                0.0 if self.run.upload_format.is_narrow(upload.slot) else seconds_left,
+                (upload.size - start, upload.link.rate),
+            )
             stop = start + math.ceil(-slack_seconds * upload.link.rate)
             if (stop := min(stop, upload.staged_size, upload.size - 1)) > start:
                 stop = start if upload.mirrored_size is None else stop

@@ -102,6 +102,9 @@ class UploadFormat:
         has_extension = self._has_extensions and self.encoding.dropped_bits[position] > 0
         return [position, position + self.slot_count // 2] if has_extension else [position]
 
+    def is_narrow(self, slot: int) -> bool:
+        return self._get_layout(slot)[1] > 0
+
     def list_ranges(self, slot: int) -> list[PackedRange]:
         """Return the layout of the part's vector, with as few ranges as possible."""
         layout = self._get_layout(slot)
