@@ -100,6 +100,20 @@ def test_largest_sizes_do_not_overflow():
     assert get_limits([sys.float_info.max] * 10) == NO_LIMITS
 
 
+@pytest.mark.parametrize("is_included", [False, True])
+def test_limits_do_not_depend_on_the_last_bit_of_the_math_library(monkeypatch, is_included):
+    """A site that moves to another node must get the same `UploadRequest` there."""
+    sizes = [TypicalSizes(sum_sizes([2000.0] * count)) for count in range(3, 20)]
+    expected = [item.get_limits(is_included=is_included) for item in sizes]
+    for name in ("pow", "exp", "exp2", "log", "log2"):
+        function = getattr(math, name)
+        monkeypatch.setattr(
+            math, name, lambda *values, f=function: math.nextafter(f(*values), math.inf)
+        )
+
+    assert [item.get_limits(is_included=is_included) for item in sizes] == expected
+
+
 def test_trailer_sums_sizes_of_floating_point_and_integer_tensors_apart():
     base = {"weight": np.zeros(2), "counter": np.zeros(1, np.int64)}
     results = [

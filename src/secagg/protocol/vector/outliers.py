@@ -36,6 +36,15 @@ _RELIABLE_SITE_COUNT = 7
 class OutlierError(SecaggError):
     """The message names the size and the limit, never the site's own value."""
 
+    def __init__(self, message: str, *, is_sample_count: bool) -> None:
+        super().__init__(message)
+        self.is_sample_count = is_sample_count
+
+
+def _compute_root(value: float) -> float:
+    """Return the root of `_ROOT_DEGREE`. IEEE 754 fixes every bit of `sqrt`, but not of `pow`."""
+    return math.sqrt(math.sqrt(math.sqrt(value)))
+
 
 class SizeTotal(Document, frozen=True):
     """Sums of one size over the survivors of a run."""
@@ -50,12 +59,14 @@ class SizeTotal(Document, frozen=True):
         """Return the size that is `ratio` times the typical size of the other sites.
 
         `is_included`: whether these sums already hold the size that is compared with the limit.
+
+        Every platform must get the same bits: a site that changes nodes refuses a second limit.
         """
         count = self.site_count
         if count < _MIN_SITE_COUNT:
             return math.inf
-        ratio *= max(1.0, _RELIABLE_SITE_COUNT / count) ** 2
-        root_ratio = math.pow(ratio, 1 / _ROOT_DEGREE)
+        growth = max(1.0, _RELIABLE_SITE_COUNT / count)
+        root_ratio = _compute_root(ratio * growth * growth)
         root = self.root_sum * root_ratio / (count - 1 + root_ratio if is_included else count)
         return math.prod([root] * _ROOT_DEGREE)  # Unlike a power, this overflows to infinity.
 
@@ -91,7 +102,7 @@ def compute_noisy_root(size: float, *, is_calibration: bool) -> float:
     """The noise hides a site in the difference of two runs whose survivors differ by it."""
     noise_bits = _CALIBRATION_NOISE_BITS if is_calibration else _NOISE_BITS
     exponent = noise_bits * (int.from_bytes(os.urandom(4), "little") / 2**31 - 1)
-    return math.pow(size, 1 / _ROOT_DEGREE) * math.exp2(exponent / _ROOT_DEGREE)
+    return _compute_root(size) * math.exp2(exponent / _ROOT_DEGREE)
 
 
 def validate_sizes(sizes: Sizes, limits: Sizes, policy: Policy) -> None:
@@ -100,12 +111,16 @@ def validate_sizes(sizes: Sizes, limits: Sizes, policy: Policy) -> None:
         ("max_update_norm", math.hypot(*sizes[1:]), policy.max_update_norm),
     ):
         if limit is not None and size > limit:
-            raise OutlierError(f"the result exceeds the signed limit {name}={limit:g}")
+            raise OutlierError(
+                f"the result exceeds the signed limit {name}={limit:g}",
+                is_sample_count=name == "max_sample_count",
+            )
     for name, size, limit in zip(SIZE_NAMES, sizes, limits, strict=True):
         if size > limit:
             raise OutlierError(
                 f"its {name} exceeds the limit of {limit:.3g}, which is thousands of times that of "
-                "a typical site; check the trainer"
+                "a typical site; check the trainer",
+                is_sample_count=name == "sample_count",
             )
 
 
