@@ -98,6 +98,7 @@ def test_invalid_range_is_refused_without_a_retry(run_scenario, text):
         pytest.param(Mock(side_effect=BlockingIOError), id="not_cached"),
         pytest.param(Mock(return_value=4096), id="partly_cached"),
         pytest.param(Mock(side_effect=OSError(errno.EOPNOTSUPP, "")), id="unsupported"),
+        pytest.param(None, id="python_without_the_flag"),
     ],
 )
 def test_blob_is_served_exactly_until_a_piece_is_corrupt(
@@ -105,7 +106,10 @@ def test_blob_is_served_exactly_until_a_piece_is_corrupt(
 ):
     store = BlobStore(tmp_path / "blobs")
     reader = store.open_blob(1, store.write_blob(1, BYPASSED_BODY).digest)
-    monkeypatch.setattr(os, "preadv", read_without_waiting)
+    if read_without_waiting is None:
+        monkeypatch.delattr(os, "RWF_NOWAIT", raising=False)
+    else:
+        monkeypatch.setattr(os, "preadv", read_without_waiting)
 
     async def send_stored_blob(request):
         return await send_blob(request, reader)

@@ -62,6 +62,8 @@ class BlobReader:
 
     def read_cached_piece(self, file: io.FileIO, offset: int) -> memoryview | None:
         """Like `read_piece`, but never block. Return None unless the page cache has it intact."""
+        if not hasattr(os, "RWF_NOWAIT"):  # A Python built against an old glibc, as conda-forge's.
+            return None
         index, skipped_size = divmod(offset, PIECE_BYTES)
         buffer = np.empty(PIECE_BYTES, np.uint8).data
         with contextlib.suppress(OSError):  # Not every file system supports the flag.
