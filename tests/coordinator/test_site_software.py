@@ -40,6 +40,10 @@ def test_sites_are_counted_by_version_without_the_revoked():
     ]
 
 
+def test_site_that_a_restored_roster_lacks_is_omitted():
+    assert group_site_software({len(ROSTER.sites): "0.3.0"}, ROSTER, "0.3.0") == ()
+
+
 def test_report_is_bounded_and_keeps_the_most_common_version(monkeypatch):
     monkeypatch.setattr(site_software, "MAX_SITE_ID_COUNT", 2)
     versions = {index: f"9.{index}" if index < 27 else "0.1" for index in range(30)}

@@ -36,6 +36,10 @@ class Roster(Document, frozen=True):
     def site_id_array(self) -> NDArray[np.object_]:
         return np.array([entry.site_id for entry in self.sites], dtype=np.object_)
 
+    def is_enrolled(self, index: int) -> bool:
+        """After a restore, a node that kept running can report an index beyond this roster."""
+        return index < len(self.sites) and not self.sites[index].is_revoked
+
 
 class Policy(Document, frozen=True):
     federation_id: str

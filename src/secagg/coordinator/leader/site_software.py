@@ -24,7 +24,7 @@ def group_site_software(
     """`software_versions` is by roster index. Return the most common versions, the newest first."""
     site_ids: dict[str, list[str]] = defaultdict(list)
     for index, version in software_versions.items():
-        if not roster.sites[index].is_revoked:
+        if roster.is_enrolled(index):
             site_ids[version].append(roster.sites[index].site_id)
     versions = sorted(site_ids, key=lambda item: (-len(site_ids[item]), item))[:MAX_VERSION_COUNT]
     groups = []

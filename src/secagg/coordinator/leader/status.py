@@ -50,7 +50,7 @@ def build_status(leader: Leader, hub: LinkHub, peers: Peers, now: float) -> Clus
     expiries = [
         (expires_at, sites[index].site_id)
         for index, expires_at in leader.certificate_expiries.items()
-        if not sites[index].is_revoked
+        if leader.view.roster.is_enrolled(index)
     ]
     return ClusterStatus(
         time=now,

@@ -29,7 +29,7 @@ def draw_sample(
         candidates = sorted(group)
         generator.shuffle(candidates)
         for index in candidates:
-            if index in sample or index >= len(sites) or sites[index].is_revoked:
+            if index in sample or not view.roster.is_enrolled(index):
                 continue
             if counts[sites[index].organization] < policy.max_sites_per_organization:
                 counts[sites[index].organization] += 1
