@@ -4,6 +4,7 @@ Each survivor adds one random mask that the coordinator removes, so 600 sites co
 """
 
 import functools
+import io
 import random
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -135,7 +136,7 @@ class Aggregation:
                 slots, self.create_uploads(upload_format, position), strict=True
             ):
                 if upload.part == 0 or position not in missing_extensions:
-                    total.add_upload(slot, read_upload(upload))
+                    total.add_upload(slot, io.BytesIO(read_upload(upload)).read)
         return total
 
     def remove_masks(self, upload_format, total, positions):

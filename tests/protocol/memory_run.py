@@ -1,5 +1,7 @@
 """An honest coordinator and real participants, connected by function calls."""
 
+import io
+
 import numpy as np
 
 from secagg.protocol.kernel import add_masks
@@ -92,9 +94,7 @@ def store_blob(blobs, attempt, data):
 
 def create_checkpoint(run, blobs, uploads, source="node", sequence_number=1):
     total, positions = PartialSum(run.upload_format), sorted(uploads)
-    for position, upload in uploads.items():
-        total.add_upload(position, upload)
-    bundles = [run.upload_format.split_upload(item, uploads[item])[2] for item in positions]
+    bundles = [total.add_upload(item, io.BytesIO(uploads[item]).read) for item in positions]
     senders, attempt = pack_positions(positions, run.context.size), run.attempt.number
     table = store_blob(blobs, attempt, encode_share_table(bundles))
     return Checkpoint(

@@ -1,5 +1,6 @@
 """Encoding, summation and decoding against an exact oracle. docs/encoding.md states the floor."""
 
+import io
 import math
 
 import ml_dtypes
@@ -14,7 +15,7 @@ from secagg.protocol.vector.error_bounds import decode_tensor_bounds
 from secagg.protocol.vector.model import BLOCK_VALUES, DTYPE_NAMES, MAX_TENSOR_COUNT
 from secagg.protocol.vector.precision import get_headroom, get_max_dropped_bits
 from secagg.protocol.vector.quantization import UnencodableUpdateError, UpdateChangedError
-from secagg.protocol.vector.summation import PartialSum
+from secagg.protocol.vector.summation import PartialSum, is_upload_intact
 from secagg.site.training import TrainResult
 from tests.protocol.aggregation import Aggregation, create_gaussian_results, read_upload
 
@@ -288,7 +289,8 @@ def test_wrong_sum_aborts(fault):
 
     def count_twice(upload_format, total):
         extra = PartialSum(upload_format)
-        extra.add_upload(0, read_upload(aggregation.create_upload(upload_format, 0)))
+        upload = read_upload(aggregation.create_upload(upload_format, 0))
+        extra.add_upload(0, io.BytesIO(upload).read)
         if fault == "vector_counted_twice":
             aggregation.remove_masks(upload_format, extra, [0])
             extra.data[extra.words.nbytes :] = bytes(upload_format.trailer.size)
@@ -393,8 +395,13 @@ def test_upload_resumes_at_any_offset_with_identical_bytes(dropped_bits):
     suffixes = [read_upload(upload, offset) for offset in offsets]
 
     whole = read_upload(upload)
-    assert upload_format.is_upload_intact(1, whole)
-    assert not upload_format.is_upload_intact(0, whole)
+    assert is_upload_intact(upload_format, 1, io.BytesIO(whole).read)
+    assert not is_upload_intact(upload_format, 0, io.BytesIO(whole).read)
+    for offset in offsets:
+        flipped = bytearray(whole)
+        flipped[offset] ^= 1
+        for corrupt in (flipped, whole[:offset]):
+            assert PartialSum(upload_format).add_upload(1, io.BytesIO(corrupt).read) is None
     for offset, suffix in zip(offsets, suffixes, strict=True):
         assert bytes(suffix) == bytes(whole[offset:])
 

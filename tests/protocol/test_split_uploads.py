@@ -1,5 +1,6 @@
 """Base parts, extensions and rotation, from the planner to the published version."""
 
+import io
 import math
 
 import ml_dtypes
@@ -16,6 +17,7 @@ from secagg.protocol.vector.encoding import Encoding, UploadFormat
 from secagg.protocol.vector.model import BLOCK_VALUES
 from secagg.protocol.vector.quantization import UpdateChangedError
 from secagg.protocol.vector.rotation import compute_rotated_deviation, rotate_values, undo_rotation
+from secagg.protocol.vector.summation import is_upload_intact
 from secagg.protocol.wire import encode, pack_flags
 from secagg.site.training import TrainResult
 from tests.protocol.aggregation import Aggregation, read_upload
@@ -287,7 +289,7 @@ def test_both_parts_add_up_to_the_unsplit_upload_from_any_offset(sizes, spans_bl
         offset = data.draw(st.integers(0, upload.size - 1))
         suffix, whole = read_upload(upload, offset), read_upload(upload)
         assert suffix == whole[offset:]
-        assert split_format.is_upload_intact(slot, whole)
+        assert is_upload_intact(split_format, slot, io.BytesIO(whole).read)
         assert upload.digest == whole[-16:]
 
 

@@ -105,7 +105,7 @@ def create_production_parts():
         create_ending=create_ending,
         private_seed=bytes(32),
     )
-    vector, _, _ = upload_format.split_upload(POSITION, read_upload(base_part))
+    vector = read_upload(base_part)[: upload_format.get_vector_size(POSITION)]
     return bytes(vector), bytes(read_upload(extension)), checksums[0]
 
 

@@ -136,6 +136,32 @@ def test_file_that_is_corrupt_on_completion_is_sent_again(tmp_path, corrupt_file
     asyncio.run(check())
 
 
+@pytest.mark.parametrize("corrupt_file", CORRUPTIONS)
+def test_corrupt_uploads_leave_nothing_in_the_sum_and_cause_one_rebuild(
+    tmp_path, caplog, corrupt_file
+):
+    caplog.set_level("INFO")
+
+    async def check():
+        async with (node := Node(tmp_path)).start_core():
+            await node.send_uploads(0)
+            await node.commit_slots(0)
+            await node.send_uploads(1)
+            for slot in (2, 3):
+                await node.write_upload(slot)
+                corrupt_file(node.get_file_path(slot), len(node.uploads[slot]) - 1)
+                with pytest.raises(RequestError, match="does not match its digest"):
+                    await node.ingest.complete_upload(slot)
+            await node.send_uploads(4)
+            await node.commit_slots(1, 4)
+
+            node.assert_exact_sum([0, 1, 4])
+
+    asyncio.run(check())
+
+    assert caplog.text.count("rebuilding the running sum") == 1
+
+
 def test_corrupt_file_is_recovered_from_its_mirror_only_once(tmp_path):
     async def check():
         async with (node := Node(tmp_path)).start_core():

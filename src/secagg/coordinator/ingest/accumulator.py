@@ -1,7 +1,8 @@
 """Adds this node's complete uploads to its running sum, and starts checkpoints of it.
 
-An upload is read into private memory, verified and added from there, so the sum never depends on
-a file. Its file is kept until its slot closes, in case the sum has to be rebuilt.
+Each block of an upload is read once, into private memory, and is hashed and added from there. A sum
+that has taken bytes with the wrong digest is rebuilt before its next checkpoint. For that, an
+upload's file is kept until its slot closes.
 """
 
 import asyncio
@@ -18,7 +19,8 @@ from secagg.coordinator.ingest.checkpoints import CheckpointDraft, commit_checkp
 from secagg.coordinator.ingest.state import IngestState, Upload
 from secagg.coordinator.services import NodeServices
 from secagg.protocol.rounds.state import Checkpoint
-from secagg.protocol.vector.summation import PartialSum
+from secagg.protocol.vector.summation import PartialSum, is_upload_intact
+from secagg.transport.errors import RequestError
 
 logger = logging.getLogger(__name__)
 
@@ -44,7 +46,8 @@ class Accumulator:
         self._files = services.staging.get_run(state.run)
         self._source = f"{services.config.name}/{secrets.token_hex(8)}"
         self._sum = PartialSum(self._format)
-        self._buffer = memoryview(b"")
+        self._has_found_corruption = False
+        """Uploads are then verified before their addition too, so that no site forces rebuilds."""
         self._bundles: dict[int, bytes] = {}
         self._committed: Checkpoint | None = None
         self._committing: asyncio.Task[None] | None = None
@@ -96,41 +99,43 @@ class Accumulator:
 
     async def _add_upload(self, upload: Upload) -> None:
         """An upload that is not addable is only verified, so that its site can repeat it early."""
-        can_add = self._state.can_add(upload)
-        remaining_size = await asyncio.to_thread(self._verify_and_add, upload, can_add)
+        state, slot, can_add = self._state, upload.slot, self._state.can_add(upload)
+        remaining_size = None
+        if self._has_found_corruption or not can_add:
+            remaining_size = await asyncio.to_thread(self._read_file, upload, should_add=False)
+        if can_add and remaining_size is None:
+            remaining_size = await asyncio.to_thread(self._read_file, upload, should_add=True)
+            state.is_sum_valid = remaining_size is None
         if remaining_size is None:
-            self._state.record_verification(upload, self._get_time(), is_added=can_add)
+            state.record_verification(upload, self._get_time(), is_added=can_add)
         else:
-            logger.warning(
-                "the staged upload of slot=%d is corrupt; its site repeats it", upload.slot
-            )
-            self._state.record_corruption(upload, remaining_size, self._get_time())
+            logger.warning("the staged upload of slot=%d is corrupt; its site repeats it", slot)
+            self._has_found_corruption = True
+            state.record_corruption(upload, remaining_size, self._get_time())
         self._on_checked(upload)
 
-    def _verify_and_add(self, upload: Upload, can_add: bool) -> int | None:
+    def _read_file(self, upload: Upload, *, should_add: bool) -> int | None:
         """Return None if the upload is intact; otherwise, the size that remains of its file."""
         slot = upload.slot
-        if len(self._buffer) < upload.size:
-            self._buffer = np.empty(upload.size, np.uint8).data
         try:
-            data = self._files.read_into(slot, 0, self._buffer[: upload.size])
-        except OSError as error:
+            with self._files.open_file(slot, 0) as file:
+                if not should_add:
+                    if is_upload_intact(self._format, slot, file.read):
+                        return None
+                elif (bundle := self._sum.add_upload(slot, file.read)) is not None:
+                    self._bundles[slot] = bundle
+                    return None
+            if (size := self._files.get_size(slot)) < upload.size:
+                return size
+        except (OSError, RequestError) as error:
             logger.error("cannot read the staged upload of slot=%d: %s", slot, error)
-        else:
-            if len(data) < upload.size:
-                return len(data)
-            if self._format.is_upload_intact(slot, data):
-                if can_add:
-                    self._sum.add_upload(slot, data)
-                    self._bundles[slot] = bytes(self._format.split_upload(slot, data)[2])
-                return None
         with contextlib.suppress(OSError):
             self._files.delete_file(slot)
         return 0
 
     async def _reset_sum(self) -> None:
         """Subtracting an upload instead would depend on a file that may have changed since."""
-        logger.info("rebuilding the running sum without the uploads that the leader refuses")
+        logger.info("rebuilding the running sum without an upload that is refused or corrupt")
         self._sum = PartialSum(self._format)
         if (checkpoint := self._committed) is not None:
             data = await retry_until_available(

@@ -59,7 +59,7 @@ class StagedRun:
         return self.get_size(slot)
 
     def open_file(self, slot: int, offset: int) -> io.FileIO:
-        """Return a file for `append_to_file`, unless it is missing or ends before `offset`."""
+        """Raise RequestError if the file is missing or ends before `offset`."""
         with contextlib.suppress(FileNotFoundError):
             if offset <= self.get_size(slot):
                 return self._get_path(slot).open("r+b", 0)

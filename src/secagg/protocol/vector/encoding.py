@@ -149,21 +149,6 @@ class UploadFormat:
         """
         return xxh3_128(self.run + self.encoding_digest + struct.pack("<I", slot))
 
-    def is_upload_intact(self, slot: int, upload: memoryview) -> bool:
-        if len(upload) != self.get_upload_size(slot):
-            return False
-        hasher = self.create_hasher(slot)
-        hasher.update(upload[:-UPLOAD_DIGEST_BYTES])
-        return hasher.digest() == upload[-UPLOAD_DIGEST_BYTES:]
-
-    def split_upload(
-        self, slot: int, upload: memoryview
-    ) -> tuple[memoryview, memoryview, memoryview]:
-        """Return the packed vector, the trailer and the bundle. An extension has only the first."""
-        vector_size = self.get_vector_size(slot)
-        ending = upload[vector_size:-UPLOAD_DIGEST_BYTES]
-        return upload[:vector_size], ending[: self.trailer.size], ending[self.trailer.size :]
-
 
 def _merge_ranges(ranges: list[PackedRange]) -> list[PackedRange]:
     """Join neighbors with the same bits and no padding between them."""

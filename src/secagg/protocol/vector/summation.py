@@ -6,11 +6,42 @@ from typing import Any
 import numpy as np
 
 from secagg.protocol.kernel import add_packed
-from secagg.protocol.vector.encoding import UploadFormat
+from secagg.protocol.vector.encoding import UPLOAD_DIGEST_BYTES, PackedRange, UploadFormat
 from secagg.protocol.vector.model import BLOCK_VALUES, split_range
+from secagg.protocol.wire import BytesLike
 
 BlockMapper = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
 """`map`, or `Executor.map`: blocks are independent, and the kernel releases the GIL."""
+ByteReader = Callable[[int], bytes]
+"""Returns the given number of an upload's next bytes, or fewer at its end."""
+
+
+def is_upload_intact(upload_format: UploadFormat, slot: int, read_bytes: ByteReader) -> bool:
+    return _read_upload(upload_format, slot, read_bytes, lambda item, packed: None) is not None
+
+
+def _read_upload(
+    upload_format: UploadFormat,
+    slot: int,
+    read_bytes: ByteReader,
+    use_range: Callable[[PackedRange, memoryview], None],
+) -> bytes | None:
+    """Return the trailer and the bundle, or None unless the bytes match the upload's digest.
+
+    Each block is hashed and used while it is in the processor's cache, and so before the check.
+    """
+    hasher = upload_format.create_hasher(slot)
+    for ranges in upload_format.list_ranges_by_block(slot):
+        offset = ranges[0].byte_offset
+        size = ranges[-1].end_offset - offset
+        if len(block := memoryview(read_bytes(size))) < size:
+            return None
+        hasher.update(block)
+        for item in ranges:
+            use_range(item, block[item.byte_offset - offset : item.end_offset - offset])
+    size = upload_format.get_upload_size(slot) - upload_format.get_vector_size(slot)
+    hasher.update(ending := read_bytes(size - UPLOAD_DIGEST_BYTES))
+    return ending if hasher.digest() == read_bytes(UPLOAD_DIGEST_BYTES) else None
 
 
 class PartialSum:
@@ -27,15 +58,20 @@ class PartialSum:
     def trailer(self) -> int:
         return int.from_bytes(self.data[self._vector_size :], "little")
 
-    def add_upload(self, slot: int, upload: memoryview) -> None:
-        """One thread adds faster than any link delivers, in a third of a thread pool's CPU time."""
-        vector, trailer, _ = self._format.split_upload(slot, upload)
-        for item in self._format.list_ranges(slot):
+    def add_upload(self, slot: int, read_bytes: ByteReader) -> bytes | None:
+        """Return the share bundle, or None if the upload is corrupt. The sum is then invalid.
+
+        One thread adds faster than any link delivers, in a third of a thread pool's CPU time.
+        """
+
+        def add_range(item: PackedRange, packed: memoryview) -> None:
             if item.width:
-                words = self.words[item.start : item.stop]
-                packed = vector[item.byte_offset : item.end_offset]
-                add_packed(words, packed, item.width, item.shift)
-        self._add_trailer(trailer)
+                add_packed(self.words[item.start : item.stop], packed, item.width, item.shift)
+
+        if (ending := _read_upload(self._format, slot, read_bytes, add_range)) is None:
+            return None
+        self._add_trailer(ending[: self._format.trailer.size])
+        return ending[self._format.trailer.size :]
 
     def add_partial_sums(
         self, partial_sums: Iterable[memoryview], map_blocks: BlockMapper = map
@@ -51,6 +87,6 @@ class PartialSum:
         for data in parts:
             self._add_trailer(data[self._vector_size :])
 
-    def _add_trailer(self, trailer: memoryview) -> None:
+    def _add_trailer(self, trailer: BytesLike) -> None:
         total = self.trailer + int.from_bytes(trailer, "little")
         self.data[self._vector_size :] = self._format.trailer.to_bytes(total)
