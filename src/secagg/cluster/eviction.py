@@ -11,7 +11,7 @@ import logging
 from collections.abc import Awaitable, Callable, Mapping
 
 from secagg.cluster.admission import Report
-from secagg.cluster.membership import list_members
+from secagg.cluster.membership import Member, list_members
 from secagg.configuration import NodeDirectory
 from secagg.identity.revocations import load_revocations
 from secagg.protocol.credentials import Revocation
@@ -37,33 +37,47 @@ class Eviction:
         self._settled: set[Revocation] = set()
 
     async def run_step(self) -> None:
+        # A revoked replica's own report would pass for that of its successor.
+        if self._revocations.describe_own_revocation():
+            return
+        if not (pending := await self._list_pending_revocations()):
+            return
+        members = await list_members(self._gateway)
+        # The reports come second, so a successor whose member is listed is among them.
+        reports = await self._collect_reports()
+        names = {revocation.name for revocation in pending} - reports.keys()
+        ids_by_name = {member.name: member.id for member in members if member.name in names}
+        if ids_by_name and self._may_remove_member(members, reports):
+            name = min(ids_by_name)  # Two replicas that miss each other's reports choose alike.
+            logger.warning("removing the etcd member of the revoked replica %s", name)
+            request = {"ID": str(ids_by_name.pop(name))}
+            await self._gateway.call_method("cluster/member/remove", request)
+        for revocation in pending:
+            successor = reports.get(revocation.name)  # It replaces the member by itself.
+            if successor.is_running if successor else revocation.name not in ids_by_name:
+                await self._gateway.call_with_resend("kv/put", {"key": _get_key(revocation)})
+
+    async def _list_pending_revocations(self) -> list[Revocation]:
+        pending = []
         for revocation in list(self._revocations.entries.values()):
             is_replica = revocation.role == "node" and revocation.name in self._replica_names
             if not is_replica or revocation in self._settled:
                 continue
-            key = f"cluster/evictions/{revocation.key_digest.hex()}".encode()
-            if "kvs" in await self._gateway.call_with_resend("kv/range", {"key": key}):
+            request = {"key": _get_key(revocation)}
+            if "kvs" in await self._gateway.call_with_resend("kv/range", request):
                 self._settled.add(revocation)
-            elif await self._remove_member(revocation.name):
-                await self._gateway.call_with_resend("kv/put", {"key": key})
+            else:
+                pending.append(revocation)
+        return pending
 
-    async def _remove_member(self, name: str) -> bool:
-        """Return whether the revoked replica has no member any more."""
-        members = await list_members(self._gateway)
-        # The reports come second, so a successor whose member is listed is among them.
-        reports = await self._collect_reports()
-        if name in reports:
-            return reports[name].is_running  # A successor replaces the member by itself.
-        member = next((member for member in members if member.name == name), None)
-        if member is None:
-            return True
-        # One at a time: removing two of five voters would shrink the quorum to two.
-        if (
-            self._name != min(reports)
-            or sum(not member.is_learner for member in members) < len(self._replica_names)
-            or any(report.is_rejoining for report in reports.values())
-        ):
-            return False
-        logger.warning("removing the etcd member of the revoked replica %s", name)
-        await self._gateway.call_method("cluster/member/remove", {"ID": str(member.id)})
-        return True
+    def _may_remove_member(self, members: list[Member], reports: Mapping[str, Report]) -> bool:
+        """One at a time: removing two of five voters would shrink the quorum to two."""
+        return (
+            self._name == min(reports)
+            and sum(not member.is_learner for member in members) >= len(self._replica_names)
+            and not any(report.is_rejoining for report in reports.values())
+        )
+
+
+def _get_key(revocation: Revocation) -> bytes:
+    return f"cluster/evictions/{revocation.key_digest.hex()}".encode()
