@@ -279,15 +279,14 @@ class BlobReplicator:
             await self._send_blob(replica, blob, data)
 
     async def _send_blob(self, replica: NodeAddress, blob: BlobRef, body: Body) -> None:
-        async with asyncio.timeout(_STALL_SECONDS + blob.size / 1e6):
-            await self._peers.client.request(
-                self._peers.get_worker_endpoint(replica),
-                "PUT",
-                get_blob_path(blob.attempt, blob.digest),
-                headers={"Content-Length": str(blob.size)},
-                body=body,
-                timeout_seconds=_STALL_SECONDS,
-            )
+        await self._peers.client.request(
+            self._peers.get_worker_endpoint(replica),
+            "PUT",
+            get_blob_path(blob.attempt, blob.digest),
+            headers={"Content-Length": str(blob.size)},
+            body=body,
+            timeout_seconds=_STALL_SECONDS,
+        )
 
     async def _run_hedged(
         self,
@@ -339,6 +338,7 @@ class BlobReplicator:
                 if run_all and required_count <= 0:
                     self._background_tasks.add(task)
                     task.add_done_callback(self._background_tasks.discard)
+                    _limit_background_copy(task, blob)
                 else:
                     task.cancel()
 
@@ -346,6 +346,12 @@ class BlobReplicator:
 async def _iterate_batches(stream: aiohttp.StreamReader) -> AsyncIterator[list[BytesLike]]:
     async for batch in iterate_batches(stream, _WRITE_BATCH_BYTES, _STALL_SECONDS):
         yield [batch]
+
+
+def _limit_background_copy(task: asyncio.Task[None], blob: BlobRef) -> None:
+    """Copies to a slow replica would pile up. One that a commit needs may take any time."""
+    timer = asyncio.get_running_loop().call_later(_STALL_SECONDS + blob.size / 1e6, task.cancel)
+    task.add_done_callback(lambda _: timer.cancel())
 
 
 def _consume_exception(task: asyncio.Task[Any]) -> None:
