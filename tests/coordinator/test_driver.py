@@ -7,6 +7,7 @@ import pytest
 
 from secagg.coordinator.leader import driver as driver_module
 from secagg.coordinator.leader.links import LinkHub
+from secagg.coordinator.link_messages import Hints
 from secagg.protocol.rounds.presence import Departure, Presence
 from secagg.protocol.settings import Settings
 
@@ -29,7 +30,7 @@ def test_sites_stay_awaited_while_the_node_refuses_them(
     services = MagicMock(**{"follower.reaches_majority": reaches_majority})
     clock = services.follower.clock
     driver = driver_module.Driver(
-        services, MagicMock(), LinkHub(services.follower), MagicMock(), MagicMock()
+        services, MagicMock(), LinkHub(services.follower), MagicMock(), MagicMock(), Hints()
     )
 
     for now in range(11):

@@ -41,7 +41,7 @@ def assert_lease_expires_at(presence, expected_time):
         (Phase.UPLOAD, Departure.CLOSED, 8, 0, 2),
         (Phase.UPLOAD, Departure.CLOSED, 500, 0, 15),
         (Phase.KEYS, Departure.CLOSED, 0.1, 0, 3),
-        (Phase.KEYS, Departure.MOVED, 0.1, 0, 22.5),
+        (Phase.KEYS, Departure.MOVED, 0.1, 0, 17),
         (Phase.UPLOAD, Departure.LOST, 8, 0, 6),
         (Phase.UPLOAD, Departure.LOST, 500, 3, 15),
         (Phase.UPLOAD, Departure.LOST, 500, 15, 7.5),
@@ -61,14 +61,14 @@ def test_site_of_a_closed_link_gets_the_time_of_a_failover():
     presence = create_presence(Phase.UPLOAD)
     presence.disconnect_link("link", 1.0)
 
-    assert_lease_expires_at(presence, 23.5)
+    assert_lease_expires_at(presence, 18.0)
     assert presence.was_failing_over(SITE, 0.0)
     assert not presence.was_failing_over(SITE + 1, 0.0)
 
 
 @pytest.mark.parametrize(
     ("departure", "expected_time"),
-    [(Departure.LOST, 23.5), (Departure.CLOSED, 2.5), (Departure.STOPPED, 2.0)],
+    [(Departure.LOST, 18.0), (Departure.CLOSED, 2.5), (Departure.STOPPED, 2.0)],
 )
 def test_suspended_link_lengthens_no_wait_for_a_killed_site(departure, expected_time):
     presence = create_presence(Phase.UPLOAD)
@@ -78,7 +78,7 @@ def test_suspended_link_lengthens_no_wait_for_a_killed_site(departure, expected_
     assert_lease_expires_at(presence, expected_time)
 
 
-@pytest.mark.parametrize(("suspended_at", "expected_time"), [(5.0, 27.5), (8.0, 7.0)])
+@pytest.mark.parametrize(("suspended_at", "expected_time"), [(5.0, 22.0), (8.0, 7.0)])
 def test_suspension_extends_only_a_running_lease(suspended_at, expected_time):
     presence = create_presence(Phase.UPLOAD)
     presence.disconnect_site("link", SITE, Departure.LOST, 1.0)
@@ -95,3 +95,47 @@ def test_site_that_left_before_a_takeover_may_return_for_the_next_attempt(
     presence.adopt_state(create_state(Phase.KEYS, last_opened_at=last_opened_at), 100.0)
 
     assert presence.is_awaited(SITE, 101.0) is is_awaited
+
+
+def fail_link_with_sites(site_count):
+    presence = create_presence(Phase.UPLOAD)
+    for index in range(100, 100 + site_count):
+        presence.connect_site("link", index, 0.0)
+    presence.disconnect_link("link", 0.0)
+    return presence
+
+
+@pytest.mark.parametrize("is_takeover", [False, True])
+def test_failover_lasts_while_its_sites_keep_arriving(is_takeover):
+    """Saturated nodes accept one site every 5 s."""
+    presence = fail_link_with_sites(20)
+    if is_takeover:
+        presence = Presence(create_state(Phase.UPLOAD, attempt_count=1), 0.0)
+
+    for step in range(20):
+        assert presence.is_awaited(SITE, 5.0 * step)
+        presence.connect_site("other", 100 + step, 5.0 * step)
+
+    assert presence.is_awaited(SITE, 102.4)
+    assert not presence.is_awaited(SITE, 102.6)
+
+
+def test_site_that_keeps_moving_extends_a_failover_once():
+    presence = fail_link_with_sites(1)
+
+    for now in range(15, 60, 5):
+        presence.connect_site("other", 100, now)
+        presence.disconnect_site("other", 100, Departure.MOVED, now)
+
+    assert not presence.is_awaited(SITE, 22.6)
+
+
+def test_takeover_does_not_await_a_site_that_the_previous_leader_had_given_up():
+    presence = Presence(create_state(Phase.UPLOAD, attempt_count=1), 10.0)
+    presence.adopt_absent_sites([SITE], 10.0)
+    assert not presence.is_awaited(SITE, 10.0)
+    assert presence.is_awaited(SITE + 1, 10.0)
+
+    presence.connect_site("link", SITE, 11.0)
+
+    assert presence.is_awaited(SITE, 100.0)

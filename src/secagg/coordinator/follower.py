@@ -34,6 +34,7 @@ from secagg.coordinator.replication import BlobReplicator
 from secagg.errors import UnavailableError
 from secagg.protocol.health import Degradations, Workload, combine_verdicts
 from secagg.protocol.messages import Endpoint, Endpoints
+from secagg.protocol.rounds.presence import Departure
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.view import StateView
 from secagg.protocol.settings import Settings
@@ -84,6 +85,8 @@ class Follower:
         self._followed_epochs: dict[str, int] = {}
         """`LeaderUpdate.followed_epoch` of each other replica whose link is alive."""
         self._verdicts_by_replica: dict[str, Degradations] = {}
+        self._final_departures: dict[int, tuple[float, SiteEvent]] = {}
+        """Of the sites that were killed or stopped, with the time, by roster index."""
 
     @property
     def has_leader(self) -> bool:
@@ -162,10 +165,24 @@ class Follower:
 
     def send_event(self, event: SiteEvent, *, is_urgent: bool = True) -> None:
         """Without a leader the event is dropped; `on_attached` makes up for that."""
+        if event.departure in (Departure.CLOSED, Departure.STOPPED):
+            self._final_departures[event.index] = (get_monotonic_time(), event)
+        elif event.processes:
+            self._final_departures.pop(event.index, None)
         if (link := self._leader_link) is not None:
             link.events.append(event)
             if is_urgent:
                 link.should_send.set()
+
+    def _resend_departures(self, link: _Link) -> None:
+        """A new leader awaits each site that it has never seen, for as long as a failover takes.
+
+        The previous leader's hints name the older departures, which only it knows to be current.
+        """
+        settings = self.state.current_settings if self.state else Settings()
+        for departed_at, event in self._final_departures.values():
+            if get_monotonic_time() < departed_at + 2 * settings.silence_seconds:
+                link.events += [SiteEvent(event.index), event]
 
     async def run(self) -> NoReturn:
         await run_until_first_raises(
@@ -260,6 +277,7 @@ class Follower:
         if is_new:
             self._leader_link, self.epoch, link.events = link, update.epoch, []
             self._peers.leader_name = link.replica.name
+            self._resend_departures(link)
             self.on_attached()
         if update.hints is not None:
             self.hints, self._peers.linked_nodes = update.hints, update.hints.nodes

@@ -194,10 +194,11 @@ class Leadership:
         now = self._follower.clock.get_time()
         record = await commit_proposal(self._store, record.revision, proposal, now)
         logger.info("leading in epoch %d", record.state.epoch)
+        previous_hints = self._follower.hints
         self._hub.set_state(record.encoded)
         self._hub.set_epoch(record.state.epoch)
         view = await self._services.blobs.load_view(record.state, self._follower.view)
-        self._driver = Driver(self._services, self._store, self._hub, record, view)
+        self._driver = Driver(self._services, self._store, self._hub, record, view, previous_hints)
         await self._driver.run()
 
     async def _raise_on_later_epoch(self, epoch: int) -> None:

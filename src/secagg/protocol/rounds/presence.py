@@ -2,11 +2,13 @@
 
 A site is awaited while it is connected or its lease runs. The lease starts when its last
 connection ends. It is suspended while the coordinator cannot serve the site, and then lasts for
-one failover. Sites are identified by roster index. A link is one worker's connection to the leader.
+one failover, or for as long as the other sites of that failover keep arriving.
+
+Sites are identified by roster index. A link is one worker's connection to the leader.
 """
 
-from collections.abc import Collection
-from dataclasses import dataclass
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
 from enum import StrEnum
 
 from secagg.protocol.messages import Report
@@ -27,8 +29,8 @@ _MAX_SILENT_FACTOR = 1.5
 """Of `silence_seconds`: from a site's last message to the end of its lease."""
 _FAILOVER_FACTOR = 2.0
 """Of `silence_seconds`: from a node's failure until its sites answer through another node."""
-_MAX_FAILOVER_SECONDS = 22.5
-"""In a long round, a takeover then waits for a dropped site no longer than for a silent one."""
+_MAX_FAILOVER_SECONDS = 17.0
+"""A site leaves a silent node within 9 s, and tries another of five replicas every 3 s."""
 
 
 class Departure(StrEnum):
@@ -41,10 +43,22 @@ class Departure(StrEnum):
     LOST = "lost"
 
 
+@dataclass(eq=False)
+class _Failover:
+    """Sites that change nodes together. Saturated nodes take any time to accept all of them."""
+
+    ends_at: float
+    arrived_sites: set[int] = field(default_factory=set)
+
+
 @dataclass
 class _Lease:
     departed_at: float
     expires_at: float
+    failover: _Failover | None = None
+
+    def is_running(self, now: float) -> bool:
+        return now < self.expires_at or (self.failover is not None and now < self.failover.ends_at)
 
 
 class Presence:
@@ -59,9 +73,13 @@ class Presence:
         self._suspended_at_by_site: dict[int, float] = {}
         # Every site that a new leader has not seen yet departed when the previous leader failed.
         self._all_suspended_at = now if state.attempt_count else _NEVER
-        self._unknown_site_lease = _Lease(
-            self._all_suspended_at, self._get_failover_end(self._all_suspended_at)
-        )
+        self._failover = _Failover(_NEVER)
+        self._unknown_site_lease = _Lease(self._all_suspended_at, _NEVER)
+        self._extend_for_failover(self._unknown_site_lease, self._all_suspended_at, now)
+
+    def adopt_absent_sites(self, indexes: Iterable[int], now: float) -> None:
+        """The previous leader no longer awaited these sites, so its failure cannot delay them."""
+        self._leases |= {index: _Lease(now, now) for index in indexes}
 
     def adopt_state(self, state: ClusterState, now: float) -> None:
         """A new attempt renews the leases of the sites that departed during the previous one."""
@@ -82,6 +100,12 @@ class Presence:
     def connect_site(self, link: str, index: int, now: float) -> None:
         if index not in self._links_by_site and index not in self._leases:
             self.last_arrival_at = now
+        lease = self._leases.get(index, self._unknown_site_lease)
+        # Each site counts once, so that one that keeps moving cannot hold the round.
+        if lease.failover and lease.is_running(now) and index not in lease.failover.arrived_sites:
+            lease.failover.arrived_sites.add(index)
+            ends_at = now + self._settings.silence_seconds / 2
+            lease.failover.ends_at = max(lease.failover.ends_at, ends_at)
         self._links_by_site.setdefault(index, set()).add(link)
         self._sites_by_link.setdefault(link, set()).add(index)
 
@@ -96,11 +120,17 @@ class Presence:
         if not self._links_by_site[index]:
             del self._links_by_site[index]
             expires_at = now + self._get_lease_seconds(departure, silent_seconds, now)
+            lease = self._leases[index] = _Lease(now, expires_at)
             if departure is Departure.MOVED:
                 self._suspended_at_by_site[index] = now
             if departure in (Departure.MOVED, Departure.LOST):
-                expires_at = max(expires_at, self._get_failover_end(self._get_suspended_at(index)))
-            self._leases[index] = _Lease(now, expires_at)
+                self._extend_for_failover(lease, self._get_suspended_at(index), now)
+
+    def _extend_for_failover(self, lease: _Lease, suspended_at: float, now: float) -> None:
+        if now < (ends_at := self._get_failover_end(suspended_at)):
+            if now >= self._failover.ends_at:
+                self._failover = _Failover(ends_at)
+            lease.expires_at, lease.failover = max(lease.expires_at, ends_at), self._failover
 
     def _get_lease_seconds(self, departure: Departure, silent_seconds: float, now: float) -> float:
         if departure is Departure.STOPPED:
@@ -136,8 +166,8 @@ class Presence:
         """The leader was stalled, or no node accepts connections."""
         self._all_suspended_at = now
         for lease in (self._unknown_site_lease, *self._leases.values()):
-            if now < lease.expires_at:
-                lease.expires_at = max(lease.expires_at, self._get_failover_end(now))
+            if lease.is_running(now):
+                self._extend_for_failover(lease, now, now)
 
     def _get_suspended_at(self, index: int) -> float:
         return max(self._all_suspended_at, self._suspended_at_by_site.get(index, _NEVER))
@@ -152,11 +182,11 @@ class Presence:
 
     def is_awaited(self, index: int, now: float) -> bool:
         lease = self._leases.get(index, self._unknown_site_lease)
-        return index in self._links_by_site or now < lease.expires_at
+        return index in self._links_by_site or lease.is_running(now)
 
     def list_available_sites(self, now: float) -> set[int]:
         """Include reconnecting sites, or a draw would favor links with short round trips."""
-        reconnecting = (index for index, lease in self._leases.items() if now < lease.expires_at)
+        reconnecting = (index for index, lease in self._leases.items() if lease.is_running(now))
         return {*self._links_by_site, *reconnecting}
 
     def has_departed_since(self, index: int, time: float) -> bool:
