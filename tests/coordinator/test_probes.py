@@ -1,10 +1,12 @@
 """A path's rate is measured with few bytes, and a long round trip is not taken for a slow link."""
 
 import asyncio
+import itertools
 
 import pytest
 
-from secagg.coordinator.probes import PathProbe
+from secagg.coordinator import probes
+from secagg.coordinator.probes import PathProbe, measure_cpu_step
 from secagg.protocol.health import PROBE_SECONDS
 
 REQUIRED_RATE = 5e6
@@ -50,3 +52,23 @@ def test_distant_path_is_measured_again_once_it_slows_down():
     path.rate = 0.5e6
 
     assert path.list_sufficient_results(1) == [False]
+
+
+@pytest.mark.parametrize(
+    ("first_seconds", "later_seconds", "expected_step_count", "expected_seconds"),
+    [
+        pytest.param(0.001, 0.001, 1, 0.001, id="healthy"),
+        pytest.param(0.09, 0.0, 5, 0.018, id="one_preemption"),
+        pytest.param(0.125, 0.125, 8, 0.125, id="slow"),
+    ],
+)
+def test_cpu_steps_repeat_only_while_they_are_behind_schedule(
+    monkeypatch, first_seconds, later_seconds, expected_step_count, expected_seconds
+):
+    durations, elapsed = itertools.chain([first_seconds], itertools.repeat(later_seconds)), []
+    monkeypatch.setattr(probes, "run_cpu_step", lambda: elapsed.append(next(durations)))
+    monkeypatch.setattr(probes, "get_monotonic_time", lambda: sum(elapsed))
+
+    seconds, _ = asyncio.run(measure_cpu_step())
+
+    assert (len(elapsed), seconds) == (expected_step_count, pytest.approx(expected_seconds))

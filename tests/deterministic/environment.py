@@ -24,12 +24,13 @@ import aiohttp.connector
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from secagg.coordinator import http
+from secagg.coordinator import health_reporter, http, probes
 from secagg.identity.server_tls import ServerCredentials
 from tests.deterministic.machine import UNIX_TIME_AT_START
 from tests.deterministic.scheduler import ProcessLoop
 
 _DISK_BYTES = 10**12
+_CPU_STEP_SECONDS = 0.001
 
 
 def get_process_loop():
@@ -78,6 +79,9 @@ def _replace_clocks(patch):
     _intercept(patch, time, "time", lambda loop, _: loop.machine.get_unix_time())
     _intercept(patch, time, "monotonic", lambda loop, _: loop.time())
     patch.setattr(aiohttp.connector, "monotonic", time.monotonic)
+    for name in ("process_time", "thread_time"):
+        _intercept(patch, time, name, lambda loop, _: loop.cpu_seconds)
+    _intercept(patch, probes, "run_cpu_step", lambda loop, _: loop.use_cpu(_CPU_STEP_SECONDS))
 
 
 def _replace_threads(patch):
@@ -128,8 +132,14 @@ def _replace_disk(patch):
     _intercept(patch, shutil, "disk_usage", get_usage)
 
 
+class _ProcessTraffic:
+    def __getattr__(self, name):
+        return getattr(get_process_loop().server_traffic, name)
+
+
 def _replace_tls(patch, network):
     """The network carries plain text, and presents the certificate of the peer's machine."""
+    patch.setattr(health_reporter, "server_traffic", _ProcessTraffic())
     patch.setattr(http, "create_listener", lambda host, port: port)
     patch.setattr(
         http, "accept_forever", lambda port, _, factory: network.accept_forever(port, factory)

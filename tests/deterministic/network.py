@@ -214,6 +214,8 @@ class Transport(asyncio.Transport):
         segment = b"".join(parts)
         self._unsent_size -= len(segment)
         self._window_size += len(segment)
+        if self._handshake is None:
+            self.loop.server_traffic.sent_bytes += len(segment)
         return segment
 
     def _resume_writing(self):
@@ -244,6 +246,8 @@ class Transport(asyncio.Transport):
             else:
                 self.peer._window_size -= len(segment)
                 self.peer._start_sending()
+                if self._handshake is None:
+                    self.loop.server_traffic.received_bytes += len(segment)
                 self._protocol.data_received(segment)
 
     def _start_protocol(self):

@@ -6,6 +6,8 @@ import itertools
 import sys
 import weakref
 
+from secagg.transport.traffic import TrafficCounter
+
 _CALLBACK_SECONDS = 2e-5
 _THREAD_SWITCH_SECONDS = 5e-4
 _LONG_JOB_SECONDS = 0.05
@@ -65,7 +67,7 @@ class ProcessLoop(asyncio.BaseEventLoop):
     def __init__(self, scheduler, machine, name):
         super().__init__()
         self.scheduler, self.machine, self.name = scheduler, machine, name
-        self.is_alive = True
+        self.is_alive, self.cpu_seconds, self.server_traffic = True, 0.0, TrafficCounter()
         self._blocked_until = 0.0
         self._job_done_at = None
         self._is_iteration_scheduled = False
@@ -106,6 +108,7 @@ class ProcessLoop(asyncio.BaseEventLoop):
     def _schedule_iteration(self, callback_count):
         self._is_iteration_scheduled = True
         seconds = callback_count * _CALLBACK_SECONDS * self.machine.cpu_slowdown
+        self.cpu_seconds += seconds
         self.scheduler.call_at(self.scheduler.now + seconds, self._run_iteration)
 
     def _run_iteration(self):
@@ -177,6 +180,10 @@ class ProcessLoop(asyncio.BaseEventLoop):
             self._job_done_at = max(self._job_done_at, not_before) + seconds
         else:
             self.block_until(max(self.scheduler.now, self._blocked_until, not_before) + seconds)
+
+    def use_cpu(self, nominal_seconds):
+        self.cpu_seconds += (seconds := nominal_seconds * self.machine.cpu_slowdown)
+        self.block_thread(seconds)
 
     def block_until(self, time):
         self._blocked_until = max(self._blocked_until, time)

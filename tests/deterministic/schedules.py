@@ -49,7 +49,7 @@ DEGRADATIONS = (
 _DESTRUCTIVE_FAULTS = (faults.replace_disk, faults.flip_bits)
 _FAULT_SECONDS = 12.0
 _RESTART_SECONDS = 1.0
-_FOREVER_SECONDS = 1e6
+FOREVER_SECONDS = 1e6
 _LARGE_PARAMETER_COUNT = 2**18
 """Large enough to be paced, and to exceed a socket's buffer."""
 
@@ -62,6 +62,12 @@ def inject_fault(world, fault, machine, seconds):
     if fault is faults.flip_bits:
         world.tolerated_errors += (SecaggError,)
     fault(world, machine, seconds)
+
+
+def select_node(world, is_leader):
+    """A follower is drawn in proportion to its sites."""
+    followers = [item for item in world.nodes_by_site.values() if item is not world.leader]
+    return world.leader if is_leader or not followers else world.generator.choice(followers)
 
 
 class _FaultInjector:
@@ -168,11 +174,29 @@ def run_degraded_replica(world, fault=None, is_leader=None):
     world.wait_for_version(1, world.layout.round_seconds)
     world.run_for(generator.random())
     is_leader = generator.random() < 0.5 if is_leader is None else is_leader
-    followers = [item for item in world.nodes_by_site.values() if item is not world.leader]
-    node = world.leader if is_leader or not followers else generator.choice(followers)
-    inject_fault(world, fault or generator.choice(DEGRADATIONS), node, _FOREVER_SECONDS)
+    node = select_node(world, is_leader)
+    inject_fault(world, fault or generator.choice(DEGRADATIONS), node, FOREVER_SECONDS)
     for _ in range(2):
         world.wait_for_version(world.checker.head_version + 1, world.layout.round_seconds)
+
+
+def run_overload(world):
+    """Every replica is saturated, unevenly. That causes no verdict, and costs no site."""
+    generator, layout = world.generator, world.layout
+    world.checker.max_error = 2e-4
+    world.wait_for_version(1, layout.round_seconds)
+    # That of `Workload`: the link carries a few such flows, but not one for each site.
+    flow_rate = 4 * layout.parameter_count / (layout.round_seconds / 40)
+    cpu_slowdown = generator.choice([1, 30, 100])
+    for node in world.nodes:
+        node.set_link_rate(flow_rate * generator.uniform(2.5, 5))
+        node.cpu_slowdown = cpu_slowdown * generator.uniform(0.7, 1.4)
+        node.disk.fsync_seconds = generator.uniform(0.01, 0.3)
+    world.network.loss_rate = generator.choice([0, 0.02, 0.1])
+    world.log(f"FAULT overload cpu_slowdown={cpu_slowdown} loss_rate={world.network.loss_rate}")
+    for version in (2, 3):
+        world.wait_for_version(version, 2 * layout.round_seconds)
+    require(not world.degraded_names, f"overload: {world.degraded_names} counted as lost")
 
 
 def run_varying_links(world):
@@ -273,7 +297,7 @@ def run_drifting_clocks(world):
             node.set_clock_rate(1.25)
     world.wait_for_version(6, 6 * world.layout.round_seconds)
     world.run_for(world.layout.round_seconds, lambda: world.phase == "upload")
-    inject_fault(world, faults.crash, world.leader, _FOREVER_SECONDS)
+    inject_fault(world, faults.crash, world.leader, FOREVER_SECONDS)
     world.wait_for_version(7, world.layout.round_seconds)
 
 
@@ -284,7 +308,7 @@ def run_long_round(world):
     world.run_for(0.2 * round_seconds)
     for index in generator.sample(range(len(world.sites)), len(world.sites) // 20):
         world.checker.faulty_sites.add(index)
-        inject_fault(world, faults.crash, world.sites[index], _FOREVER_SECONDS)
+        inject_fault(world, faults.crash, world.sites[index], FOREVER_SECONDS)
     world.run_for(0.2 * round_seconds)
     inject_fault(world, faults.lose_power, world.leader, 0.1 * round_seconds)
     world.wait_for_version(1, 0.6 * round_seconds)
@@ -308,6 +332,10 @@ KINDS = {
     "slow_cpu": (
         functools.partial(run_degraded_replica, fault=faults.slow_down_cpu),
         {**_LARGE_MODEL, "round_seconds": 20.0},
+    ),
+    "overload": (
+        run_overload,
+        {**_LARGE_MODEL, **_create_long_round_layout(24), "worker_count": 2},
     ),
     "varying_links": (run_varying_links, _LARGE_MODEL),
     "slow_uploads": (run_slow_uploads, {**_LARGE_MODEL, "replica_count": 3}),

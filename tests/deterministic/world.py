@@ -97,6 +97,8 @@ class World:
         """Types of exception with which a process may exit."""
         self.is_refusal_allowed = True
         self.copied_site_ids = set()
+        self.degraded_names = set()
+        """The nodes that any process has ever counted as lost."""
         self._verification_cache = VerificationCache()
 
         federation, site_ids = write_federation(layout, directory)
@@ -179,6 +181,8 @@ class World:
         reader = f"{get_process_loop().name} {next(self.scheduler.serial_numbers)}"
         while True:
             await follower.changed.wait()
+            if follower.degradation:
+                self.degraded_names.add(get_process_loop().machine.name)
             if follower.state is not None:
                 self.run_check(self.checker.check_read, reader, follower.state.head_digest)
 

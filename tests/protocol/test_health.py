@@ -50,6 +50,14 @@ def throttle(**rates):
     return {"send": rates, "receive": rates}
 
 
+def create_cpu_fault(step_seconds, step_cpu_seconds, cpu_load):
+    return {
+        "step_seconds": {"a": step_seconds},
+        "step_cpu_seconds": {"a": step_cpu_seconds},
+        "cpu_load": {"a": cpu_load},
+    }
+
+
 class JudgeRun:
     def __init__(self, replica_names=THREE):
         self.names, self.judge, self.now = replica_names, Judge(replica_names), 0.0
@@ -87,6 +95,8 @@ class JudgeRun:
             "an fsync takes 2.0 s",
             id="slow_disk",
         ),
+        pytest.param(create_cpu_fault(0.3, 0.3, 1.0), "its CPU needs 300 ms", id="slow_clock"),
+        pytest.param(create_cpu_fault(0.1, 0.001, 0.01), "its CPU needs 100 ms", id="starved_cpu"),
         pytest.param({"store_seconds": {"a": 2.0}}, "etcd member", id="hung_etcd"),
         pytest.param({"store_seconds": {"a": math.inf}}, "etcd member", id="stopped_etcd"),
         pytest.param({"failure": {"a": "no space"}}, "no space", id="reported_failure"),
@@ -108,6 +118,12 @@ def test_only_the_faulty_node_is_slow(names, faults, expected_cause):
         pytest.param(throttle(a=0) | {"total": {"a": 800}}, id="saturation_fails_its_probes"),
         pytest.param(
             throttle(a=0) | {"total": {"a": 100, "b": 150, "c": 150}}, id="as_busy_as_its_peers"
+        ),
+        pytest.param(create_cpu_fault(0.5, 0.001, 0.3), id="event_loop_busy_with_own_work"),
+        pytest.param(create_cpu_fault(0.01, 0.01, 1.0), id="slower_but_sufficient_cpu"),
+        pytest.param(
+            {"send": {"b": 3, "c": 3}, "total": {"b": 900, "c": 900}},
+            id="idle_beside_peers_that_saturate_their_uplinks",
         ),
         pytest.param(throttle(a=5, b=10, c=15), id="all_links_slow"),
         pytest.param(throttle(a=10, b=10), id="majority_slow"),
@@ -224,6 +240,29 @@ def test_a_majority_of_the_replicas_always_remains(names, seed):
         degraded_counts.add(len(combine_verdicts(verdicts_by_replica, names)))
 
     assert max(degraded_counts) == len(names) // 2
+
+
+@pytest.mark.parametrize("names", [THREE, FIVE])
+@pytest.mark.parametrize(
+    "fault",
+    [{"failure": {"a": "it does not commit its uploads"}}, {"worker_count": {"a": 3}}],
+    ids=["late_checkpoint", "missing_worker"],
+)
+@pytest.mark.parametrize(
+    ("flow_mbps", "total_mbps", "expected"),
+    [
+        pytest.param(5, 500, "", id="saturated_like_its_peers"),
+        pytest.param(5, 100, "a", id="completes_far_less"),
+        pytest.param(100, 500, "a", id="peers_have_spare_capacity"),
+    ],
+)
+def test_sites_leave_a_busy_node_only_for_peers_with_spare_capacity(
+    names, fault, flow_mbps, total_mbps, expected
+):
+    load = throttle(**dict.fromkeys(names, flow_mbps))
+    load["total"] = dict.fromkeys(names, 800) | {"a": total_mbps}
+
+    assert JudgeRun(names).run_for(60, **load, **fault) == set(expected)
 
 
 def test_one_replica_cannot_degrade_a_node():

@@ -1,5 +1,6 @@
 """One process's measurements, which its links carry to the judge on every replica."""
 
+import time
 from typing import Any
 
 from msgspec.structs import replace
@@ -15,6 +16,7 @@ class HealthReporter:
         self._failed_at = self._sampled_at = get_monotonic_time()
         self._received_bytes = server_traffic.received_bytes
         self._sent_bytes = server_traffic.sent_bytes
+        self._cpu_seconds = time.process_time()
 
     def report_failure(self, cause: str) -> None:
         """Repeat the call while the failure lasts. Each one counts for one probe interval."""
@@ -36,7 +38,9 @@ class HealthReporter:
             self.set_measurements(
                 received_rate=(server_traffic.received_bytes - self._received_bytes) / seconds,
                 sent_rate=max(0, server_traffic.sent_bytes - self._sent_bytes) / seconds,
+                cpu_load=(time.process_time() - self._cpu_seconds) / seconds,
             )
+            self._cpu_seconds = time.process_time()
             self._sampled_at = now
             self._received_bytes = server_traffic.received_bytes
             self._sent_bytes = server_traffic.sent_bytes

@@ -1,4 +1,4 @@
-"""Samples of a round's work, timed by each core: an fsync, a store read and a download per peer.
+"""Samples of a round's work, timed by each core: computation, fsync, store read, downloads.
 
 Durations count timer steps, not seconds, so that a busy event loop implicates no disk or peer.
 """
@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import functools
 import math
+import time
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, NoReturn
 
@@ -23,7 +24,7 @@ from secagg.coordinator.health_reporter import HealthReporter
 from secagg.coordinator.http import parse_integer, send_bytes
 from secagg.coordinator.services import NodeServices
 from secagg.errors import SecaggError
-from secagg.protocol.health import MAX_PROBE_BYTES, PROBE_SECONDS
+from secagg.protocol.health import CPU_STEP_SECONDS, MAX_PROBE_BYTES, PROBE_SECONDS
 from secagg.storage.files import sync_probe_file
 from secagg.storage.store import Store
 
@@ -43,6 +44,26 @@ def create_probe_route(health: HealthReporter) -> web.RouteDef:
         return await send_bytes(request, zeros[:size])
 
     return web.get(_PROBE_PATH, send_probe)
+
+
+def run_cpu_step() -> None:
+    sum(range(100_000))
+
+
+async def measure_cpu_step() -> tuple[float, float]:
+    """Return the elapsed seconds and the CPU seconds of one step, with one turn of the loop.
+
+    Steps repeat while they are behind schedule, so that a single preemption has little weight.
+    """
+    started_at, step_count, cpu_seconds = get_monotonic_time(), 0, 0.0
+    while True:
+        cpu_started_at = time.thread_time()
+        run_cpu_step()
+        cpu_seconds += time.thread_time() - cpu_started_at
+        await asyncio.sleep(0)
+        step_count, seconds = step_count + 1, get_monotonic_time() - started_at
+        if seconds <= step_count * CPU_STEP_SECONDS or seconds >= PROBE_SECONDS:
+            return seconds / step_count, cpu_seconds / step_count
 
 
 class PathProbe:
@@ -79,7 +100,11 @@ class Probes:
         self._paths: dict[NodeAddress, PathProbe] = {}
 
     async def run(self) -> NoReturn:
-        probes = [self._probe_paths, lambda: self._time_probe("disk_seconds", self._write_disk())]
+        probes = [
+            self._probe_cpu,
+            self._probe_paths,
+            lambda: self._time_probe("disk_seconds", self._write_disk()),
+        ]
         if (store := self._store) is not None:
             probes.append(lambda: self._time_probe("store_seconds", self._read_store(store)))
         await run_until_first_raises(*map(self._repeat_probe, probes))
@@ -97,6 +122,10 @@ class Probes:
             next_time = get_monotonic_time() + interval_seconds
             await probe()
             await follower.changed.wait_until(has_new_interval, next_time - get_monotonic_time())
+
+    async def _probe_cpu(self) -> None:
+        seconds, cpu_seconds = await measure_cpu_step()
+        self._health.set_measurements(step_seconds=seconds, step_cpu_seconds=cpu_seconds)
 
     async def _time_probe(self, field_name: str, probe: Coroutine[Any, Any, bool]) -> None:
         """A probe that is still running counts once it has outlasted the previous one."""

@@ -19,6 +19,8 @@ from secagg.protocol.wire import Document
 PROBE_SECONDS = 1.0
 """The time that a round allows for one fsync, one read of the store or one full transfer probe."""
 MAX_PROBE_BYTES = 8 * 2**20
+CPU_STEP_SECONDS = PROBE_SECONDS / 50
+"""The time that a round allows for one step of the CPU probe, which needs about 1 ms."""
 _MIN_PROBE_BYTES = 16 * 1024
 _MIN_PEER_RATIO = 4.0
 _MIN_BUSY_DISK_RATE = 20e6
@@ -37,11 +39,16 @@ class HealthReport(Document, frozen=True, kw_only=True):
 
     received_rate: float = 0.0
     sent_rate: float = 0.0
+    cpu_load: float = 0.0
+    """CPU seconds for each second."""
     failure: str = ""
     worker_count: int = 0
     """That the supervisor started. Only a core reports it."""
     disk_seconds: float = 0.0
     store_seconds: float = 0.0
+    step_seconds: float = 0.0
+    """Elapsed, for each step of the CPU probe."""
+    step_cpu_seconds: float = 0.0
     probe_rates: dict[str, float] = {}  # noqa: RUF012 - msgspec copies the default
     """Of one download from each other node."""
     certificate_expires_at: float | None = None
@@ -111,47 +118,73 @@ def _divide(required: float, actual: float) -> float:
     return required / actual if actual > 0 else math.inf
 
 
-def _measure_slowness(
+@dataclass(frozen=True)
+class _Task:
+    slowness: float
+    """As measured. This is what other nodes are compared with."""
+    load_limit: float
+    """What remains of any slowness, given the work that the node completes meanwhile."""
+    description: str
+
+
+def _measure_tasks(
     name: str, samples: Mapping[str, NodeSample], workload: Workload, busy_rate: float
-) -> dict[str, tuple[float, str]]:
-    """Return the slowness and its description for each task, the most specific cause first.
+) -> list[tuple[str, _Task]]:
+    """Return each task with its resource, the most specific cause first.
 
     A direction counts by its fastest path, so a slow node or one broken path implicates no other.
     """
-    reports, core = samples[name].reports, samples[name].core or HealthReport()
-    failure = next((report.failure for report in reports if report.failure), "")
-    cores = (sample.core for sample in samples.values() if sample.core)
+    sample, core = samples[name], samples[name].core or HealthReport()
+    failure = next((report.failure for report in sample.reports if report.failure), "")
+    cores = (item.core for item in samples.values() if item.core)
     outbound_rate = max(
         (item.probe_rates[name] for item in cores if name in item.probe_rates), default=math.inf
     )
-    inbound_rate = max(core.probe_rates.values(), default=math.inf)
+    # Saturation in either direction can fail any probe, so total throughput decides.
+    disk_limit = _divide(max(busy_rate, _MIN_BUSY_DISK_RATE), sample.total_rate)
+    # The node's own work shows how much CPU time it gets, of which a step can use one core.
+    core_count = min(1.0, sum(report.cpu_load for report in sample.reports))
 
-    def excuse_load(slowness: float, min_busy_rate: float = 0.0) -> float:
-        """Saturation in either direction can fail any probe, so total throughput decides."""
-        return min(slowness, _divide(max(busy_rate, min_busy_rate), samples[name].total_rate))
+    def create_path_task(verb: str, rate: float) -> _Task:
+        return _Task(
+            _divide(workload.flow_rate, rate),
+            _divide(busy_rate, sample.total_rate),
+            f"it {verb} other nodes at {rate * 8e-6:.3g} Mbps, "
+            f"expected at least {workload.flow_rate * 8e-6:.3g}",
+        )
 
-    def describe_rate(rate: float) -> str:
-        return f"{rate * 8e-6:.3g} Mbps, expected at least {workload.flow_rate * 8e-6:.3g}"
+    cpu_task = _Task(
+        core.step_seconds / CPU_STEP_SECONDS,
+        _divide(core.step_cpu_seconds / CPU_STEP_SECONDS, core_count),
+        f"its CPU needs {1000 * core.step_seconds:.0f} ms for a probe step, "
+        f"expected at most {1000 * CPU_STEP_SECONDS:.0f}",
+    )
+    disk_description = f"an fsync takes {core.disk_seconds:.1f} s or more"
+    store_description = f"its etcd member answers no read within {PROBE_SECONDS:g} s"
+    return [
+        ("failure", _Task(math.inf if failure else 0.0, math.inf, failure)),
+        ("cpu", cpu_task),
+        ("disk", _Task(core.disk_seconds / PROBE_SECONDS, disk_limit, disk_description)),
+        # One resource for both directions: a node receives slowly while its peers send slowly.
+        ("network", create_path_task("sends to", outbound_rate)),
+        (
+            "network",
+            create_path_task("receives from", max(core.probe_rates.values(), default=math.inf)),
+        ),
+        ("store", _Task(core.store_seconds / PROBE_SECONDS, disk_limit, store_description)),
+    ]
 
-    return {
-        "failure": (math.inf if failure else 0.0, failure),
-        "disk": (
-            excuse_load(core.disk_seconds / PROBE_SECONDS, _MIN_BUSY_DISK_RATE),
-            f"an fsync takes {core.disk_seconds:.1f} s or more",
-        ),
-        "outbound": (
-            excuse_load(_divide(workload.flow_rate, outbound_rate)),
-            f"it sends to other nodes at {describe_rate(outbound_rate)}",
-        ),
-        "inbound": (
-            excuse_load(_divide(workload.flow_rate, inbound_rate)),
-            f"it receives from other nodes at {describe_rate(inbound_rate)}",
-        ),
-        "store": (
-            excuse_load(core.store_seconds / PROBE_SECONDS, _MIN_BUSY_DISK_RATE),
-            f"its etcd member answers no read within {PROBE_SECONDS:g} s",
-        ),
-    }
+
+class _RecentMaximum:
+    def __init__(self) -> None:
+        self.value = 0.0
+        self._samples: deque[tuple[float, float]] = deque()
+
+    def add_value(self, value: float, now: float, window_seconds: float) -> None:
+        self._samples.append((now, value))
+        while self._samples[0][0] < now - window_seconds:
+            self._samples.popleft()
+        self.value = max(value for _, value in self._samples)
 
 
 class PeerComparison:
@@ -163,7 +196,8 @@ class PeerComparison:
 
     def __init__(self, replica_names: Collection[str]) -> None:
         self._replica_names = replica_names
-        self._references: deque[tuple[float, dict[str, float]]] = deque()
+        self._references: dict[str, _RecentMaximum] = defaultdict(_RecentMaximum)
+        self._total_rates: dict[str, _RecentMaximum] = defaultdict(_RecentMaximum)
 
     def find_slow_nodes(
         self, samples: Mapping[str, NodeSample], workload: Workload, now: float
@@ -171,29 +205,42 @@ class PeerComparison:
         """A node that lacks a process is neither compared nor a reference."""
         busy_rate = self._get_busy_rate(samples, workload)
         tasks_by_name = {
-            name: _measure_slowness(name, samples, workload, busy_rate)
+            name: _measure_tasks(name, samples, workload, busy_rate)
             for name, sample in samples.items()
             if not sample.find_missing_process()
         }
+        for name, sample in samples.items():
+            self._total_rates[name].add_value(sample.total_rate, now, workload.confirmation_seconds)
         replicas = [tasks_by_name[name] for name in self._replica_names if name in tasks_by_name]
         majority_size = len(self._replica_names) // 2 + 1
         if len(replicas) < majority_size:
             return {}
-        references = {
-            task: sorted(replica[task][0] for replica in replicas)[majority_size - 1]
-            for task in replicas[0]
-        }
-        self._references.append((now, references))
-        while self._references[0][0] < now - workload.confirmation_seconds:
-            self._references.popleft()
+        for resource in dict(replicas[0]):
+            values = sorted(
+                max(task.slowness for key, task in tasks if key == resource) for tasks in replicas
+            )
+            reference = values[majority_size - 1]
+            self._references[resource].add_value(reference, now, workload.confirmation_seconds)
         causes: Degradations = {}
         for name, tasks in tasks_by_name.items():
-            for task, (slowness, description) in tasks.items():
-                if slowness > 1 and all(
-                    slowness > _MIN_PEER_RATIO * item[task] for _, item in self._references
-                ):
-                    causes.setdefault(name, description)
+            for resource, task in tasks:
+                is_outlier = task.slowness > _MIN_PEER_RATIO * self._references[resource].value
+                if is_outlier and min(task.slowness, task.load_limit) > 1:
+                    causes.setdefault(name, task.description)
         return causes
+
+    def shares_overload(self, name: str, workload: Workload) -> bool:
+        """Whether the replicas are saturated, and the node completes a comparable amount of work.
+
+        Its sites would then only add to the others' load, whatever its fault. The store is no
+        evidence, because one member can stall all of them.
+        """
+        peer_rate = statistics.median(self._total_rates[item].value for item in self._replica_names)
+        return (
+            peer_rate >= workload.flow_rate
+            and any(self._references[item].value > 1 for item in ("cpu", "disk", "network"))
+            and _MIN_PEER_RATIO * self._total_rates[name].value >= peer_rate
+        )
 
     def _get_busy_rate(self, samples: Mapping[str, NodeSample], workload: Workload) -> float:
         """A node is busy if it moves its share of the bytes, or half as much as loaded peers."""
@@ -235,7 +282,8 @@ class Judge:
             history, missing_process = self._histories[name], sample.find_missing_process()
             cause = missing_process or slow_nodes.get(name)
             # The probes of a node that has just returned date from its absence.
-            if not cause or (history.is_missing and not missing_process):
+            has_returned = history.is_missing and not missing_process
+            if not cause or has_returned or self._comparison.shares_overload(name, workload):
                 history.suspected_since = None
             elif history.suspected_since is None:
                 history.suspected_since = now
