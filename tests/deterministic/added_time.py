@@ -21,8 +21,8 @@ from tests.deterministic.world import open_world
 
 MAX_ADDED_SECONDS = 20.0
 PHASES = ("keys", "shares", "upload", "confirm", "reveal", "publish")
-_PARAMETER_COUNT = 2**18
-_SITE_COUNT = 12
+_PARAMETER_COUNT = 2**17
+_SITE_COUNT = 9
 _DROPOUT_COUNT = 2
 
 

@@ -26,6 +26,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from secagg.coordinator import health_reporter, http, probes
 from secagg.identity.server_tls import ServerCredentials
+from secagg.protocol.sharing.keys import PrivateKey
 from tests.deterministic.machine import UNIX_TIME_AT_START
 from tests.deterministic.scheduler import ProcessLoop
 
@@ -151,6 +152,19 @@ def _replace_tls(patch, network):
         patch.setattr(ssl.SSLContext, name, lambda *arguments, **options: None)
 
 
+def _cache_key_exchanges(patch):
+    """Both sites of a pair compute the same secret."""
+    exchange, secrets_by_pair = PrivateKey.exchange, {}
+
+    def exchange_once(key, public_key):
+        pair = frozenset((key.public_key, bytes(public_key)))
+        if pair not in secrets_by_pair:
+            secrets_by_pair[pair] = exchange(key, public_key)
+        return secrets_by_pair[pair]
+
+    patch.setattr(PrivateKey, "exchange", exchange_once)
+
+
 @contextlib.contextmanager
 def replace_operating_system(network, seed):
     """The cycle collector is off, because a finalizer can release a connection or a lock."""
@@ -163,6 +177,7 @@ def replace_operating_system(network, seed):
             _replace_threads(patch)
             _replace_disk(patch)
             _replace_tls(patch, network)
+            _cache_key_exchanges(patch)
             yield patch
     finally:
         sys.set_asyncgen_hooks(*generator_hooks)

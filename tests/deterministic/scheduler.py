@@ -1,6 +1,7 @@
 """Virtual time, and an asyncio event loop for each simulated process."""
 
 import asyncio
+import contextvars
 import heapq
 import itertools
 import sys
@@ -61,6 +62,26 @@ class _Task(asyncio.Task):
         return self._serial_number
 
 
+class _Handle:
+    """A cheaper `asyncio.Handle` and `asyncio.TimerHandle`."""
+
+    __slots__ = ("_when", "arguments", "callback", "context")
+    _source_traceback = None
+
+    def __init__(self, callback, arguments, context=None, when=None):
+        self.callback, self.arguments, self._when = callback, arguments, when
+        self.context = contextvars.copy_context() if context is None else context
+
+    def cancel(self):
+        self.callback = self.arguments = None
+
+    def cancelled(self):
+        return self.callback is None
+
+    def when(self):
+        return self._when
+
+
 class ProcessLoop(asyncio.BaseEventLoop):
     """Runs on `scheduler` and on the clock of `machine`, instead of a selector and threads."""
 
@@ -72,35 +93,32 @@ class ProcessLoop(asyncio.BaseEventLoop):
         self._job_done_at = None
         self._is_iteration_scheduled = False
         self._done_at_by_executor = weakref.WeakKeyDictionary()
-        self._tasks = weakref.WeakValueDictionary()
-        self._frozen_tasks, self._job_steps = [], {}
+        self._task_references, self._frozen_tasks, self._job_steps = [], [], {}
 
     def time(self):
         return self.machine.boot_offset + self.scheduler.now * self.machine.clock_rate
 
     def create_task(self, coroutine, **options):
         task = _Task(coroutine, loop=self, **options)
-        self._tasks[hash(task)] = task
+        self._task_references.append(weakref.ref(task))
         return task
 
     def call_soon(self, callback, *arguments, context=None):
-        handle = asyncio.Handle(callback, arguments, self, context)
-        self._enqueue(handle)
+        self._ready.append(handle := _Handle(callback, arguments, context))
+        if not self._is_iteration_scheduled and self.is_alive:
+            self._schedule_iteration(1)
         return handle
 
     call_soon_threadsafe = call_soon
 
     def call_at(self, when, callback, *arguments, context=None):
-        handle = asyncio.TimerHandle(when, callback, arguments, self, context)
+        handle = _Handle(callback, arguments, context, when)
         time = (when - self.machine.boot_offset) / self.machine.clock_rate
         self.scheduler.call_at(time, self._enqueue, handle)
         return handle
 
-    def _timer_handle_cancelled(self, handle):
-        pass
-
     def _enqueue(self, handle):
-        if not handle._cancelled:
+        if handle.callback is not None:
             self._ready.append(handle)
             if not self._is_iteration_scheduled and self.is_alive:
                 self._schedule_iteration(1)
@@ -117,22 +135,28 @@ class ProcessLoop(asyncio.BaseEventLoop):
         if self._blocked_until > self.scheduler.now:
             self.scheduler.call_at(self._blocked_until, self._run_iteration)
             return
-        ready = self._ready
-        callback_count = len(ready)
-        asyncio._set_running_loop(self)
+        callback_count = len(self._ready)
         sys.set_asyncgen_hooks(None, self._finalize_generator)
+        self._run_callbacks(is_closing=False)
+        self._is_iteration_scheduled = False
+        if self._ready:
+            self._schedule_iteration(callback_count)
+
+    def _run_callbacks(self, *, is_closing):
+        ready, now = self._ready, self.scheduler.now
+        asyncio._set_running_loop(self)
         try:
-            for _ in range(callback_count):
-                handle = ready.popleft()
-                if not handle._cancelled:
-                    handle._run()
-                    if self._blocked_until > self.scheduler.now or not self.is_alive:
-                        break
+            for _ in range(len(ready)):
+                if (handle := ready.popleft()).callback is None:
+                    continue
+                try:
+                    handle.context.run(handle.callback, *handle.arguments)
+                except (Exception, asyncio.CancelledError) as error:
+                    self.call_exception_handler({"message": "in a callback", "exception": error})
+                if (self._blocked_until > now or not self.is_alive) and not is_closing:
+                    break
         finally:
             asyncio._set_running_loop(None)
-        self._is_iteration_scheduled = False
-        if ready:
-            self._schedule_iteration(callback_count)
 
     def _finalize_generator(self, generator):
         self.call_soon(self.create_task, generator.aclose())
@@ -152,7 +176,7 @@ class ProcessLoop(asyncio.BaseEventLoop):
         return future
 
     def _schedule_job_step(self, time, callback, *arguments):
-        handle = asyncio.Handle(callback, arguments, self)
+        handle = _Handle(callback, arguments)
         self._job_steps[handle] = None
         self.scheduler.call_at(time, self._enqueue_job_step, handle)
 
@@ -198,28 +222,25 @@ class ProcessLoop(asyncio.BaseEventLoop):
     async def getaddrinfo(self, host, port, **options):
         raise OSError(f"the simulated network has no DNS, but host={host!r} is not an address")
 
+    def _list_tasks(self):
+        return [task for item in self._task_references if (task := item()) and not task.done()]
+
     def kill(self):
         """As with SIGKILL, no `finally` block runs: the tasks stay suspended until `close`."""
-        self.is_alive, self._frozen_tasks = False, list(self._tasks.values())
+        self.is_alive, self._frozen_tasks = False, self._list_tasks()
 
     def close(self):
         """Unwind the tasks after the simulation, which closes their files."""
         self.kill()
         self.set_exception_handler(lambda loop, context: None)
-        asyncio._set_running_loop(self)
-        try:
-            for _ in range(100):
-                for task in list(self._tasks.values()):
-                    task.cancel()
-                for handle in list(self._job_steps):
-                    self._enqueue_job_step(handle)
-                if not self._ready:
-                    break
-                for _ in range(len(self._ready)):
-                    if not (handle := self._ready.popleft())._cancelled:
-                        handle._run()
-        finally:
-            asyncio._set_running_loop(None)
+        for _ in range(100):
+            for task in self._list_tasks():
+                task.cancel()
+            for handle in list(self._job_steps):
+                self._enqueue_job_step(handle)
+            if not self._ready:
+                break
+            self._run_callbacks(is_closing=True)
         self._frozen_tasks.clear()
 
     def __del__(self):
