@@ -111,3 +111,13 @@ def test_simultaneous_probes_do_not_make_fast_links_prefetch():
         assert world.run_for(600, lambda: world.phase == "keys")
 
         assert sum(site.downlink.byte_count for site in world.sites) < model_bytes
+
+
+def test_fast_link_with_a_long_round_trip_costs_no_accuracy():
+    with open_world(0, LAYOUT) as world:
+        world.checker.max_error = 1e-5
+        world.sites[SLOW_SITE].latency = 0.45
+
+        world.wait_for_version(2, 3 * LAYOUT.round_seconds)
+
+        assert world.checker.survivor_sets == [set(range(LAYOUT.site_count))] * 2

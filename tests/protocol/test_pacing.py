@@ -85,6 +85,14 @@ def test_delta_is_coarse_only_for_usable_slow_links(download_mbps, upload_mbps, 
     assert PACING.has_slow_links([create_report(download_mbps, upload_mbps)]) is expected
 
 
+def test_accuracy_is_spent_only_once_one_site_has_proven_its_link_slow():
+    unproven, proven = create_report(2, 2, may_have_fast_link=True), create_report(2, 2)
+
+    assert not PACING.has_slow_links([unproven, unproven])
+    assert PACING.select_narrow_positions({0: unproven, 1: unproven}) == []
+    assert PACING.select_narrow_positions({0: unproven, 1: proven}) == [0, 1]
+
+
 @pytest.mark.parametrize(
     ("mbps", "target_version", "download_bytes_left", "expected_seconds"),
     [

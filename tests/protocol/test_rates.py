@@ -93,6 +93,30 @@ def test_discarded_transfer_does_not_lower_the_rate(link):
     assert link.estimator.rate == 1_000_000
 
 
+def test_stall_lowers_the_rate_but_not_its_upper_bound(link):
+    link.estimator.set_upper_bound(10**8)
+    link.start(sustained_seconds=10)
+    link.carry(SLOW_RATE, 2)
+    link.now += 60
+
+    assert link.carry(SLOW_RATE, 1) < SLOW_RATE / 10
+    assert link.estimator.max_rate == 10**8
+
+
+def test_sustained_transfer_replaces_the_upper_bound_unless_it_is_discarded(link):
+    link.estimator.set_upper_bound(SLOW_RATE)
+    link.transfer(10_000_000, 10)
+    link.start(sustained_seconds=10)
+    link.carry(SLOW_RATE, 9)
+    assert link.estimator.max_rate == 1_000_000
+
+    link.carry(SLOW_RATE, 1)
+    assert link.estimator.max_rate == SLOW_RATE
+
+    link.estimator.discard_transfer()
+    assert link.estimator.max_rate == 1_000_000
+
+
 def test_lower_bound_never_lowers_the_rate(link):
     link.estimator.add_lower_bound(SLOW_RATE, 0.0)
     link.estimator.add_lower_bound(SLOW_RATE / 3, 1.0)

@@ -80,6 +80,27 @@ def test_fast_link_is_recognized_after_five_stalled_probes():
     assert rate > 10**7
 
 
+def report_after_probes(get_seconds):
+    """`get_seconds` maps the size of a request on the uplink to its duration."""
+    site_link = create_link()
+    site_link.upload._time_probe = AsyncMock(side_effect=get_seconds)
+    asyncio.run(site_link.upload._send_probes(MODEL_BYTES, Settings()))
+    return site_link.is_slow, site_link.get_report_fields()["may_have_fast_link"]
+
+
+@pytest.mark.parametrize("round_trip_seconds", [0.7, 1.0, 3.0])
+def test_probes_that_measure_only_round_trips_do_not_prove_a_slow_link(round_trip_seconds):
+    """An overloaded event loop needs several iterations for a body, as slow start does."""
+    result = report_after_probes(lambda size: round_trip_seconds * (5 if size else 1))
+
+    assert result == (True, True)
+
+
+@pytest.mark.parametrize("round_trip_seconds", [0.01, 0.12, 0.6])
+def test_probes_prove_a_slow_link_despite_its_latency(round_trip_seconds):
+    assert report_after_probes(lambda size: round_trip_seconds + size / 150_000) == (True, False)
+
+
 def test_probe_that_lasts_a_second_is_not_enlarged():
     rate, sizes = estimate_rate(MODEL_BYTES, 600, SLOW_RATE)
 
@@ -208,7 +229,8 @@ class SimulatedTransfers:
     """Transfers of 100 s at `SLOW_RATE`, on a simulated clock."""
 
     def __init__(self, monkeypatch):
-        self.direction, self.now = create_link().download, 0.0
+        self.link = create_link()
+        self.direction, self.now = self.link.download, 0.0
         self.direction.estimator.add_lower_bound(SLOW_RATE, self.now)
         monkeypatch.setattr(link, "get_monotonic_time", lambda: self.now)
         monkeypatch.setattr(link, "sleep_excluding_stalls", self.sleep)
@@ -280,3 +302,13 @@ def test_rate_measured_on_an_abandoned_node_is_not_reported(transfers, endpoint,
             transfers.run_transfer(fail_after(limit_seconds), node)
 
     assert transfers.direction.rate == expected_speed * SLOW_RATE
+
+
+@pytest.mark.parametrize(("seconds", "may_have_fast_link"), [(80, True), (100, False)])
+def test_transfer_proves_a_slow_link_after_a_sixth_of_the_window(
+    transfers, seconds, may_have_fast_link
+):
+    transfers.run_transfer(lambda _: 0.8, size=0.8 * seconds * SLOW_RATE)
+
+    assert transfers.link.is_slow
+    assert transfers.link.get_report_fields()["may_have_fast_link"] is may_have_fast_link

@@ -149,6 +149,8 @@ class Report(Message, frozen=True, kw_only=True):
     peak_download_rate: Count = 0
     peak_upload_rate: Count = 0
     """The best rate that the link is expected to sustain."""
+    may_have_fast_link: bool = False
+    """Latency or load may explain the measured rates, so they do not justify less accuracy."""
     certificate_expires_at: Annotated[int, msgspec.Meta(ge=0, le=2**36)] | None = None
     """Unix seconds. None until the site's certificate is in its warning period."""
     process_ids: ProcessIds = ()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import random
 from collections.abc import Callable, Coroutine
 from typing import Any, NoReturn
@@ -106,13 +107,22 @@ class Direction:
             self.estimator.discard_transfer()
         may_replace = self.rate and not self._was_replaced
         self._interrupted_at_node, self._was_replaced = endpoint, False
-        self.estimator.start_transfer(get_monotonic_time(), is_buffered=self._is_buffered)
+        self.estimator.start_transfer(
+            get_monotonic_time(),
+            is_buffered=self._is_buffered,
+            sustained_seconds=self._get_sustained_seconds(),
+        )
         timeouts = (
             [self._raise_when_slower(size, self.rate / RATE_VARIATION)] if may_replace else []
         )
         await run_until_first_returns(transfer, *timeouts)
         self.estimator.finish_transfer(get_monotonic_time())
         self._interrupted_at_node = None
+
+    def _get_sustained_seconds(self) -> float:
+        """On a slow link, at least one of the two directions takes this long."""
+        status = self._connection.status
+        return SLOW_FRACTION * _get_window_seconds(status) / 2 if status else math.inf
 
     async def _raise_when_slower(self, size: int, min_rate: float) -> NoReturn:
         elapsed_seconds, timeout_seconds = 0.0, STALL_SECONDS
@@ -154,7 +164,7 @@ class Direction:
             async with self._probe_lock:
                 if not self.needs_probes:
                     return
-                rate, proven_rate = await anext(probes)
+                rate, proven_rate, max_rate = await anext(probes)
                 # Each direction has half of the time, and the link may become slower.
                 is_fast = not is_slow(
                     settings.upload_window_seconds / 2 / RATE_VARIATION,
@@ -163,6 +173,7 @@ class Direction:
                 # The leader acts on the first reported rate, so that one must be reliable.
                 if is_fast or self.rate or 2 * probe_count >= PROBE_COUNT:
                     self.estimator.add_lower_bound(rate, get_monotonic_time())
+                    self.estimator.set_upper_bound(max_rate)
             if self.rate:
                 self._connection.changed.notify()
                 await self._connection.send_report()
@@ -192,11 +203,14 @@ class Link:
 
     @property
     def is_slow(self) -> bool:
+        return self._is_slow_at(self.download.rate, self.upload.rate)
+
+    def _is_slow_at(self, download_rate: float, upload_rate: float) -> bool:
         status = self._connection.status
         return status is not None and is_slow(
             _get_window_seconds(status),
-            (status.model_bytes, self.download.rate),
-            (status.upload_bytes, self.upload.rate),
+            (status.model_bytes, download_rate),
+            (status.upload_bytes, upload_rate),
         )
 
     def get_upload_reserve_seconds(self) -> float:
@@ -217,6 +231,9 @@ class Link:
             "upload_rate": self.upload.rate,
             "peak_download_rate": self.download.get_peak_rate(status),
             "peak_upload_rate": self.upload.get_peak_rate(status),
+            "may_have_fast_link": not self._is_slow_at(
+                self.download.estimator.max_rate, self.upload.estimator.max_rate
+            ),
         }
 
     async def wait_for_upload_rate(self) -> None:

@@ -1,6 +1,7 @@
 """Short transfers whose only purpose is to measure a link."""
 
 import math
+import statistics
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import NamedTuple
 
@@ -16,6 +17,8 @@ _GROWTH_FACTOR = 4
 _MAX_SIZE_FRACTION = 1 / 64
 """Of the transfer that the probes predict."""
 _TIMEOUT_SECONDS = 120.0
+_INITIAL_WINDOW_BYTES = 14_600
+"""TCP sends this much in its first round trip, and doubles it with each further one."""
 
 
 class ProbeResult(NamedTuple):
@@ -23,6 +26,8 @@ class ProbeResult(NamedTuple):
     """The estimate, without the latency."""
     proven_rate: float
     """A lower bound, with the latency."""
+    max_rate: float
+    """An upper bound, without all round trips of TCP's slow start; infinite if nothing remains."""
 
 
 async def send_upload_probe(client: HttpClient, endpoint: Endpoint, size: int) -> None:
@@ -64,13 +69,22 @@ async def iterate_probes(
 ) -> AsyncIterator[ProbeResult]:
     """Yield the estimate after each probe. `time_probe` returns the seconds for a given size.
 
-    The best times are kept, because a stall can only make a request slower.
+    The best times are kept, because a stall can only make a request slower. An overloaded site or
+    node delays empty requests too, so `max_rate` discounts that load like a long path.
     """
-    latency_seconds = seconds = math.inf
+    latencies, seconds = [], math.inf
     for index in range(PROBE_COUNT):
-        latency_seconds = min(latency_seconds, await time_probe(0))
+        latencies.append(await time_probe(0))
         seconds = min(seconds, max(await time_probe(size), 1e-6))
-        # Load or a handshake may overstate the latency.
-        yield ProbeResult(size / max(seconds - latency_seconds, seconds / 4), size / seconds)
-        if seconds < SAMPLE_SECONDS and size < max_size and index < PROBE_COUNT // 2:
+        round_trip_count = math.ceil(math.log2(1 + size / _INITIAL_WINDOW_BYTES))
+        link_seconds = seconds - round_trip_count * statistics.median_low(latencies)
+        yield ProbeResult(
+            # Load or a handshake may overstate the latency.
+            rate=size / max(seconds - min(latencies), seconds / 4),
+            proven_rate=size / seconds,
+            max_rate=size / link_seconds if link_seconds > 0 else math.inf,
+        )
+        # The first latency may include a handshake.
+        is_too_short = seconds < SAMPLE_SECONDS or (index > 0 and link_seconds < seconds / 4)
+        if is_too_short and size < max_size and index < PROBE_COUNT // 2:
             size, seconds = min(_GROWTH_FACTOR * size, max_size), math.inf

@@ -126,11 +126,16 @@ class Pacing:
         return is_slow(self.window_seconds, *plain_transfers) and best_slack_seconds >= 0
 
     def has_slow_links(self, reports: Iterable[Report]) -> bool:
-        """Whether the next delta should be coarse. `reports` are those of live sites."""
-        return any(map(self.is_slow_link, reports))
+        """Whether the round may spend accuracy on slow links. `reports` are of live sites.
+
+        Latency and load lower a measured rate too, so one site must have ruled them out.
+        """
+        return any(self.is_slow_link(item) and not item.may_have_fast_link for item in reports)
 
     def select_narrow_positions(self, reports: Mapping[int, Report]) -> list[int]:
         """Spend the noise budget on the slow links that may finish last. Keys are positions."""
+        if not self.has_slow_links(reports.values()):
+            return []
         seconds_by_position = {
             position: get_transfer_seconds(
                 (get_download_bytes_left(report, self.base_version), report.download_rate),

@@ -3,6 +3,7 @@
 The caller passes the time. Rates are in bytes a second, and 0 means not measured.
 """
 
+import math
 from collections import deque
 from typing import NamedTuple
 
@@ -13,6 +14,8 @@ SAMPLE_SECONDS = 1.0
 STALL_SECONDS = 5.0
 """One stall can dominate a shorter interval, so such an interval cannot lower the rate."""
 _WINDOW_SAMPLE_COUNT = 300
+_SUSTAINED_SAMPLE_COUNT = 5
+"""A stall yields one sample, however long it lasts."""
 
 
 class _Progress(NamedTuple):
@@ -26,6 +29,8 @@ class RateEstimator:
     def __init__(self) -> None:
         self.rate = 0
         """The mean over the window of the latest transfer that was long enough."""
+        self.max_rate = math.inf
+        """An upper bound of the link's rate. Only probes and a sustained transfer lower it."""
         self.measured_at = float("-inf")
         self.byte_count = 0
         """Of the latest transfer."""
@@ -33,7 +38,8 @@ class RateEstimator:
         self._intervals: deque[tuple[float, int]] = deque(maxlen=_WINDOW_SAMPLE_COUNT)
         """For each recent sample: its duration, and the rate over the last `STALL_SECONDS`."""
         self._started_at, self._is_filling_buffers = 0.0, False
-        self._previous = (self.rate, self.measured_at)
+        self._sustained_at = math.inf
+        self._previous = (self.rate, self.max_rate, self.measured_at)
 
     @property
     def peak_rate(self) -> int:
@@ -46,8 +52,7 @@ class RateEstimator:
         return sum(seconds for seconds, _ in self._intervals)
 
     def clear(self) -> None:
-        self.rate, self.measured_at = 0, float("-inf")
-        self._previous = (self.rate, self.measured_at)
+        self.rate, self.max_rate, self.measured_at = self._previous = (0, math.inf, -math.inf)
         self._intervals.clear()
 
     def add_lower_bound(self, rate: float, now: float) -> None:
@@ -55,14 +60,21 @@ class RateEstimator:
         if rate > self.rate:
             self.rate, self.measured_at = max(1, int(rate)), now
 
-    def start_transfer(self, now: float, *, is_buffered: bool = False) -> None:
+    def set_upper_bound(self, rate: float) -> None:
+        self.max_rate = max(rate, self.rate)
+
+    def start_transfer(
+        self, now: float, *, is_buffered: bool = False, sustained_seconds: float = math.inf
+    ) -> None:
         """`is_buffered`: the caller counts bytes as it writes them to a socket.
 
         Once the buffers are full, each written byte replaces an acknowledged one. The first
         sample is therefore skipped, until `finish_transfer` shows that all bytes have arrived.
+        After `sustained_seconds`, the transfer's rate replaces `max_rate`.
         """
         self._started_at, self._is_filling_buffers, self.byte_count = now, is_buffered, 0
-        self._previous = (self.rate, self.measured_at)
+        self._sustained_at = now + sustained_seconds
+        self._previous = (self.rate, self.max_rate, self.measured_at)
         self._progress.clear()
         self._progress.append(_Progress(now, 0))
 
@@ -89,7 +101,7 @@ class RateEstimator:
     def discard_transfer(self) -> None:
         """The connection or the peer limited the latest transfer, so it is only a lower bound."""
         if self.rate < self._previous[0]:
-            self.rate, self.measured_at = self._previous
+            self.rate, self.max_rate, self.measured_at = self._previous
 
     def _get_rate_since(self, start: _Progress, now: float) -> int:
         return max(1, int((self.byte_count - start.byte_count) / (now - start.time)))
@@ -102,4 +114,8 @@ class RateEstimator:
         is_faster = rate > self.rate and byte_count >= self.rate * SAMPLE_SECONDS
         if is_faster or now - start.time >= STALL_SECONDS:
             self.rate = rate
+            is_sustained = (
+                now >= self._sustained_at and len(self._progress) > _SUSTAINED_SAMPLE_COUNT
+            )
+            self.max_rate = rate if is_sustained else max(self.max_rate, rate)
         self.measured_at = now
