@@ -69,6 +69,8 @@ class Status(Message, frozen=True, kw_only=True):
     """Of the processes that have a session under this identity, if there are several."""
     is_duplicated: bool = False
     """Whether two of them ran at the same time, as with a copy of the site's directory."""
+    is_node_ready: bool = True
+    """False while the node reaches no leader. The site then moves to the first node that does."""
 
 
 class Endpoints(Message, frozen=True):

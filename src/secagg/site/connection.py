@@ -1,4 +1,8 @@
-"""A site's control connection and its heartbeats. Transfers use the same node."""
+"""A site's control connection and its heartbeats. Transfers use the same node.
+
+A session is replaced, not closed, when its node is silent or has no leader. If every node is merely
+busy, the old session answers first, and nothing is repeated; see journal/overload.md.
+"""
 
 import asyncio
 import contextlib
@@ -30,10 +34,9 @@ from secagg.protocol.wire import decode_message, encode
 from secagg.site.guard import Guard
 from secagg.site.node_selection import NodeSelector
 from secagg.site.observer import SiteObserver
-from secagg.site.session_opening import SessionOpener, close_websocket
+from secagg.site.session_opening import Session, SessionOpener, close_websocket
 from secagg.transport.client import NodeClient, translate_network_errors
 from secagg.transport.errors import ErrorCode, RequestError
-from secagg.transport.websocket import Watchdog
 
 logger = logging.getLogger(__name__)
 
@@ -67,6 +70,12 @@ class Connection:
         self._websocket: aiohttp.ClientWebSocketResponse | None = None
         self._move_count = 0
         self._is_reply_due = False
+        self._missed_reply_count = 0
+        self._suspicion: str | None = None
+        """Why the session should be replaced."""
+        self._suspicion_changed = Notifier()
+        self._next_session: Session | None = None
+        """The open replacement of `_websocket`."""
 
     @property
     def heartbeat_seconds(self) -> float:
@@ -150,55 +159,98 @@ class Connection:
                 move_count = self._move_count
                 await self._use_node(self._endpoint, websocket)
                 # A connection that merely broke is tried again first, to keep the staged upload.
-                if get_monotonic_time() - started_at > self.heartbeat_seconds / 5:
+                has_lasted = get_monotonic_time() - started_at > self.heartbeat_seconds / 5
+                if has_lasted and not self._suspicion:
                     failure_count = refusal_count = 0
                     continue
-                cause = f"{self._endpoint.name} closed the connection"
+                cause = self._suspicion or f"{self._endpoint.name} closed the connection"
             except RequestError as error:
                 refusal_count, cause = refusal_count + 1, str(error)
                 if refusal_count >= 2 * len(self._nodes.endpoints):
                     raise
             except (UnavailableError, ProtocolError) as error:
                 cause = str(error)
+            if self._next_session is not None:
+                failure_count = refusal_count = 0
+                continue
             if get_monotonic_time() - started_at > 10 * self.heartbeat_seconds:
                 failure_count = 0
             failure_count += 1
             if move_count == self._move_count:
                 self.move_to_next_node()
-            cycle_count, remainder = divmod(failure_count, len(self._nodes.endpoints))
-            if remainder == 0:
-                if cycle_count >= 4 and cycle_count.bit_count() == 1:
-                    logger.warning("no node is reachable; still trying. Last error: %s", cause)
-                # Idle sites have a longer heartbeat interval, so sampled sites reconnect first.
-                delay_seconds = min(0.1 * 2 ** min(cycle_count, 7), self.heartbeat_seconds)
-                await asyncio.sleep(delay_seconds * random.uniform(0.5, 1.0))
+            await self._wait_before_retry(failure_count, cause)
+
+    async def _wait_before_retry(self, failure_count: int, cause: str) -> None:
+        """Wait only after every node has failed once more."""
+        logger.debug("session failed: %s", cause)
+        cycle_count, remainder = divmod(failure_count, len(self._nodes.endpoints))
+        if remainder == 0:
+            if cycle_count >= 4 and cycle_count.bit_count() == 1:
+                logger.warning("no node is reachable; still trying. Last error: %s", cause)
+            # Idle sites have a longer heartbeat interval, so sampled sites reconnect first.
+            delay_seconds = min(0.1 * 2 ** min(cycle_count, 7), self.heartbeat_seconds)
+            await asyncio.sleep(delay_seconds * random.uniform(0.5, 1.0))
 
     async def _connect(self) -> aiohttp.ClientWebSocketResponse:
-        first = self._endpoint
-        others = [item for item in self._nodes.list_by_suspicion() if item.name != first.name]
+        endpoint, websocket = self._next_session or await self._open_session(self._endpoint)
+        self._next_session = None
+        if endpoint != self._endpoint:
+            self._move_to(endpoint)
+        return websocket
+
+    async def _open_session(self, first: Endpoint) -> Session:
+        """The current node is no hedge, because its new session would displace the old one."""
+        excluded_names = (first.name, self._endpoint.name)
+        others = [
+            item for item in self._nodes.list_by_suspicion() if item.name not in excluded_names
+        ]
         endpoint, websocket = await self._opener.open_session(
             [first, *others], self._reply_seconds if self.status else None
         )
         if endpoint != first:
             self._nodes.record_failure(first.name, get_monotonic_time())
-        if endpoint != self._endpoint:
-            self._move_to(endpoint)
-        return websocket
+        return endpoint, websocket
+
+    def _set_suspicion(self, suspicion: str | None) -> None:
+        if suspicion != self._suspicion:
+            self._suspicion = suspicion
+            self._suspicion_changed.notify()
+
+    async def _replace_suspected_session(self) -> None:
+        while self._next_session is None:
+            await self._suspicion_changed.wait_until(lambda: self._suspicion)
+            await run_until_first_returns(
+                self._open_next_session(),
+                self._suspicion_changed.wait_until(lambda: not self._suspicion),
+            )
+
+    async def _open_next_session(self) -> None:
+        endpoint, cause, failure_count = self._endpoint, str(self._suspicion), 0
+        while self._next_session is None:
+            failure_count += 1
+            self._nodes.record_failure(endpoint.name, get_monotonic_time())
+            await self._wait_before_retry(failure_count, cause)
+            endpoint = self._nodes.list_by_suspicion()[0]
+            try:
+                self._next_session = await self._open_session(endpoint)
+            except (UnavailableError, RequestError) as error:
+                cause = str(error)
 
     async def _use_node(
         self, endpoint: Endpoint, websocket: aiohttp.ClientWebSocketResponse
     ) -> None:
         """Return if the connection broke or the site moved; raise if the node is at fault."""
         move_count = self._move_count
-        self._websocket, watchdog = websocket, Watchdog(endpoint.name)
+        self._websocket, self._suspicion, self._missed_reply_count = websocket, None, 0
         self._observer.on_connected(endpoint.name)
         self.changed.notify()
         close_code = aiohttp.WSCloseCode.OK
         try:
             with translate_network_errors(endpoint):
                 await run_until_first_returns(
-                    self._receive_messages(websocket, watchdog),
-                    self._send_heartbeats(watchdog),
+                    self._receive_messages(websocket),
+                    self._send_heartbeats(),
+                    self._replace_suspected_session(),
                     self.changed.wait_until(lambda: self._move_count != move_count),
                 )
         except asyncio.CancelledError:
@@ -208,7 +260,7 @@ class Connection:
             self._websocket = None
             await close_websocket(websocket, close_code)
 
-    async def _send_heartbeats(self, watchdog: Watchdog) -> NoReturn:
+    async def _send_heartbeats(self) -> NoReturn:
         def is_interval_shorter() -> bool:
             return self.heartbeat_seconds < interval_seconds
 
@@ -219,18 +271,17 @@ class Connection:
             if await self.changed.wait_until(is_interval_shorter, reply_seconds):
                 continue
             if self._is_reply_due:
-                watchdog.tick(self._get_max_missed_replies())
+                self._missed_reply_count += 1
+                if self._missed_reply_count > (max_count := self._get_max_missed_replies()):
+                    self._set_suspicion(f"{self._endpoint.name} missed {max_count} heartbeats")
             elif interval_seconds > reply_seconds:
                 await self.changed.wait_until(is_interval_shorter, interval_seconds - reply_seconds)
 
-    async def _receive_messages(
-        self, websocket: aiohttp.ClientWebSocketResponse, watchdog: Watchdog
-    ) -> None:
+    async def _receive_messages(self, websocket: aiohttp.ClientWebSocketResponse) -> None:
         async for frame in websocket:
             if frame.type is not aiohttp.WSMsgType.BINARY:
                 return
-            watchdog.reset()
-            self._is_reply_due = False
+            self._is_reply_due, self._missed_reply_count = False, 0
             message = decode_message(frame.data, NodeMessage, self._endpoint.name)
             self._observer.on_transferred(downloaded_bytes=len(frame.data))
             self._observer.on_received(message)
@@ -252,6 +303,9 @@ class Connection:
                 "that versions were lost, run `secagg accept-loss`"
             )
         previous, self.status = self.status, status
+        self._set_suspicion(
+            None if status.is_node_ready else f"{self._endpoint.name} does not reach a leader"
+        )
         self._nodes.confirm_announced_nodes(get_monotonic_time())
         is_between_rounds = previous is not None and status.head_version > previous.head_version
         if status.run is None or is_between_rounds:

@@ -3,6 +3,8 @@
 The site awaits the asynchronous hooks, so they can delay it at an exact protocol step.
 """
 
+from pathlib import Path
+
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.messages import NodeMessage, SiteMessage
 
@@ -31,6 +33,9 @@ class SiteObserver:
 
     def on_transferred(self, *, downloaded_bytes: int = 0, uploaded_bytes: int = 0) -> None:
         """Payload bytes of any message or transfer."""
+
+    def on_roster_stored(self, path: Path, digest: bytes) -> None:
+        """The site wrote a verified roster. It never changes that file, but may replace it."""
 
     def on_version_verified(self, manifest: Manifest, manifest_digest: bytes) -> None:
         """The site verified a head version and stored it as the highest that it has seen."""

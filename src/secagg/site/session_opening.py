@@ -21,6 +21,7 @@ Session = tuple[Endpoint, aiohttp.ClientWebSocketResponse]
 _MAX_NODE_MESSAGE_BYTES = 16 * 2**20
 _FIRST_HEDGE_SECONDS = 0.5
 _RESTART_TIMEOUT_FACTOR = 3
+_MAX_TIMEOUT_FACTOR = 4
 
 
 async def close_websocket(websocket: aiohttp.ClientWebSocketResponse, code: int) -> None:
@@ -36,6 +37,8 @@ class SessionOpener:
         self._path = f"/v1/session?{urlencode(query)}"
         self._unhedged_attempt_count = 0
         """Consecutive attempts that failed before their first hedge."""
+        self._timeout_factor = 1
+        """Doubles with each timeout, because a busy node may need longer for every handshake."""
 
     async def open_session(
         self, endpoints: Sequence[Endpoint], reply_seconds: float | None
@@ -43,7 +46,9 @@ class SessionOpener:
         """The first answer wins. `reply_seconds` is None until a node has stated the settings."""
         first, *others = endpoints
         hedge_seconds = reply_seconds or _FIRST_HEDGE_SECONDS
-        timeout_seconds = max(5.0, 3 * reply_seconds) if reply_seconds else 15.0
+        timeout_seconds = (
+            max(5.0, 3 * reply_seconds * self._timeout_factor) if reply_seconds else 15.0
+        )
         if self._unhedged_attempt_count >= len(endpoints):
             # Every node refused promptly, so all sites will return at once. Hedging against the
             # resulting queue would multiply it.
@@ -70,6 +75,7 @@ class SessionOpener:
 
         async def raise_on_timeout() -> NoReturn:
             await sleep_excluding_stalls(timeout_seconds)
+            self._timeout_factor = min(2 * self._timeout_factor, _MAX_TIMEOUT_FACTOR)
             with translate_network_errors(first):
                 raise TimeoutError
 
@@ -82,7 +88,7 @@ class SessionOpener:
                 ),
                 raise_on_timeout(),
             )
-            self._unhedged_attempt_count = 0
+            self._unhedged_attempt_count, self._timeout_factor = 0, 1
             return sessions.pop(0)
         finally:
             for _, unused_websocket in sessions:

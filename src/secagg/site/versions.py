@@ -57,7 +57,9 @@ class VersionTracker:
                     verify_digest(data, digest, "roster")
                 roster = self._cache.parse_roster(self._config.authority_key, data)
                 if not is_cached and roster.serial >= self._guard.state.roster_serial:
+                    self._roster_path.unlink(missing_ok=True)
                     self._roster_path.write_bytes(data)
+                    self._observer.on_roster_stored(self._roster_path, digest)
                 self._rosters = {**dict(list(self._rosters.items())[-1:]), digest: roster}
             return self._rosters[digest]
 

@@ -110,6 +110,8 @@ class SessionHub:
         self._sessions: dict[int, dict[int, _Session]] = {}
         """By roster index and process ID, the newest last."""
         self._endpoints = Endpoints(())
+        self._is_ready = True
+        """As announced to the sites. A loss counts only at a tick, and a recovery at once."""
         self._unanswered: list[_Session] = []
         follower.on_attached = self._resend_sessions
 
@@ -200,6 +202,9 @@ class SessionHub:
             self._follower.send_event(SiteEvent(session.index, message))
 
     def _schedule_reply(self, session: _Session) -> None:
+        if session.status is None:
+            session.should_send.set()  # After a stall, the reply must overtake a new session.
+            return
         if not self._unanswered:
             view = self._follower.view
             heartbeat_seconds = view.state.current_settings.heartbeat_seconds if view else 0.0
@@ -261,6 +266,7 @@ class SessionHub:
             ended_attempt=state.ended_attempt,
             upload_state=self._get_upload_state(view, position),
             is_in_next_sample=is_in_next_sample,
+            is_node_ready=self._is_ready,
             model_bytes=view.pacing.model_size,
             upload_bytes=view.pacing.upload_size,
             process_ids=conflict.process_ids,
@@ -304,6 +310,7 @@ class SessionHub:
         follower, view, hints = self._follower, None, Hints()
         while True:
             self._update_endpoints()
+            self._announce_readiness(self._is_ready or follower.is_ready)
             if follower.view is view and follower.hints is hints:
                 await follower.changed.wait()
                 continue
@@ -332,6 +339,13 @@ class SessionHub:
             if endpoints.is_sender_degraded:
                 for session in self._iterate_sessions():
                     session.should_send.set()
+
+    def _announce_readiness(self, is_ready: bool) -> None:
+        """Sessions stay open, so that a slow election does not cost every site a handshake."""
+        if is_ready != self._is_ready:
+            self._is_ready = is_ready
+            for session in self._iterate_sessions():
+                session.should_send.set()
 
     def _list_affected_sites(
         self, previous: StateView | None, view: StateView, cut_off: Iterable[int]
@@ -362,13 +376,13 @@ class SessionHub:
         while True:
             view = self._follower.view
             await asyncio.sleep(view.state.current_settings.heartbeat_seconds if view else 0.5)
-            is_ready = self._follower.is_ready
+            self._announce_readiness(self._follower.is_ready)
+            is_degraded = self._follower.degradation is not None
             for session in self._iterate_sessions():
                 factor = 1 if session.is_active else _IDLE_HEARTBEAT_FACTOR
                 try:
                     session.watchdog.tick(_MAX_MISSED_HEARTBEATS * factor)
                 except UnavailableError:
                     session.abort()
-                if not is_ready:
-                    # The site then tries a node that does reach the leader.
+                if is_degraded:
                     session.abort()

@@ -61,6 +61,7 @@ class SiteHost:
         self._probes: dict[int, SiteProbe] = {}
         self._plans: dict[bytes, RunPlan] = {}
         self._manifest_digests: set[bytes] = set()
+        self._roster_paths: dict[bytes, Path] = {}
         self._permits: dict[int, asyncio.Event] = {}
         self._request_ids = itertools.count(1)
         self._attempt_end = asyncio.Event()
@@ -116,6 +117,12 @@ class SiteHost:
         if manifest_digest not in self._manifest_digests:
             self._manifest_digests.add(manifest_digest)
             self.record_event(events.ManifestSeen(manifest_digest, manifest))
+
+    def share_roster(self, path: Path, digest: bytes) -> None:
+        """Keep one copy on disk, as 24,000 sites would store 38 GB. Each verifies it on loading."""
+        if (first_path := self._roster_paths.setdefault(digest, path)) != path:
+            path.unlink()
+            path.hardlink_to(first_path)
 
     async def request_permit(self, progress: Progress) -> None:
         request_id = next(self._request_ids)

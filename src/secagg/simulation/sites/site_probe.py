@@ -2,6 +2,7 @@
 
 import asyncio
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Protocol
 
 from secagg.concurrency import wait_until_cancelled
@@ -61,6 +62,7 @@ class Host(Protocol):
     def count_traffic(self, downloaded_bytes: int, uploaded_bytes: int) -> None: ...
     def record_connection(self, site: int) -> None: ...
     def record_manifest(self, manifest: Manifest, manifest_digest: bytes) -> None: ...
+    def share_roster(self, path: Path, digest: bytes) -> None: ...
     async def request_permit(self, progress: Progress) -> None: ...
 
 
@@ -160,6 +162,9 @@ class SiteProbe(SiteObserver):
         self._downloaded_bytes += downloaded_bytes
         self._uploaded_bytes += uploaded_bytes
         self._host.count_traffic(downloaded_bytes, uploaded_bytes)
+
+    def on_roster_stored(self, path: Path, digest: bytes) -> None:
+        self._host.share_roster(path, digest)
 
     def on_version_verified(self, manifest: Manifest, manifest_digest: bytes) -> None:
         self._host.record_event(events.VersionRead(self._site, manifest.version, manifest_digest))
