@@ -188,7 +188,8 @@ class Connection:
             if cycle_count >= 4 and cycle_count.bit_count() == 1:
                 logger.warning("no node is reachable; still trying. Last error: %s", cause)
             # Idle sites have a longer heartbeat interval, so sampled sites reconnect first.
-            delay_seconds = min(0.1 * 2 ** min(cycle_count, 7), self.heartbeat_seconds)
+            delay_seconds = min(0.1 * 2 ** min(cycle_count, 7), self._reply_seconds)
+            delay_seconds *= self.heartbeat_seconds / self._reply_seconds
             await asyncio.sleep(delay_seconds * random.uniform(0.5, 1.0))
 
     async def _connect(self) -> aiohttp.ClientWebSocketResponse:
