@@ -10,7 +10,7 @@ from secagg.concurrency import run_until_first_raises, run_until_first_returns
 from secagg.configuration import ClientDirectory
 from secagg.errors import ProtocolError, SecaggError
 from secagg.identity.certificates import load_identity_key
-from secagg.protocol.descriptor import Descriptor, RunContext, RunKind
+from secagg.protocol.descriptor import Descriptor, RunKind
 from secagg.protocol.membership import verify_policy
 from secagg.protocol.messages import (
     Answer,
@@ -196,6 +196,8 @@ class RunHandler:
                 return answer
             case UploadRequest():
                 await run_in_executor(self._executor, participant.accept_upload_request, request)
+                if run is not self._run:
+                    return None  # It ended meanwhile, which cancelled the first upload task.
                 if run.is_main:
                     self._link.upload_size = request.upload_bytes
                 run.upload_task = run.upload_task or asyncio.create_task(
@@ -241,7 +243,7 @@ class RunHandler:
         policy = verify_policy(self._config.authority_key, request.signed_policy)
         verify_base(self._config.authority_key, descriptor.signed_base, descriptor.base_digest)
         roster = await self._versions.get_roster(descriptor.roster_digest)
-        context = RunContext(request.descriptor, policy, roster)
+        context = self._versions.create_run_context(request.descriptor, policy, roster)
         position = context.position_by_index.get(roster.index_by_site_id.get(self._config.name, -1))
         public_key = self._identity_key.public_key().public_bytes_raw()
         if position is None or context.sites[position].identity_key != public_key:

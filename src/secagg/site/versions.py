@@ -1,15 +1,17 @@
 """Verified rosters and manifests. A site believes a version only after checking its certificate."""
 
 import asyncio
+import functools
 from concurrent.futures import Executor
 from pathlib import Path
 
 from secagg.configuration import ClientConfig
 from secagg.errors import ProtocolError
 from secagg.protocol.chain import SignatureVerifier, get_roster_digest, verify_evidence, verify_link
+from secagg.protocol.descriptor import RunContext
 from secagg.protocol.manifest import Manifest
-from secagg.protocol.membership import Roster
-from secagg.protocol.wire import compute_digest, decode, verify_digest
+from secagg.protocol.membership import Policy, Roster
+from secagg.protocol.wire import compute_digest, decode, encode, verify_digest
 from secagg.site.connection import Connection
 from secagg.site.guard import Guard
 from secagg.site.observer import SiteObserver
@@ -62,6 +64,10 @@ class VersionTracker:
                     self._observer.on_roster_stored(self._roster_path, digest)
                 self._rosters = {**dict(list(self._rosters.items())[-1:]), digest: roster}
             return self._rosters[digest]
+
+    def create_run_context(self, descriptor: bytes, policy: Policy, roster: Roster) -> RunContext:
+        """`policy` and `roster` must be the verified documents that `descriptor` names."""
+        return self._cache.run_check(descriptor, lambda: RunContext(descriptor, policy, roster))
 
     async def verify_version(self, version: int, digest: bytes) -> list[Manifest]:
         """Return the recent manifests up to `version`, which becomes the highest seen."""
@@ -121,12 +127,12 @@ class VersionTracker:
         roster = await self.get_roster(get_roster_digest(evidence))
         if roster.federation_id != self._config.federation_id:
             raise ProtocolError(f"version {manifest.version} belongs to another federation")
+        authority_key = self._config.authority_key
         await asyncio.get_running_loop().run_in_executor(
             self._executor,
-            verify_evidence,
-            manifest,
-            evidence,
-            roster,
-            self._config.authority_key,
-            self.verify,
+            self._cache.run_check,
+            (authority_key, encode(manifest), evidence),
+            functools.partial(
+                verify_evidence, manifest, evidence, roster, authority_key, self.verify
+            ),
         )
