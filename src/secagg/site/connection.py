@@ -221,12 +221,12 @@ class Connection:
         while self._next_session is None:
             await self._suspicion_changed.wait_until(lambda: self._suspicion)
             await run_until_first_returns(
-                self._open_next_session(),
+                self._open_next_session(str(self._suspicion)),
                 self._suspicion_changed.wait_until(lambda: not self._suspicion),
             )
 
-    async def _open_next_session(self) -> None:
-        endpoint, cause, failure_count = self._endpoint, str(self._suspicion), 0
+    async def _open_next_session(self, cause: str) -> None:
+        endpoint, failure_count = self._endpoint, 0
         while self._next_session is None:
             failure_count += 1
             self._nodes.record_failure(endpoint.name, get_monotonic_time())
