@@ -41,7 +41,7 @@ from secagg.simulation.workload.scenario import FaultPhase, Scenario
 
 _POLL_SECONDS = 0.2
 _SAMPLE_INTERVAL_FRACTION, _MAX_SAMPLE_INTERVAL_SECONDS = 0.02, 1.0
-"""Of the attempt's age. A usage sample scans all processes and sockets of the machine."""
+"""Of the attempt's age. A usage sample scans the machine, and a status costs the leader CPU."""
 _MAX_POLLED_SITES_PER_SECOND = 3000
 """A status request makes the leader classify every sampled site."""
 _DECODE_STEP_INDEX = 2
@@ -141,7 +141,7 @@ class Director:
                     self._tasks,
                     shares_signatures=shares_signatures,
                 )
-                await self._wait_for_cluster(self._scenario.federation.sites)
+                await self._wait_for_cluster(self._count_stable_sites())
                 await self._injector.take_snapshots(0)
         except TimeoutError:
             raise SecaggError(
@@ -149,6 +149,13 @@ class Director:
             ) from None
         self._record_event(events.SitesReady())
         self._last_change_time = time.time()
+
+    def _count_stable_sites(self) -> int:
+        """Of thousands of sites whose links reset, some are reconnecting at every instant."""
+        links = self._scenario.links
+        if not links:
+            return self._scenario.federation.sites
+        return sum(not links[index].reset_seconds for index in self._population.link_indexes)
 
     async def _resume_training(self) -> None:
         settings = msgspec.structs.replace(self._federation.settings, paused=False)
@@ -172,7 +179,7 @@ class Director:
         longest_fault = max((fault.duration_seconds or 0 for fault in scenario.faults), default=0)
         stall_seconds = 2 * round_seconds + longest_fault + _RECOVERY_TIMEOUT_SECONDS
         sample_size = self._federation.policy.sample_size
-        poll_seconds = max(_POLL_SECONDS, sample_size / _MAX_POLLED_SITES_PER_SECOND)
+        min_poll_seconds = sample_size / _MAX_POLLED_SITES_PER_SECOND
         reason = None
         while (
             self._head_version < scenario.versions and self._last_attempt < scenario.attempt_limit
@@ -187,7 +194,7 @@ class Director:
                 message = f"no attempt ended for {stall_seconds:.0f} s; last status: {reason}"
                 self._record_event(events.RunFailed(message))
                 return
-            await asyncio.sleep(poll_seconds)
+            await asyncio.sleep(max(min_poll_seconds, self._get_sample_interval()))
             try:
                 reason = await self._poll_status()
             except UnavailableError as error:
@@ -248,8 +255,11 @@ class Director:
             await self._record_usage()
             if names := self._cluster.list_exited_nodes():
                 raise SecaggError(f"replicas={names} exited although no fault stopped them")
-            seconds = _SAMPLE_INTERVAL_FRACTION * (time.time() - self._last_change_time)
-            await asyncio.sleep(min(max(seconds, _POLL_SECONDS), _MAX_SAMPLE_INTERVAL_SECONDS))
+            await asyncio.sleep(self._get_sample_interval())
+
+    def _get_sample_interval(self) -> float:
+        seconds = _SAMPLE_INTERVAL_FRACTION * (time.time() - self._last_change_time)
+        return min(max(seconds, _POLL_SECONDS), _MAX_SAMPLE_INTERVAL_SECONDS)
 
     async def _record_usage(self) -> None:
         self._record_event(await self._usage_monitor.take_sample())
