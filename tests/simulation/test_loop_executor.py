@@ -6,8 +6,22 @@ import pytest
 from secagg.simulation.sites.loop_executor import LoopExecutor
 
 
-def test_jobs_run_in_order_on_the_loop_thread_between_other_callbacks():
+@pytest.mark.parametrize(
+    ("callback_seconds", "expected_events"),
+    [
+        (0.001, [0, "callback", 1, "callback", 2, "callback"]),
+        (0.1, [0, "callback", 1, 2, "callback", "callback"]),
+    ],
+)
+def test_jobs_run_in_order_on_the_loop_thread_and_share_it_with_other_callbacks(
+    monkeypatch, callback_seconds, expected_events
+):
     events = []
+
+    def get_cpu_time():
+        return sum(callback_seconds if event == "callback" else 0.01 for event in events)
+
+    monkeypatch.setattr("secagg.simulation.sites.loop_executor.thread_time", get_cpu_time)
 
     def record_job(index):
         events.append(index)
@@ -21,7 +35,7 @@ def test_jobs_run_in_order_on_the_loop_thread_between_other_callbacks():
         )
 
     assert asyncio.run(run_jobs()) == [threading.get_ident()] * 3
-    assert events == [0, "callback", 1, "callback", 2, "callback"]
+    assert events == expected_events
 
 
 def test_cancelled_or_failed_job_does_not_affect_later_jobs():

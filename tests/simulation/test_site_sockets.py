@@ -41,16 +41,19 @@ def test_disconnected_site_sends_no_data_and_a_fin_only_if_not_silent(is_silent)
         sockets.create_socket((socket.AF_INET, socket.SOCK_STREAM, 0))
 
 
-def test_newest_connection_starts_first_and_a_cancelled_one_never():
+@pytest.mark.parametrize(("urgent_index", "expected_order"), [(None, (2, 0)), (0, (0, 2))])
+def test_urgent_then_newest_connection_starts_first_and_a_cancelled_one_never(
+    urgent_index, expected_order
+):
     async def connect_sites(server):
         loop, sockets = asyncio.get_running_loop(), SiteSockets()
         with contextlib.ExitStack() as stack:
-            endpoints = [
-                stack.enter_context(sockets.create_socket((socket.AF_INET, socket.SOCK_STREAM, 0)))
-                for _ in range(3)
-            ]
-            for endpoint in endpoints:
+            endpoints = []
+            for index in range(3):
+                sockets.is_urgent = index == urgent_index
+                endpoint = sockets.create_socket((socket.AF_INET, socket.SOCK_STREAM, 0))
                 endpoint.setblocking(False)
+                endpoints.append(stack.enter_context(endpoint))
             tasks = [
                 asyncio.create_task(loop.sock_connect(item, server.getsockname()))
                 for item in endpoints
@@ -58,7 +61,7 @@ def test_newest_connection_starts_first_and_a_cancelled_one_never():
             await asyncio.sleep(0)
             tasks[1].cancel()
             await asyncio.wait(tasks)
-            for index in (2, 0):
+            for index in expected_order:
                 connection, address = server.accept()
                 connection.close()
                 assert address == endpoints[index].getsockname()

@@ -17,7 +17,7 @@ from typing import NoReturn
 from secagg.simulation.nodes.throttles import Throttles
 from secagg.simulation.sites.link_model import Pacer
 
-_TICK_SECONDS = 0.004
+TICK_SECONDS = 0.004
 """A read and a delivery are each half a tick late on average, which the delay makes up for."""
 _BUFFERED_QUANTUM_COUNT = 16
 _CLOSE_EVENTS = select.EPOLLRDHUP | select.EPOLLHUP | select.EPOLLERR
@@ -35,7 +35,7 @@ class _Stream:
         ends: tuple[str | None, str | None],
     ) -> None:
         self._source, self._sink, self._pacer, self._ends = source, sink, pacer, ends
-        self._delay_seconds = max(delay_seconds - _TICK_SECONDS, 0.0)
+        self._delay_seconds = max(delay_seconds - TICK_SECONDS, 0.0)
         self._max_count = int(delay_seconds / pacer.quantum_seconds) + _BUFFERED_QUANTUM_COUNT
         self._quanta: deque[tuple[float, memoryview]] = deque()
         self._next_read_time = 0.0
@@ -97,7 +97,7 @@ class Relay:
 
     async def run_forever(self) -> NoReturn:
         while True:
-            await asyncio.sleep(_TICK_SECONDS)
+            await asyncio.sleep(TICK_SECONDS)
             for stream in self._collect_ready_streams():
                 if not stream.finished.done():
                     self._advance_stream(stream)

@@ -23,7 +23,7 @@ from secagg.simulation.sites.link_model import (
     Pacer,
     RateProcess,
 )
-from secagg.simulation.sites.relay import Relay
+from secagg.simulation.sites.relay import TICK_SECONDS, Relay
 from secagg.simulation.workload.population import Stream, create_generator
 from secagg.simulation.workload.scenario import Link
 
@@ -33,6 +33,7 @@ _IP_BIND_ADDRESS_NO_PORT = 24
 _FIRST_SITE_ADDRESS = IPv4Address("127.1.0.1")
 _MAX_HEADER_BYTES = 8192
 _ACCEPT_RETRY_SECONDS = 0.5
+_MIN_DELIVERY_BUFFER_BYTES = 2**16
 _REQUEST_PATTERN = re.compile(
     rb"CONNECT (\S+):(\d+) .*?\r\nProxy-Authorization: Basic (\S+)\r\n", re.DOTALL | re.IGNORECASE
 )
@@ -42,8 +43,19 @@ def format_proxy_url(port: int, site_index: int) -> str:
     return f"http://{site_index}:site@{LOOPBACK_HOST}:{port}"
 
 
-def limit_send_buffer(endpoint: socket.socket, link: Link) -> None:
-    """Size a site's buffer for its link. Autotuning on loopback would hold seconds of data."""
+def _get_delivery_buffer_size(link: Link) -> int:
+    """For each end of the hop from the proxy to a site, which has no delay.
+
+    A site process drains every socket in each iteration of its loop. With autotuned buffers, a few
+    hundred downloads would make one iteration outlast the heartbeats' timeout.
+    """
+    size = int(link.down_mbps * 1e6 / 8 * TICK_SECONDS)
+    return min(max(size, _MIN_DELIVERY_BUFFER_BYTES), MAX_QUANTUM_BYTES)
+
+
+def limit_site_buffers(endpoint: socket.socket, link: Link) -> None:
+    """Size a site's buffers for its link. Autotuning on loopback would hold seconds of data."""
+    endpoint.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _get_delivery_buffer_size(link))
     size = int(link.up_mbps * 1e6 / 8 * (link.rtt_ms / 1000 + 2 * QUANTUM_SECONDS))
     if size < MAX_QUANTUM_BYTES:
         endpoint.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, max(size, 8192))
@@ -71,6 +83,9 @@ class ShapingProxy:
         self._node_names, self._relay = node_names, relay
         self._sites: dict[int, _SiteLink] = {}
         self._listener = _create_socket(link.up_mbps)
+        self._listener.setsockopt(
+            socket.SOL_SOCKET, socket.SO_SNDBUF, _get_delivery_buffer_size(link)
+        )
         self._listener.bind((LOOPBACK_HOST, 0))
         self._listener.listen(socket.SOMAXCONN)
         self.port: int = self._listener.getsockname()[1]

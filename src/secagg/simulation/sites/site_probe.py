@@ -203,7 +203,7 @@ class SiteProbe(SiteObserver):
             self._permitted_range = range(0)
 
     def _observe_status(self, status: messages.Status) -> None:
-        plan = self._plan
+        plan, self.sockets.is_urgent = self._plan, status.run is not None
         if plan and status.head_version > plan.base_version:
             self.flush_transfers()
         if self._charged_attempt is None and status.run is None and not status.is_in_next_sample:

@@ -2,41 +2,50 @@
 
 import asyncio
 import contextlib
+import heapq
+import itertools
 import os
 import socket
+import time
 import weakref
 from typing import Any
 
 import uvloop
 
-from secagg.simulation.sites.shaping_proxy import limit_send_buffer
+from secagg.simulation.sites.shaping_proxy import limit_site_buffers
 from secagg.simulation.workload.scenario import Link
 
 _MAX_DISCARDED_BYTES = 2**16
+_CPU_SECONDS_PER_CONNECTION = 0.012
+"""About twice the cost of a connection, so that connections get up to half of a busy loop."""
 
 
 class _TrackedSocket(socket.socket):
     transport: asyncio.Transport | None = None
+    is_urgent = False
 
 
 class TrackingLoop(uvloop.Loop):
     """Associates each tracked socket with its transport, and paces new connections.
 
     Real sites make their TLS handshakes on their own CPUs. If hundreds made them at once on this
-    loop, all would time out, and so would the heartbeats of the others. One connection therefore
-    starts in each iteration: the newest, which has the most time left.
+    loop, all would time out, and so would the heartbeats of the others. Each iteration therefore
+    starts the newest connection, which has the most time left, and a few more after a long one.
+    Sampled sites come first.
     """
 
     def __init__(self) -> None:
         super().__init__()
-        self._connect_permits: list[asyncio.Future[None]] = []
+        self._connect_permits: list[tuple[bool, int, asyncio.Future[None]]] = []
+        self._indexes = itertools.count()
 
     async def sock_connect(self, sock: socket.socket, address: Any) -> None:
         if not isinstance(sock, _TrackedSocket):
             return await super().sock_connect(sock, address)
         if not self._connect_permits:
-            self.call_soon(self._permit_connect)
-        self._connect_permits.append(permit := self.create_future())
+            self.call_soon(self._permit_connections, time.thread_time())
+        permit = self.create_future()
+        heapq.heappush(self._connect_permits, (not sock.is_urgent, -next(self._indexes), permit))
         await permit
         # uvloop would first resolve `address` in a thread pool, which reorders the connections.
         with contextlib.suppress(BlockingIOError):
@@ -50,13 +59,15 @@ class TrackingLoop(uvloop.Loop):
         if error_number := sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
             raise OSError(error_number, os.strerror(error_number))
 
-    def _permit_connect(self) -> None:
-        while self._connect_permits:
-            if not (permit := self._connect_permits.pop()).cancelled():
+    def _permit_connections(self, previous_cpu_time: float) -> None:
+        cpu_time = time.thread_time()
+        permit_count = 1 + int((cpu_time - previous_cpu_time) / _CPU_SECONDS_PER_CONNECTION)
+        while self._connect_permits and permit_count:
+            if not (permit := heapq.heappop(self._connect_permits)[-1]).cancelled():
                 permit.set_result(None)
-                break
+                permit_count -= 1
         if self._connect_permits:
-            self.call_soon(self._permit_connect)
+            self.call_soon(self._permit_connections, cpu_time)
 
     async def create_connection(self, *arguments: Any, **options: Any) -> Any:
         connection: Any = await super().create_connection(*arguments, **options)
@@ -80,13 +91,16 @@ class SiteSockets:
         self._sockets: weakref.WeakSet[_TrackedSocket] = weakref.WeakSet()
         self._duplicates: list[socket.socket] = []
         self.is_disconnected = False
+        self.is_urgent = False
+        """Whether a round waits for the site."""
 
     def create_socket(self, address_info: Any) -> socket.socket:
         if self.is_disconnected:
             raise ConnectionAbortedError("the simulated site has dropped out")
         endpoint = _TrackedSocket(*address_info[:3])
+        endpoint.is_urgent = self.is_urgent
         if self._link:
-            limit_send_buffer(endpoint, self._link)
+            limit_site_buffers(endpoint, self._link)
         self._sockets.add(endpoint)
         return endpoint
 
