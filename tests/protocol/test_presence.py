@@ -116,8 +116,8 @@ def test_failover_lasts_while_its_sites_keep_arriving(is_takeover):
         assert presence.is_awaited(SITE, 5.0 * step)
         presence.connect_site("other", 100 + step, 5.0 * step)
 
-    assert presence.is_awaited(SITE, 102.4)
-    assert not presence.is_awaited(SITE, 102.6)
+    assert presence.is_awaited(SITE, 103.4)
+    assert not presence.is_awaited(SITE, 103.6)
 
 
 def test_site_that_keeps_moving_extends_a_failover_once():
@@ -127,15 +127,23 @@ def test_site_that_keeps_moving_extends_a_failover_once():
         presence.connect_site("other", 100, now)
         presence.disconnect_site("other", 100, Departure.MOVED, now)
 
-    assert not presence.is_awaited(SITE, 22.6)
+    assert not presence.is_awaited(SITE, 23.6)
 
 
-def test_takeover_does_not_await_a_site_that_the_previous_leader_had_given_up():
-    presence = Presence(create_state(Phase.UPLOAD, attempt_count=1), 10.0)
-    presence.adopt_absent_sites([SITE], 10.0)
-    assert not presence.is_awaited(SITE, 10.0)
-    assert presence.is_awaited(SITE + 1, 10.0)
+@pytest.mark.parametrize(
+    ("departed_at", "takeover_at", "expected_time"),
+    [(100.0, 120.0, 115.0), (100.0, 101.0, 115.0), (100.0, 114.0, 122.5)],
+    ids=["expired", "running", "about_to_expire"],
+)
+def test_new_leader_continues_the_leases_of_the_previous_one(
+    departed_at, takeover_at, expected_time
+):
+    previous = create_presence(Phase.UPLOAD)
+    previous.connect_site("link", SITE + 1, 0.0)
+    previous.disconnect_site("link", SITE, Departure.LOST, departed_at)
+    presence = Presence(create_state(Phase.UPLOAD, attempt_count=1), takeover_at)
 
-    presence.connect_site("link", SITE, 11.0)
+    presence.adopt_leases(previous.get_lease_ends([SITE, SITE + 1]), takeover_at)
 
-    assert presence.is_awaited(SITE, 100.0)
+    assert_lease_expires_at(presence, expected_time)
+    assert presence.is_awaited(SITE + 1, takeover_at + 16.9)

@@ -36,8 +36,8 @@ class Hints(Document, frozen=True, kw_only=True):
     should_flush: bool = False
     expected_upload_end: float = 0.0
     cut_off: frozenset[int] = frozenset()
-    absent_sites: frozenset[int] = frozenset()
-    """Roster indexes of the run's sites whose leases have expired, for the next leader."""
+    lease_ends: dict[int, float] = field(default_factory=dict)
+    """Of the run's disconnected sites, by roster index. They are for the next leader."""
     nodes: tuple[NodeAddress, ...] = ()
     process_conflicts: dict[int, ProcessConflict] = field(default_factory=dict)
     """By roster index."""

@@ -52,9 +52,9 @@ class Driver:
         self._revision = record.revision
         self.leader = Leader(view, random.Random(), self._get_time())
         if view.run is not None and view.run.run.digest == previous_hints.run:
-            self.leader.presence.adopt_absent_sites(previous_hints.absent_sites, self._get_time())
-        self._absent_sites: frozenset[int] = frozenset()
-        self._absent_sites_listed_at = -math.inf
+            self.leader.presence.adopt_leases(previous_hints.lease_ends, self._get_time())
+        self._lease_ends: dict[int, float] = {}
+        self._leases_read_at = -math.inf
         self._changes: deque[tuple[Change, asyncio.Future[None]]] = deque()
         self._publication: Publication | None = None
         self._has_stopped = False
@@ -224,20 +224,16 @@ class Driver:
 
     def _broadcast_hints(self) -> None:
         collection, now = self.leader.collection, self._get_time()
-        if (
-            collection
-            and now >= self._absent_sites_listed_at + self._services.follower.tick_seconds
-        ):
-            sample, is_awaited = collection.view.context.sample, self.leader.presence.is_awaited
-            self._absent_sites = frozenset(index for index in sample if not is_awaited(index, now))
-            self._absent_sites_listed_at = now
+        if collection and now >= self._leases_read_at + self._services.follower.tick_seconds:
+            self._lease_ends = self.leader.presence.get_lease_ends(collection.view.context.sample)
+            self._leases_read_at = now
         self._hub.set_hints(
             Hints(
                 run=collection.view.run.digest if collection else b"",
                 should_flush=self.leader.should_flush,
                 expected_upload_end=collection.expected_upload_end if collection else 0.0,
                 cut_off=frozenset(collection.cut_off if collection else ()),
-                absent_sites=self._absent_sites,
+                lease_ends=self._lease_ends,
                 nodes=self._hub.list_nodes(),
                 process_conflicts=dict(self.leader.processes.conflicts),
             )

@@ -7,7 +7,7 @@ one failover, or for as long as the other sites of that failover keep arriving.
 Sites are identified by roster index. A link is one worker's connection to the leader.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from enum import StrEnum
 
@@ -48,6 +48,7 @@ class _Failover:
     """Sites that change nodes together. Saturated nodes take any time to accept all of them."""
 
     ends_at: float
+    """Half a failover after the last arrival."""
     arrived_sites: set[int] = field(default_factory=set)
 
 
@@ -57,8 +58,9 @@ class _Lease:
     expires_at: float
     failover: _Failover | None = None
 
-    def is_running(self, now: float) -> bool:
-        return now < self.expires_at or (self.failover is not None and now < self.failover.ends_at)
+    @property
+    def ends_at(self) -> float:
+        return max(self.expires_at, self.failover.ends_at) if self.failover else self.expires_at
 
 
 class Presence:
@@ -77,9 +79,20 @@ class Presence:
         self._unknown_site_lease = _Lease(self._all_suspended_at, _NEVER)
         self._extend_for_failover(self._unknown_site_lease, self._all_suspended_at, now)
 
-    def adopt_absent_sites(self, indexes: Iterable[int], now: float) -> None:
-        """The previous leader no longer awaited these sites, so its failure cannot delay them."""
-        self._leases |= {index: _Lease(now, now) for index in indexes}
+    def get_lease_ends(self, indexes: Iterable[int]) -> dict[int, float]:
+        disconnected = (index for index in indexes if index not in self._links_by_site)
+        return {index: self._get_lease(index).ends_at for index in disconnected}
+
+    def adopt_leases(self, lease_ends: Mapping[int, float], now: float) -> None:
+        """These sites had left before the previous leader failed, so its failure cost them less.
+
+        One whose lease still runs may have just returned to that leader's node.
+        """
+        for index, ends_at in lease_ends.items():
+            self._leases[index] = _Lease(now, ends_at, self._failover if now < ends_at else None)
+
+    def _get_lease(self, index: int) -> _Lease:
+        return self._leases.get(index, self._unknown_site_lease)
 
     def adopt_state(self, state: ClusterState, now: float) -> None:
         """A new attempt renews the leases of the sites that departed during the previous one."""
@@ -100,12 +113,11 @@ class Presence:
     def connect_site(self, link: str, index: int, now: float) -> None:
         if index not in self._links_by_site and index not in self._leases:
             self.last_arrival_at = now
-        lease = self._leases.get(index, self._unknown_site_lease)
+        lease = self._get_lease(index)
         # Each site counts once, so that one that keeps moving cannot hold the round.
-        if lease.failover and lease.is_running(now) and index not in lease.failover.arrived_sites:
+        if lease.failover and now < lease.ends_at and index not in lease.failover.arrived_sites:
             lease.failover.arrived_sites.add(index)
-            ends_at = now + self._settings.silence_seconds / 2
-            lease.failover.ends_at = max(lease.failover.ends_at, ends_at)
+            lease.failover.ends_at = now + self._failover_seconds / 2
         self._links_by_site.setdefault(index, set()).add(link)
         self._sites_by_link.setdefault(link, set()).add(index)
 
@@ -127,9 +139,9 @@ class Presence:
                 self._extend_for_failover(lease, self._get_suspended_at(index), now)
 
     def _extend_for_failover(self, lease: _Lease, suspended_at: float, now: float) -> None:
-        if now < (ends_at := self._get_failover_end(suspended_at)):
+        if now < (ends_at := suspended_at + self._failover_seconds):
             if now >= self._failover.ends_at:
-                self._failover = _Failover(ends_at)
+                self._failover = _Failover(now + self._failover_seconds / 2)
             lease.expires_at, lease.failover = max(lease.expires_at, ends_at), self._failover
 
     def _get_lease_seconds(self, departure: Departure, silent_seconds: float, now: float) -> float:
@@ -166,27 +178,26 @@ class Presence:
         """The leader was stalled, or no node accepts connections."""
         self._all_suspended_at = now
         for lease in (self._unknown_site_lease, *self._leases.values()):
-            if lease.is_running(now):
+            if now < lease.ends_at:
                 self._extend_for_failover(lease, now, now)
 
     def _get_suspended_at(self, index: int) -> float:
         return max(self._all_suspended_at, self._suspended_at_by_site.get(index, _NEVER))
 
-    def _get_failover_end(self, suspended_at: float) -> float:
-        seconds = _FAILOVER_FACTOR * self._settings.silence_seconds
-        return suspended_at + min(seconds, _MAX_FAILOVER_SECONDS)
+    @property
+    def _failover_seconds(self) -> float:
+        return min(_FAILOVER_FACTOR * self._settings.silence_seconds, _MAX_FAILOVER_SECONDS)
 
     def was_failing_over(self, index: int, since: float) -> bool:
         """Whether a node's failure may have delayed the site at or after `since`."""
-        return since < self._get_failover_end(self._get_suspended_at(index))
+        return since < self._get_suspended_at(index) + self._failover_seconds
 
     def is_awaited(self, index: int, now: float) -> bool:
-        lease = self._leases.get(index, self._unknown_site_lease)
-        return index in self._links_by_site or lease.is_running(now)
+        return index in self._links_by_site or now < self._get_lease(index).ends_at
 
     def list_available_sites(self, now: float) -> set[int]:
         """Include reconnecting sites, or a draw would favor links with short round trips."""
-        reconnecting = (index for index, lease in self._leases.items() if lease.is_running(now))
+        reconnecting = (index for index, lease in self._leases.items() if now < lease.ends_at)
         return {*self._links_by_site, *reconnecting}
 
     def has_departed_since(self, index: int, time: float) -> bool:
