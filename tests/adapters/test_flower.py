@@ -101,7 +101,8 @@ def test_metrics_of_array_and_tensor_types_are_retained(caplog):
     for _ in range(2):
         result = train({"parameter_0000": np.zeros(1)}, TrainContext("site-1", 0, 0.0))
         assert result.metrics == dict.fromkeys(numeric_metrics, 1.0)
-    assert [record.args[0] for record in caplog.records] == ["per_class", "ragged", "absent"]
+    warned_names = [message.split("'")[1] for message in caplog.messages]
+    assert warned_names == ["per_class", "ragged", "absent"]
 
 
 def test_federation_config_overrides_site_config():
