@@ -1,4 +1,4 @@
-"""Draw the plots of docs/performance.md from benchmarks/results. Requires matplotlib.
+"""Draw the plot of docs/performance.md from benchmarks/results. Requires matplotlib.
 
 python benchmarks/plot_results.py
 """
@@ -13,13 +13,6 @@ ROOT = Path(__file__).parents[1]
 COLOR_BY_SYSTEM = {"flower": "tab:orange", "baseline": "tab:gray", "current": "tab:blue"}
 LATER_ATTEMPTS = slice(1, None)
 """The first attempt of a run also calibrates."""
-ALLIANCE_PANELS = (  # Title, field, attempts, roofline, target.
-    ("Publish, s", "publish_seconds", slice(1, 2), 0.7, 2),
-    ("With the leader killed, s", "publish_seconds", slice(2, 3), 1.5, 5),
-    ("Coordinator CPU, s", "coordinator_cpu_seconds", slice(1, 2), 110, 150),
-    ("Coordinator memory, GiB", "coordinator_rss_gib", slice(None), None, 8),
-    ("Site CPU, s", "site_cpu_seconds", slice(1, 2), 0.7, 1.2),
-)
 
 
 def read_runs():
@@ -28,7 +21,7 @@ def read_runs():
     return [run for run in runs if run["passed"]]
 
 
-def select_values(runs, scenario, field, attempts=LATER_ATTEMPTS):
+def select_values(runs, scenario, field):
     """Return the values by system. A system that is named after a commit is the current one."""
     values = {system: [] for system in COLOR_BY_SYSTEM}
     for run in runs:
@@ -36,10 +29,8 @@ def select_values(runs, scenario, field, attempts=LATER_ATTEMPTS):
             system = run["system"] if run["system"] in values else "current"
             if system == "flower":  # It runs one round.
                 values[system] += run[field]
-            elif field == "coordinator_rss_gib":
-                values[system].append(max(run[field][attempts]))
             else:
-                values[system] += run[field][attempts]
+                values[system] += run[field][LATER_ATTEMPTS]
     return {system: items for system, items in values.items() if items}
 
 
@@ -54,25 +45,8 @@ def draw_bars(axes, title, values_by_system):
     axes.spines[["top", "right"]].set_visible(False)
 
 
-def create_panels(count):
-    return pyplot.subplots(1, count, figsize=(11, 3), layout="constrained")
-
-
-def draw_alliance_round(runs):
-    figure, panels = create_panels(len(ALLIANCE_PANELS))
-    for axes, (title, field, attempts, roofline, target) in zip(
-        panels, ALLIANCE_PANELS, strict=True
-    ):
-        draw_bars(axes, title, select_values(runs, "alliance-unshaped", field, attempts))
-        axes.axhline(target, color="tab:red", linestyle="--", label="target")
-        if roofline:
-            axes.axhline(roofline, color="black", linestyle=":", label="roofline")
-    figure.legend(*panels[0].get_legend_handles_labels(), loc="outside lower center", ncols=2)
-    return figure
-
-
 def draw_peer_comparison(runs):
-    figure, panels = create_panels(4)
+    figure, panels = pyplot.subplots(1, 4, figsize=(11, 3), layout="constrained")
     cells = [(size, measure) for size in ("100x1m", "600x100k") for measure in ("round", "publish")]
     for axes, (size, measure) in zip(panels, cells, strict=True):
         values = select_values(runs, f"peer-{size}", f"{measure}_seconds")
@@ -82,9 +56,7 @@ def draw_peer_comparison(runs):
 
 
 def main():
-    runs = read_runs()
-    for name, draw in (("alliance-round", draw_alliance_round), ("flower", draw_peer_comparison)):
-        draw(runs).savefig(ROOT / f"docs/images/{name}.png", dpi=90)
+    draw_peer_comparison(read_runs()).savefig(ROOT / "docs/images/flower.png", dpi=90)
 
 
 if __name__ == "__main__":
