@@ -93,6 +93,17 @@ def test_unresponsive_site_holds_a_setup_phase_only_until_its_deadline():
     assert round_.find_closing_time() == 0.96
 
 
+@pytest.mark.parametrize("expected", [Exclusion.MISSED_DEADLINE, Exclusion.DISCONNECTED])
+def test_only_a_connected_site_misses_the_deadline(expected):
+    round_ = Round()
+    round_.start_keys(range(4))
+    if expected is Exclusion.DISCONNECTED:
+        round_.leader.presence.disconnect_site("other", LATE_SITE, Departure.CLOSED, 0.0)
+
+    assert round_.find_closing_time() == 0.96
+    assert round_.leader.collection.list_exclusions(round_.now) == {LATE_SITE: expected}
+
+
 def test_arriving_answers_extend_a_setup_phase():
     round_ = Round()
     round_.start_keys(range(3))

@@ -119,9 +119,7 @@ class PhaseCollection:
             return self._withdrawals[position]
         attempt, index = self.view.attempt, self.view.context.sample[position]
         if not self._presence.is_awaited(index, now):
-            has_left = self._presence.has_departed_since(index, attempt.opened_at)
-            is_known = has_left or self.view.run.phase is not Phase.KEYS
-            return Exclusion.DISCONNECTED if is_known else Exclusion.NOT_CONNECTED
+            return self._explain_absence(index)
         # An estimate must persist, because one stall distorts a rate that is measured briefly.
         late_seconds = now - self._late_since.get(position, now)
         if position in self.cut_off or late_seconds >= attempt.settings.silence_seconds / 2:
@@ -134,7 +132,14 @@ class PhaseCollection:
             for position in self.pending
         }
 
+    def _explain_absence(self, index: int) -> Exclusion:
+        has_left = self._presence.has_departed_since(index, self.view.attempt.opened_at)
+        is_known = has_left or self.view.run.phase is not Phase.KEYS
+        return Exclusion.DISCONNECTED if is_known else Exclusion.NOT_CONNECTED
+
     def _explain_missed_deadline(self, position: int) -> Exclusion:
+        if (index := self.view.context.sample[position]) not in self._presence.connected:
+            return self._explain_absence(index)  # Its lease outlasts the phase.
         if self.view.run.phase is Phase.UPLOAD and self._get_activity(position) == "training":
             return Exclusion.TRAINING_TIMED_OUT
         return Exclusion.MISSED_DEADLINE
