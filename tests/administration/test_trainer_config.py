@@ -68,3 +68,20 @@ def test_unknown_key_and_oversized_configuration_are_refused(authority):
         change_trainer_config(authority, authority.read_state(), {}, ["rate"])
     with pytest.raises(ConfigurationError, match="expected at most 2048"):
         change_trainer_config(authority, authority.read_state(), {"text": "x" * 2048})
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_notes"),
+    [
+        ({"rate": 1, "optimizer": "sgd"}, []),
+        ({"rate": "0,02"}, ["rate was a number, 0.1, and is now a string."]),
+        (
+            {"round_seconds": 20},
+            ["Only trainers read this round_seconds. `secagg settings set` changes the cluster's."],
+        ),
+    ],
+)
+def test_likely_mistake_gets_a_note(authority, changes, expected_notes):
+    state = change_trainer_config(authority, authority.read_state(), {"rate": 0.1}).state
+
+    assert change_trainer_config(authority, state, changes).notes == expected_notes

@@ -175,6 +175,7 @@ class LongHistoryReplica(MockReplica):
                 model=wire.create_blob_ref(version, b""),
                 survivor_count=4,
                 metrics={MARKUP: value or 1000 / (version + 1000)},
+                trainer_config={"learning_rate": 0.01, "tag": MARKUP},
             )
             self.manifests.append(wire.encode(manifest))
 
@@ -243,6 +244,7 @@ def test_page_discards_the_versions_that_a_restore_lost(tmp_path, browser, start
         wait_for_text(browser, "#alerts", "at version 2, but", "seen version 5", "accept-loss")
         wait_for_text(browser, "#health", "Stalled")
         wait_for_text(browser, "#versions", "cannot be read")
+        wait_for_text(browser, "#round", "The state of the round is unknown")
         replica.append_versions(4, 8.0)
         wait_for_text(browser, "#alerts", "version 5 differs", "accept-loss")
         wait_for_text(browser, "#curves", "unknown")
@@ -288,7 +290,7 @@ def test_page_works_by_touch_and_by_keyboard(tmp_path, browser, start_dashboard)
 
         browser.find_element(By.CSS_SELECTOR, "#curves svg").send_keys(Keys.HOME, Keys.RIGHT)
         replica.append_versions(1)
-        wait_for_text(browser, "#versions tbody tr", "41")
+        wait_for_text(browser, "#versions tbody tr", "41", 'learning_rate=0.01 tag="<img')
         wait_for_text(browser, "#curves figcaption", "0.9980 version 2")
         assert get_focused_key() == MARKUP
         browser.execute_script("document.querySelector('#versions [data-key=\"40\"]').focus()")

@@ -71,7 +71,10 @@ def test_revert_replace_and_restore(create_deployment, tmp_path):
     assert train_until(deployment, 3)["weight"] == pytest.approx([1, 1], abs=1e-4)
 
     save_file({"weight": np.full(5, 10, np.float32), "bias": np.zeros((2, 3))}, file)
-    run_command("model", "replace", path, file)
+    comparison = run_command("model", "replace", path, file, "--dry-run").stdout
+    assert "weight changes from float32 [2] to float32 [5]" in comparison
+    assert deployment.get_status().signed_base is None
+    assert run_command("model", "replace", path, file).stdout.startswith(comparison)
     assert "2 of 2 tensors changed" in check_site(deployment)
     model = train_until(deployment, 5)
     assert model["weight"] == pytest.approx([12] * 5, abs=1e-4)

@@ -96,6 +96,9 @@ _RULES = {
 }
 
 
+SETTING_KEYS = tuple(_RULES)
+
+
 def split_assignments(assignments: Iterable[str]) -> dict[str, str]:
     values = {}
     for assignment in assignments:
@@ -114,7 +117,8 @@ def parse_settings(values: Mapping[str, object]) -> dict[str, Any]:
             nearest_keys = difflib.get_close_matches(key.lower(), _RULES, n=1)
             suggestion = f"did you mean {nearest_keys[0]}? " if nearest_keys else ""
             raise ConfigurationError(
-                f"unknown setting {key!r}; {suggestion}valid keys: {', '.join(_RULES)}"
+                f"unknown setting {key!r}; {suggestion}valid keys: {', '.join(_RULES)}. "
+                "Values for the trainers are set with `secagg config set`"
             )
         try:
             parsed_values[key] = _RULES[key].parse(value)

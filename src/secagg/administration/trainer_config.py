@@ -4,12 +4,13 @@ import contextlib
 import json
 import math
 import re
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 
 from msgspec.structs import replace
 
 from secagg.administration.authority import Authority, AuthorityState
 from secagg.administration.membership import Decision
+from secagg.administration.settings import SETTING_KEYS
 from secagg.errors import ConfigurationError
 from secagg.protocol.membership import ConfigValue, TrainerConfig, sign_document
 from secagg.protocol.wire import encode
@@ -50,6 +51,25 @@ def format_config_value(value: ConfigValue) -> str:
     return json.dumps(value)
 
 
+def format_config(config: TrainerConfig) -> str:
+    return " ".join(f"{key}={format_config_value(value)}" for key, value in config.items())
+
+
+def _describe_type(value: ConfigValue) -> str:
+    return {bool: "a Boolean", str: "a string"}.get(type(value), "a number")
+
+
+def _list_likely_mistakes(config: TrainerConfig, changes: TrainerConfig) -> Iterator[str]:
+    for key, value in changes.items():
+        if key in SETTING_KEYS:
+            yield f"Only trainers read this {key}. `secagg settings set` changes the cluster's."
+        if key in config and _describe_type(config[key]) != _describe_type(value):
+            yield (
+                f"{key} was {_describe_type(config[key])}, {format_config_value(config[key])}, "
+                f"and is now {_describe_type(value)}."
+            )
+
+
 def change_trainer_config(
     authority: Authority,
     state: AuthorityState,
@@ -70,5 +90,7 @@ def change_trainer_config(
         )
     if encode(config) == encode(policy.trainer_config):  # Unlike `==`, this tells 1 from 1.0.
         return Decision(state)
+    notes = list(_list_likely_mistakes(policy.trainer_config, changes))
     policy = replace(policy, serial=policy.serial + 1, trainer_config=config)
-    return Decision(replace(state, signed_policy=sign_document(authority.signing_key, policy)))
+    signed_policy = sign_document(authority.signing_key, policy)
+    return Decision(replace(state, signed_policy=signed_policy), notes=notes)

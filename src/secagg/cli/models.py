@@ -47,7 +47,7 @@ def list_versions(
     if as_json:
         _print_versions_as_json(directory, start, timeout)
         return
-    from secagg.administration.trainer_config import format_config_value
+    from secagg.administration.trainer_config import format_config
 
     # The table names no survivor, so it needs no evidence, which is most of the bytes.
     items = run_with_client(directory, timeout, lambda client: client.list_manifests(start))
@@ -61,10 +61,7 @@ def list_versions(
                 f"{manifest.error_bound:.2g}",
                 manifest.model.digest.hex()[:16],
                 " ".join(f"{name}={value:.5g}" for name, value in manifest.metrics.items()),
-                " ".join(
-                    f"{key}={format_config_value(value)}"
-                    for key, value in manifest.trainer_config.items()
-                ),
+                format_config(manifest.trainer_config),
                 manifest.signed_base.description if manifest.signed_base else "",
             )
             for manifest in (item.manifest for item in items)
@@ -146,10 +143,20 @@ def revert_model(
 def replace_model(
     directory: FederationPath,
     file: Annotated[Path, typer.Argument(metavar="FILE", help="A safetensors file.")],
+    dry_run: Annotated[
+        bool, typer.Option("--dry-run", help="Only compare FILE with the newest version.")
+    ] = False,
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Train the next version from a file, which may have other tensors and shapes."""
-    _change_base(directory, file, timeout)
+    from secagg.administration.model_comparison import describe_replacement
+
+    for line in run_with_client(
+        directory, timeout, lambda client: describe_replacement(client, file)
+    ):
+        print_line(line)
+    if not dry_run:
+        _change_base(directory, file, timeout)
 
 
 @app.command("verify")

@@ -9,6 +9,7 @@ from typing import Any, NoReturn
 
 from secagg.administration.client import MAX_ATTEMPT_COUNT, ClusterClient
 from secagg.administration.report import ExcludedSite, StatusReport, collect_report
+from secagg.administration.trainer_config import format_config
 from secagg.concurrency import Notifier, run_until_first_returns
 from secagg.dashboard.history import VersionHistory
 from secagg.errors import SecaggError
@@ -160,6 +161,7 @@ class Collector:
                 "survivor_count": item.manifest.survivor_count,
                 "error_bound": item.manifest.error_bound,
                 "metrics": item.manifest.metrics,
+                "config": format_config(item.manifest.trainer_config),
                 "signed_base": (base := item.manifest.signed_base) and base.description,
                 "digest": item.manifest.model.digest.hex(),
             }

@@ -133,12 +133,13 @@ function createRound({ report, now }) {
   const subtitle = attempt
     ? `attempt ${formatCount(attempt.attempt)}, ${target} version ${formatCount(report.head_version + 1)}`
     : "";
-  const idleText = report?.leader
+  const idleText = report?.settings
     ? `No attempt is open: ${report.waiting_reason ?? "the next one is about to open"}.`
-    : "The state of the round is unknown without a leader.";
+    : `The state of the round is unknown ${report?.leader ? "until the problem above is solved" : "without a leader"}.`;
   return [
     createElement("h2", {}, "Live round ", createElement("small", {}, subtitle)),
     attempt ? createAttempt(attempt, now) : createNote(idleText),
+    report?.signed_base ? createNote(`Base of the next version: ${report.signed_base}.`) : null,
     abort
       ? createNote(
           `Last abort: attempt ${abort.attempt}, ${formatDuration(now - abort.ended_at)} ago: ` +
@@ -171,7 +172,8 @@ function createCurves([curves, sectionWidth]) {
 function createVersions(versions) {
   if (!versions.length) return createNote("The versions cannot be read yet.");
   const metricNames = [...new Set(versions.flatMap((item) => Object.keys(item.metrics)))];
-  const hasSignedBase = versions.some((item) => item.signed_base);
+  const optionalColumns = [["Configuration", "config"], ["Base", "signed_base"]]
+    .filter(([, key]) => versions.some((item) => item[key]));
   const listCells = (item) => [
     createElement("b", {}, formatCount(item.version)),
     new Date(item.published_at * 1000).toISOString().slice(0, 19).replace("T", " "),
@@ -185,11 +187,11 @@ function createVersions(versions) {
     ...metricNames.map((name) => formatValue(item.metrics[name])),
     item.version ? item.error_bound?.toExponential(1) : null,
     createElement("code", { title: item.digest }, item.digest.slice(0, 16)),
-    ...(hasSignedBase ? [item.signed_base] : []),
+    ...optionalColumns.map(([, key]) => item[key] ? createElement("span", { class: "wrap" }, item[key]) : null),
   ];
   const headers = ["Survivors", ...metricNames, "Error bound", "Model digest"];
   return createTable(
-    ["Version", "Published (UTC)", ...headers, ...(hasSignedBase ? ["Base"] : [])],
+    ["Version", "Published (UTC)", ...headers, ...optionalColumns.map(([header]) => header)],
     versions.map(listCells),
   );
 }

@@ -1,0 +1,45 @@
+import asyncio
+from types import SimpleNamespace
+
+import numpy as np
+from safetensors.numpy import save, save_file
+
+from secagg.administration.model_comparison import compare_models, describe_replacement
+from secagg.errors import UnavailableError
+from secagg.protocol.vector.model import Model
+
+
+def test_each_tensor_is_classified():
+    old = dict.fromkeys(("same", "values", "shape", "dtype", "removed"), np.zeros((2, 3), "f4"))
+    new = {
+        "same": old["same"],
+        "values": np.ones((2, 3), "f4"),
+        "shape": np.zeros((3, 2), "f4"),
+        "dtype": np.zeros((2, 3), "f2"),
+        "added": np.zeros(4, "i8"),
+    }
+
+    comparison = compare_models(Model(save(old)), Model(save(new)))
+
+    assert (comparison.identical_count, comparison.other_values_count) == (1, 1)
+    assert sorted(comparison.layout_changes) == [
+        "added is added: int64 [4]",
+        "dtype changes from float32 [2, 3] to float16 [2, 3]",
+        "removed is removed",
+        "shape changes from float32 [2, 3] to float32 [3, 2]",
+    ]
+
+
+def test_unreadable_newest_model_does_not_prevent_a_replacement(tmp_path):
+    class ClientWithoutModels:
+        async def get_head(self):
+            return SimpleNamespace(manifest=SimpleNamespace(version=7, model=None))
+
+        async def download_blob(self, *arguments):
+            raise UnavailableError("no replica has the file")
+
+    save_file({"weight": np.zeros(2)}, path := tmp_path / "model.safetensors")
+
+    [line] = asyncio.run(describe_replacement(ClientWithoutModels(), path))
+
+    assert line.endswith("with version 7: no replica has the file")
