@@ -60,9 +60,9 @@ def show_status(
         _print_summary(report)
         _print_nodes(report)
         _print_site_software(report)
-        _print_participation(sites)
         _print_current_exclusions(report)
         _print_exclusions(report)
+        _print_participation(sites)
     if is_check:
         if report.error:
             print_error(report.error)
