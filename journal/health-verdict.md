@@ -30,3 +30,15 @@ the attempt record would add 2.4 kB (600 indexes) to each of 1,000 records in et
   continues. The alert takes the `min` for that code.
 - The dashboard cannot detect a restore by the head's number, because the cluster can reach the same number on another
   chain between two polls. It compares digests.
+
+## Remedies, after a trial from the manual alone
+
+A model that had not written the code ran 12 PyTorch sites through an upgrade, a revert, a replacement, revocations and a
+renewal. The mechanisms worked; the remedies were what misled it.
+
+| Situation | The remedy was | Cause |
+| --- | --- | --- |
+| A wrong file in `model replace` failed every trainer | "fix the trainer" | The diagnosis saw only the attempt. It now also names a base or a configuration that changed since the newest version, and `replace` prints how the file differs. |
+| A revoked replica | "it serves again once it has recovered" | A stopped node soon counts as degraded, and took the remedy of a slow one. The leader cannot tell a revoked node from its successor by name, so one remedy covers both. |
+| The directory's own certificate had expired | "start a majority of the replicas" | Every refusal looked like a missing leader. |
+| A certificate ends soon | `secagg authority renew`, which fails without `--all`; "then `site install`", which is no longer needed | Four copies of the text. There is one now. |

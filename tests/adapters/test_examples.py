@@ -7,6 +7,8 @@ from pathlib import Path
 
 import pytest
 
+from secagg.errors import ConfigurationError
+from secagg.site.processes.trainer_main import load_trainer
 from tests.support.commands import COMMAND, read_json_output, run_command
 from tests.support.extras import import_extra
 from tests.support.site_runs import list_site_paths, run_small_cluster
@@ -61,3 +63,21 @@ def test_core_package_imports_no_extra():
         "sys.exit(bool({'torch', 'flwr'} & sys.modules.keys()))"
     )
     assert subprocess.run([sys.executable, "-c", code]).returncode == 0
+
+
+@pytest.mark.parametrize(
+    ("module_name", "source", "expected_adapter"),
+    [
+        ("flwr", "from flwr.clientapp import ClientApp; app = ClientApp()", "flower"),
+        ("torch", "import torch; app = torch.nn.Linear(1, 1)", "pytorch"),
+    ],
+)
+def test_object_in_place_of_a_trainer_names_its_adapter(
+    module_name, source, expected_adapter, tmp_path, monkeypatch
+):
+    import_extra(module_name)
+    monkeypatch.setattr(sys, "path", list(sys.path))
+    (tmp_path / f"{module_name}_object.py").write_text(source)
+
+    with pytest.raises(ConfigurationError, match=f"adapters.{expected_adapter}.create_trainer"):
+        load_trainer(f"{module_name}_object:app", str(tmp_path))

@@ -5,6 +5,7 @@ from secagg.coordinator.leader import diagnosis
 from secagg.protocol.operations import AbortReason, Exclusion, NodeStatus
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.settings import Settings
+from secagg.protocol.signed_base import SignedBase
 from secagg.protocol.verdict import MAX_NAMED_SITE_COUNT, compute_verdict
 from secagg.protocol.wire import create_blob_ref
 from tests.protocol.membership_fixtures import Membership
@@ -13,16 +14,14 @@ from tests.support.attempt_records import create_record
 MEMBERSHIP = Membership(30, 25)
 
 
-def list_problems(connected_count=30, roster=MEMBERSHIP.roster, **values):
+def list_problems(connected_count=30, roster=MEMBERSHIP.roster, policy=MEMBERSHIP.policy, **values):
     state = ClusterState(
         head=MEMBERSHIP.manifest,
         signed_policy=b"",
         roster=create_blob_ref(0, b""),
         **{"settings": Settings()} | values,
     )
-    return diagnosis.list_training_problems(
-        state, MEMBERSHIP.policy, roster, range(connected_count), 100.0
-    )
+    return diagnosis.list_training_problems(state, policy, roster, range(connected_count), 100.0)
 
 
 @pytest.mark.parametrize(
@@ -90,3 +89,40 @@ def test_nodes_that_are_down_or_run_different_releases_are_named():
         ("node_down", ("c",)),
         ("mixed_software", ("a", "b")),
     ]
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_ending"),
+    [
+        ({}, "and fix the trainer"),
+        (
+            {"signed_base": SignedBase(bytes(32), bytes(32), 1, None, bytes(64))},
+            "cancel the replacement 0000000000000000 with `secagg model revert --to 0`",
+        ),
+        (
+            {"policy": replace(MEMBERSHIP.policy, trainer_config={"rate": "0,02"})},
+            "`secagg config show`, whose values have changed since version 0",
+        ),
+    ],
+    ids=["no_change", "base", "config"],
+)
+def test_remedy_for_failed_trainers_names_the_last_change(changes, expected_ending):
+    exclusions = {Exclusion.TRAINING_FAILED: [4, 5]}
+    record = create_record(1, exclusions, abort_reason=AbortReason.TOO_FEW_SURVIVORS)
+
+    [problem] = list_problems(last_attempt=record, abort_count=1, **changes)
+
+    assert problem.remedy.endswith(expected_ending)
+
+
+@pytest.mark.parametrize(
+    ("is_connected", "expected_remedy"), [(True, "has recovered"), (False, "key is revoked")]
+)
+def test_lost_node_gets_the_remedy_for_its_state(is_connected, expected_remedy):
+    node = NodeStatus(
+        name="b", is_replica=True, is_connected=is_connected, site_count=0, degradation="a cause"
+    )
+
+    [problem] = diagnosis.list_node_problems([node], "a")
+
+    assert expected_remedy in problem.remedy

@@ -1,6 +1,7 @@
 import asyncio
 import dataclasses
 import shutil
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
@@ -13,11 +14,12 @@ from secagg.administration.authority import Authority
 from secagg.identity.certificates import encode_certificate, load_identity_key
 from secagg.identity.issuance import decode_request, encode_request
 from secagg.protocol.settings import Settings
+from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.site.check import evaluate_deadline
 from secagg.site.deadline_estimate import DeadlineEstimate
 from secagg.site.guard import open_guard
 from tests.protocol.test_pacing import PACING
-from tests.support.commands import read_json_output, run_command
+from tests.support.commands import COMMAND, read_json_output, run_command
 from tests.support.federations import create_small_federation
 from tests.support.site_runs import list_site_paths, run_sites, run_small_cluster
 
@@ -41,6 +43,9 @@ def raise_error(model, context):
 
 def block_forever(model, context):
     time.sleep(3600)
+
+def return_other_metric(model, context):
+    return TrainResult({"weight": model["weight"] + 1}, 5, {"train_loss": 1})
 """
 
 
@@ -50,8 +55,8 @@ def write_trainers(tmp_path, monkeypatch):
     (tmp_path / "trainers.py").write_text(TRAINERS)
 
 
-def run_check(path, function_name="train", expected_exit_code=0):
-    options = ("--trainer", f"trainers:{function_name}", "--timeout", 60)
+def run_check(path, function_name="train", expected_exit_code=0, timeout_seconds=60):
+    options = ("--trainer", f"trainers:{function_name}", "--timeout", timeout_seconds)
     findings = read_json_output(
         "site", "check", path, *options, expected_exit_code=expected_exit_code
     )
@@ -119,11 +124,35 @@ def test_check_reports_expiry_and_stopped_nodes(lifetime, expected_outcome, tmp_
         request, lifetime=timedelta(seconds=lifetime)
     )
     site.certificate_path.write_bytes(encode_certificate(certificate))
-    findings = run_check(site.path, expected_exit_code=1)
+    findings = run_check(site.path, expected_exit_code=1, timeout_seconds=1)
     assert findings["credentials"]["outcome"] == expected_outcome
-    assert "authority renew" in findings["credentials"]["remedy"]
+    assert "authority renew --all" in findings["credentials"]["remedy"]
+    assert ("by hand" in findings["credentials"]["remedy"]) == (expected_outcome == "failed")
     if expected_outcome == "warning":
         assert "allow outbound TCP" in findings["node"]["remedy"]
+    report = read_json_output("status", site.path, "--timeout", 0.1, expected_exit_code=1)
+    assert (report["verdict"], report["problems"][0]["code"]) == (
+        "stalled",
+        "certificate_expiring" if expected_outcome == "failed" else "no_leader",
+    )
+
+
+def test_check_waits_for_a_cluster_that_is_starting(tmp_path):
+    federation = create_small_federation(tmp_path / "federation", model=MODEL)
+    path = list_site_paths(federation)[0]
+    command = [*COMMAND, "site", "check", path, "--trainer", "trainers:return_other_metric"]
+    with (
+        LocalCluster(federation.path) as cluster,
+        subprocess.Popen(
+            [*command, "--timeout", "120"], stdout=subprocess.PIPE, text=True
+        ) as check,
+    ):
+        assert "credentials" in check.stdout.readline()
+        cluster.start_all_nodes()
+        output = check.stdout.read()
+
+    assert "will make the deadline" in output
+    assert "`secagg settings set metrics=train_loss`" in output
 
 
 def test_check_rejects_foreign_credentials(tmp_path):

@@ -59,6 +59,8 @@ class ModuleEntries:
                 raise ConfigurationError(
                     f"tensor {name!r} of the module has dtype {actual.dtype} and shape "
                     f"{tuple(actual.shape)}, expected {expected.dtype} and {tuple(expected.shape)}"
+                    "; if the authority has replaced the model, build the module from the shapes "
+                    "of the trainer's `model` argument"
                 )
 
     def _reject_overlap(self) -> None:

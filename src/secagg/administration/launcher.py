@@ -4,7 +4,6 @@ import asyncio
 import logging
 import signal
 import sys
-from datetime import UTC, datetime
 from pathlib import Path
 
 from secagg.administration.directories import FederationDirectory
@@ -15,6 +14,7 @@ from secagg.concurrency import run_until_first_returns
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError, SecaggError
 from secagg.identity.certificates import get_expiry
+from secagg.identity.renewal import has_expired
 from secagg.identity.server_tls import ServerCredentials
 from secagg.identity.tls import create_peer_client_context
 
@@ -27,10 +27,11 @@ def validate_node(directory: NodeDirectory) -> None:
     """Report once what would otherwise make the node's processes restart forever."""
     create_peer_client_context(directory)
     ServerCredentials(directory, directory.client_ca_path)
-    if (expiry := get_expiry(directory)) < datetime.now(UTC):
+    if has_expired(expiry := get_expiry(directory)):
         raise ConfigurationError(
             f"{directory.certificate_path} expired on {expiry:%Y-%m-%d}; renew it with "
-            f"`secagg authority renew DIRECTORY --node {directory.config.name}`"
+            f"`secagg authority renew DIRECTORY --node {directory.config.name}`, and install the "
+            "new file with `secagg coordinator install`"
         )
     if runs_etcd_member(directory.config):
         require_etcd()

@@ -21,7 +21,7 @@ from secagg.administration.synchronization import is_synchronized
 from secagg.cluster.status import read_supervisor_status
 from secagg.errors import ProtocolError, SecaggError, UnavailableError
 from secagg.identity.certificates import get_expiry
-from secagg.identity.renewal import list_certificate_problems
+from secagg.identity.renewal import has_expired, list_certificate_problems
 from secagg.protocol.membership import Roster, verify_policy
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.operations import (
@@ -198,7 +198,13 @@ async def collect_report(client: ClusterClient, path: Path) -> StatusReport:
         report.error = str(error)
     await _probe_replicas(report, client, endpoints)
     _add_local_nodes(report, federation)
-    if report.error and not report.has_other_history:
+    own_problems = list_certificate_problems(
+        client.directory.config.name, report.certificate_expiry
+    )
+    if report.error and has_expired(report.certificate_expiry):
+        # The nodes refuse this directory, so nothing is known about the leader.
+        own_problems = [msgspec.structs.replace(own_problems[0], severity=Verdict.STALLED)]
+    elif report.error and not report.has_other_history:
         names = tuple(node.name for node in report.nodes if node.state == "unreachable")
         cause = NO_LEADER_PROBLEM.cause + (f"; unreachable: {', '.join(names)}" if names else "")
         report.problems.append(msgspec.structs.replace(NO_LEADER_PROBLEM, cause=cause, nodes=names))
@@ -206,8 +212,7 @@ async def collect_report(client: ClusterClient, path: Path) -> StatusReport:
         report.problems += node.storage.problems if node.storage else ()
         if node.certificate_expiry:
             report.problems += list_certificate_problems(node.name, node.certificate_expiry)
-    name = client.directory.config.name
-    report.problems += list_certificate_problems(name, report.certificate_expiry)
+    report.problems += own_problems
     # The leader and a local file can both show that a node's certificate ends.
     report.problems = sorted(dict.fromkeys(report.problems), key=lambda item: -item.severity.level)
     report.verdict = compute_verdict(report.problems)

@@ -83,7 +83,7 @@ def send_if_reachable(
             print_line(f"The cluster has {change}.")
             return
         except UnavailableError as error:
-            cause = str(error)
+            cause = " ".join(str(error).split())
     command = f"secagg authority sync {quote_path(directory)}"
     print_notes([f"The cluster lacks {change} until you run `{command}`: {cause}"])
 
@@ -291,6 +291,12 @@ def revoke_enrollment(
     state = commit_and_report(directory, decide, timeout, is_offline=offline).state
     names = [*list_site_ids(state), *(operator_names or ()), *(node_names or ())]
     print_line(f"Revoked {', '.join(names)}.")
+    print_notes(
+        f"The cluster lacks a replica until `secagg coordinator replace {quote_path(directory)} "
+        f"{name}` has created its successor, and that runs."
+        for name in node_names or ()
+        if state.nodes[name].config.is_replica
+    )
 
 
 @app.command("renew")
@@ -323,6 +329,7 @@ def renew_enrollment(
         authority.write_state(decision.state)
     # First, because the operator's own certificate may have expired.
     _deliver_and_report(directory, decision, output, "the cluster delivers it")
+    print_notes(["A holder whose certificate has expired cannot connect; send it its file."])
     send_if_reachable(directory, "the renewed certificates", timeout, is_offline=offline)
 
 

@@ -20,6 +20,11 @@ from secagg.storage.files import write_durably
 logger = logging.getLogger(__name__)
 
 EXPIRY_WARNING_PERIOD = timedelta(days=30)
+RENEWAL_REMEDY = "have the authority run `secagg authority renew --all`"
+
+
+def has_expired(expiry: datetime) -> bool:
+    return expiry < datetime.now(UTC)
 
 
 def is_expiring(expiry: datetime) -> bool:
@@ -59,7 +64,20 @@ async def apply_credentials(
         logger.error("cannot install the cluster's credentials in %s: %s", directory.path, error)
 
 
+def describe_expiry(expiry: datetime) -> str:
+    return f"{'expired' if has_expired(expiry) else 'ends'} on {expiry:%Y-%m-%d}"
+
+
+def select_renewal_remedy(expiry: datetime) -> str:
+    if has_expired(expiry):
+        return (
+            f"{RENEWAL_REMEDY}, and install the new file by hand, because the cluster refuses "
+            "an expired certificate"
+        )
+    return RENEWAL_REMEDY
+
+
 def list_certificate_problems(name: str, expiry: datetime) -> list[Problem]:
-    cause = f"the certificate of {name} ends on {expiry:%Y-%m-%d}"
-    problem = Problem(ProblemCode.CERTIFICATE_EXPIRING, cause, "run `secagg authority renew`")
+    cause = f"the certificate of {name} {describe_expiry(expiry)}"
+    problem = Problem(ProblemCode.CERTIFICATE_EXPIRING, cause, select_renewal_remedy(expiry))
     return [problem] if is_expiring(expiry) else []

@@ -17,11 +17,17 @@ from datetime import UTC, datetime
 from enum import StrEnum
 from pathlib import Path
 
-from secagg.concurrency import get_monotonic_time
+from secagg.concurrency import get_monotonic_time, run_until_first_returns
 from secagg.configuration import ClientDirectory
-from secagg.errors import ConfigurationError, FormatVersionError, ProtocolError, SecaggError
+from secagg.errors import (
+    ConfigurationError,
+    FormatVersionError,
+    ProtocolError,
+    SecaggError,
+    UnavailableError,
+)
 from secagg.identity.certificates import load_certificate, parse_subject
-from secagg.identity.renewal import is_expiring
+from secagg.identity.renewal import is_expiring, select_renewal_remedy
 from secagg.identity.tls import create_client_context
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import TrainerConfig, verify_policy
@@ -43,7 +49,10 @@ from secagg.transport.client import NodeClient
 from secagg.transport.errors import ErrorCode, RequestError
 from secagg.transport.proxy import select_proxy
 
-_RENEWAL_REMEDY = "ask the authority for `secagg authority renew`, then run `secagg site install`"
+_RETRY_SECONDS = 0.25
+_POLL_TIMEOUT_SECONDS = 5.0
+_TRANSIENT_ERROR_PATTERN = re.compile(r"Connection refused|^\S+ is unavailable")
+"""The node does not listen yet, or it answers that it cannot serve."""
 
 
 class Outcome(StrEnum):
@@ -88,6 +97,7 @@ class SiteCheck:
             async with NodeClient(
                 self.directory, proxy=self.proxy, socket_factory=socket_factory
             ) as client:
+                await self._wait_for_leader(client)
                 endpoint, head = await self._check_nodes(client)
                 status = await self._check_leader(client, endpoint)
                 if status.signed_base and status.head_version == head.version:
@@ -117,15 +127,36 @@ class SiteCheck:
         if now < (start := certificate.not_valid_before_utc):
             detail = f"the certificate is not valid before {start:%Y-%m-%d %H:%M} UTC"
             raise _CheckFailedError("credentials", detail, "correct this machine's clock")
+        remedy = select_renewal_remedy(expiry)
         if now > expiry:
             detail = f"the certificate expired on {expiry:%Y-%m-%d}"
-            raise _CheckFailedError("credentials", detail, _RENEWAL_REMEDY)
+            raise _CheckFailedError("credentials", detail, remedy)
         detail = f"site {name}; the certificate expires on {expiry:%Y-%m-%d}"
-        self._report_result("credentials", detail, _RENEWAL_REMEDY if is_expiring(expiry) else None)
+        self._report_result("credentials", detail, remedy if is_expiring(expiry) else None)
 
     def _report_result(self, check: str, detail: str, remedy: str | None = None) -> None:
         outcome = Outcome.WARNING if remedy else Outcome.OK
         self.report_finding(Finding(check, outcome, detail, remedy))
+
+    async def _wait_for_leader(self, client: NodeClient) -> None:
+        """The cluster may be starting or failing over. The later checks report any failure."""
+
+        async def poll_node(endpoint: Endpoint) -> None:
+            while True:
+                try:
+                    await client.request(
+                        endpoint, "GET", "/v1/status", timeout_seconds=_POLL_TIMEOUT_SECONDS
+                    )
+                    return
+                except UnavailableError as error:
+                    # Other failures persist, and a proxy may lock an account after repeated ones.
+                    if not _TRANSIENT_ERROR_PATTERN.search(str(error)):
+                        return
+                await asyncio.sleep(_RETRY_SECONDS)
+
+        with contextlib.suppress(SecaggError, TimeoutError):
+            async with asyncio.timeout(self.timeout_seconds):
+                await run_until_first_returns(*map(poll_node, client.endpoints))
 
     async def _check_nodes(self, client: NodeClient) -> tuple[Endpoint, Manifest]:
         """Return the node with the newest head, and the lowest latency among those."""
@@ -242,9 +273,11 @@ class SiteCheck:
         )
         if missing_names := [name for name in settings.metrics if name not in update.metrics]:
             detail = f"the result lacks {missing_names}, which the federation averages"
-            self._report_result(
-                "metrics", detail, "return each of them as one number in the metrics"
-            )
+            remedy = "return each of them as one number in the metrics"
+            if update.metrics:
+                names = ",".join(update.metrics)
+                remedy += f", or ask the operator for `secagg settings set metrics={names}`"
+            self._report_result("metrics", detail, remedy)
         return seconds
 
 

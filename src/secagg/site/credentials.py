@@ -8,7 +8,12 @@ from secagg.concurrency import get_monotonic_time
 from secagg.configuration import ClientDirectory
 from secagg.errors import ConfigurationError
 from secagg.identity.certificates import get_expiry
-from secagg.identity.renewal import apply_credentials, is_expiring
+from secagg.identity.renewal import (
+    apply_credentials,
+    describe_expiry,
+    is_expiring,
+    select_renewal_remedy,
+)
 from secagg.protocol.messages import Credentials
 from secagg.site.connection import Connection
 
@@ -46,7 +51,7 @@ class CredentialUpdater:
         if self.expires_at is not None and now >= self._warned_at + _WARNING_INTERVAL_SECONDS:
             self._warned_at = now
             logger.warning(
-                "this site's certificate ends on %s; ask the authority to run `secagg authority "
-                "renew --all`. A site that connects before then installs the new one by itself",
-                f"{expiry:%Y-%m-%d}",
+                "this site's certificate %s; %s",
+                describe_expiry(expiry),
+                select_renewal_remedy(expiry),
             )

@@ -6,9 +6,9 @@ from datetime import UTC, datetime
 
 from msgspec.structs import replace
 
-from secagg.identity.renewal import list_certificate_problems
+from secagg.identity.renewal import RENEWAL_REMEDY, list_certificate_problems
 from secagg.protocol.membership import Policy, Roster
-from secagg.protocol.operations import AbortReason, AttemptRecord, Exclusion, NodeStatus
+from secagg.protocol.operations import AbortReason, Exclusion, NodeStatus
 from secagg.protocol.rounds.scheduling import get_idle_seconds
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.verdict import (
@@ -40,6 +40,11 @@ _MISSING_SITE_ABORTS = (
 _CONNECTION_REMEDY = "start these sites, and run `secagg site check` at those that do not connect"
 _TRAINER_REMEDY = "read the trainer's error in the logs of these sites, and fix the trainer"
 _TIME_REMEDY = "raise round_seconds, or shorten the training at these sites"
+_REPAIR_REMEDY = "repair or replace its machine; it serves again once it has recovered"
+_RESTART_REMEDY = (
+    "start it and read its log; if its disk is lost or its key is revoked, run "
+    "`secagg coordinator replace`"
+)
 REMEDY_BY_EXCLUSION = {
     Exclusion.NOT_CONNECTED: _CONNECTION_REMEDY,
     Exclusion.DISCONNECTED: _CONNECTION_REMEDY,
@@ -72,7 +77,7 @@ def list_training_problems(
     problems = (
         _find_absent_sites(policy, roster, connected, is_due),
         _find_overdue_attempt(state, now),
-        _find_aborts(state.last_attempt, state.abort_count, roster),
+        _find_aborts(state, policy, roster),
     )
     return [problem for problem in problems if problem]
 
@@ -128,7 +133,20 @@ def _find_overdue_attempt(state: ClusterState, now: float) -> Problem | None:
     )
 
 
-def _find_aborts(record: AttemptRecord | None, abort_count: int, roster: Roster) -> Problem | None:
+def _list_undo_remedies(state: ClusterState, policy: Policy) -> Iterator[str]:
+    """The authority's changes since the newest version, which can make every trainer fail."""
+    head = state.head_manifest
+    if state.signed_base is not None:
+        yield (
+            f"cancel the {state.signed_base.description} with "
+            f"`secagg model revert --to {head.version}`"
+        )
+    if policy.trainer_config != head.trainer_config:
+        yield f"check `secagg config show`, whose values have changed since version {head.version}"
+
+
+def _find_aborts(state: ClusterState, policy: Policy, roster: Roster) -> Problem | None:
+    record, abort_count = state.last_attempt, state.abort_count
     is_stalled = abort_count >= STALLED_ABORT_COUNT
     if record is None or record.abort_reason is None:
         return None
@@ -145,7 +163,10 @@ def _find_aborts(record: AttemptRecord | None, abort_count: int, roster: Roster)
     reason, packed_indexes = max(record.exclusions.items(), key=lambda item: len(item[1]))
     indexes = unpack_indexes(packed_indexes)
     cause = f"{problem.cause}. It left out {len(indexes)} site(s) as {reason}"
-    problem = replace(problem, cause=cause, remedy=REMEDY_BY_EXCLUSION[reason])
+    remedies = [REMEDY_BY_EXCLUSION[reason]]
+    if reason in (Exclusion.TRAINING_FAILED, Exclusion.TRAINER_CRASHED):
+        remedies += _list_undo_remedies(state, policy)
+    problem = replace(problem, cause=cause, remedy="; or ".join(remedies))
     return _name_sites(problem, roster, indexes)
 
 
@@ -168,14 +189,14 @@ def list_node_problems(nodes: Sequence[NodeStatus], leader: str) -> Iterator[Pro
             yield Problem(
                 ProblemCode.NODE_DEGRADED,
                 f"{node.name} counts as lost, because {node.degradation}",
-                "repair or replace its machine; it serves again once it has recovered",
+                _REPAIR_REMEDY if node.is_connected else _RESTART_REMEDY,
                 nodes=(node.name,),
             )
         elif not node.is_connected and node.name != leader:
             yield Problem(
                 ProblemCode.NODE_DOWN,
                 f"{node.name} does not follow the leader",
-                "start it and read its log, or run `secagg coordinator replace`",
+                _RESTART_REMEDY,
                 nodes=(node.name,),
             )
     versions = {node.name: node.software_version for node in nodes if node.software_version}
@@ -199,7 +220,7 @@ def list_expiry_problems(expiries: Sequence[tuple[int, str]]) -> Iterator[Proble
         ProblemCode.CERTIFICATE_EXPIRING,
         f"the certificates of {len(expiries)} site(s) end within 30 days, first that of "
         f"{site_id} on {datetime.fromtimestamp(expires_at, UTC):%Y-%m-%d}",
-        "run `secagg authority renew --all`",
+        RENEWAL_REMEDY,
         site_ids=tuple(site_id for _, site_id in earliest),
         site_count=len(expiries),
     )

@@ -25,6 +25,9 @@ from secagg.site.processes.trainer_host import announce_and_serve_calls, create_
 from secagg.site.processes.trainer_options import OPTIONS_VARIABLE, TrainerOptions
 from secagg.site.training import Trainer
 
+_ADAPTER_BY_CLASS = {("flwr", "ClientApp"): "flower", ("torch", "Module"): "pytorch"}
+"""These are callable, but not with a trainer's arguments."""
+
 
 def load_trainer(reference: str, import_directory: str) -> Trainer:
     module_name, _, function_name = reference.partition(":")
@@ -56,6 +59,12 @@ def load_trainer(reference: str, import_directory: str) -> Trainer:
         raise ConfigurationError(
             f"trainer module {module_name!r} ({module.__file__}) has no function {function_name!r}"
         )
+    for base in type(trainer).__mro__:
+        if adapter := _ADAPTER_BY_CLASS.get((base.__module__.partition(".")[0], base.__name__)):
+            raise ConfigurationError(
+                f"trainer={reference!r} is a {base.__name__}, expected a function; pass the "
+                f"result of secagg.adapters.{adapter}.create_trainer"
+            )
     return cast(Trainer, trainer)
 
 
