@@ -13,7 +13,7 @@ from secagg.transport.traffic import server_traffic
 
 _TRIM_INTERVAL_SECONDS = 1.0
 _MIN_TRIM_CPU_SECONDS = 0.05
-"""Of work since the last trim. An idle process frees nothing."""
+"""Of work since the last trim. An idle process neither grows nor frees anything."""
 _COLLECTION_TIME_FRACTION = 0.003
 _GROWTH_INTERVAL_SECONDS = 20.0
 _GROWTH_RATIO = 1.25
@@ -50,6 +50,8 @@ async def collect_garbage_forever() -> NoReturn:
     while True:
         byte_count = server_traffic.byte_count
         await asyncio.sleep(_TRIM_INTERVAL_SECONDS)
+        if time.process_time() - trimmed_cpu_time < _MIN_TRIM_CPU_SECONDS:
+            continue
         rate = (server_traffic.byte_count - byte_count) / _TRIM_INTERVAL_SECONDS
         is_busy = rate > _BUSY_BYTES_PER_SECOND
         with contextlib.suppress(OSError):  # Reading /proc needs a free descriptor.
@@ -63,7 +65,6 @@ async def collect_garbage_forever() -> NoReturn:
             gc.collect()
             cost_seconds = time.thread_time() - started_at
             collected_at, min_size = time.monotonic(), size
-        has_worked = time.process_time() - trimmed_cpu_time >= _MIN_TRIM_CPU_SECONDS
-        if trim_heap is not None and (is_due or (has_worked and not is_busy)):
+        if trim_heap is not None and (is_due or not is_busy):
             trimmed_cpu_time = time.process_time()
             trim_heap(0)
