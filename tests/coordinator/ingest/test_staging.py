@@ -1,4 +1,4 @@
-from pathlib import Path
+import os
 
 import pytest
 
@@ -56,14 +56,19 @@ def test_open_file_that_lost_its_prefix_refuses_the_next_write(tmp_path, is_dele
     assert files.list_sizes() == {7: 0}
 
 
-def test_upload_that_races_the_deletion_of_its_run_is_closed(tmp_path, monkeypatch):
-    staging, create_directory = Staging(tmp_path), Path.mkdir
+@pytest.mark.parametrize("has_directory", [False, True])
+def test_upload_that_races_the_deletion_of_its_run_is_closed(tmp_path, monkeypatch, has_directory):
+    staging, create_directory = Staging(tmp_path), os.mkdir
+    if has_directory:
+        (tmp_path / "3").mkdir()
 
-    def create_and_delete_directory(path, **options):
-        create_directory(path, **options)
-        staging.delete_runs_before(4)
+    def create_and_delete_directory(*arguments):
+        try:
+            create_directory(*arguments)
+        finally:
+            staging.delete_runs_before(4)
 
-    monkeypatch.setattr(Path, "mkdir", create_and_delete_directory)
+    monkeypatch.setattr(os, "mkdir", create_and_delete_directory)
 
     with pytest.raises(RequestError) as refusal:
         StagedRun(tmp_path / "3").create_file(0)

@@ -51,10 +51,10 @@ class StagedRun:
 
     def create_file(self, slot: int) -> int:
         """Return the size, which is not 0 if the file exists."""
-        self._directory.mkdir(parents=True, exist_ok=True)
         try:
+            self._directory.mkdir(parents=True, exist_ok=True)
             self._get_path(slot).touch(0o600)
-        except FileNotFoundError:  # Another thread has just deleted the run's directory.
+        except (FileExistsError, FileNotFoundError):  # Another thread is deleting the directory.
             raise RequestError(ErrorCode.UPLOAD_CLOSED, "the run has ended") from None
         return self.get_size(slot)
 
