@@ -280,6 +280,13 @@ def test_grid_functions_have_the_bits_of_the_library(name):
                 getattr(BACKENDS[name], function_name)(actual, *arguments)
                 getattr(library, function_name)(expected, *arguments)
                 assert actual.tobytes() == expected.tobytes(), (function_name, step)
+            codes = generator.permutation(bits).view(np.uint32) * (
+                generator.random(len(bits)) < 0.8
+            )
+            actual, expected = (bits.view(np.float32).copy() for _ in "ab")
+            BACKENDS[name].apply_grid_codes(actual, codes, step, 2**23)
+            library.apply_grid_codes(expected, codes, step, 2**23)
+            assert actual.tobytes() == expected.tobytes(), ("apply_grid_codes", step)
 
 
 @pytest.mark.parametrize("name", BACKENDS)

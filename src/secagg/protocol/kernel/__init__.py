@@ -17,7 +17,12 @@ from numpy.typing import NDArray
 from secagg.errors import SecaggError
 from secagg.protocol.kernel import library
 from secagg.protocol.kernel.backends import select_backend
-from secagg.protocol.kernel.library import CHECKSUM_PRIME, SEED_BYTES, get_packed_size
+from secagg.protocol.kernel.library import (
+    CHECKSUM_PRIME,
+    SEED_BYTES,
+    decode_zigzag,
+    get_packed_size,
+)
 
 __all__ = [
     "CHECKSUM_PRIME",
@@ -25,10 +30,12 @@ __all__ = [
     "KernelArgumentError",
     "add_masks",
     "add_packed",
+    "apply_grid_codes",
     "apply_hadamard",
     "compute_checksum",
     "compute_grid_indexes",
     "compute_grid_values",
+    "decode_zigzag",
     "get_backend_name",
     "get_packed_size",
     "pack_words",
@@ -168,6 +175,16 @@ def compute_grid_values(
     backend = _backend if dtype == np.float32 else library
     backend.compute_grid_values(values, np.ascontiguousarray(indexes), step, max_multiple)
     return values
+
+
+def apply_grid_codes(
+    values: NDArray[Any], codes: NDArray[np.unsignedinteger[Any]], step: float, max_multiple: int
+) -> None:
+    """Move each value by `decode_zigzag(code - 1)` indexes of the grid, unless its code is 0."""
+    _validate_output("values", values, values.dtype.type)
+    _validate_array("codes", codes, np.dtype(f"<u{values.itemsize}").type)
+    backend = _backend if values.dtype == np.float32 else library
+    backend.apply_grid_codes(values, np.ascontiguousarray(codes), step, max_multiple)
 
 
 def subtract_values(

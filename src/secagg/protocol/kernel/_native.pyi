@@ -39,6 +39,14 @@ def compute_grid_values(
     max_multiple: int,
     /,
 ) -> None: ...
+def apply_grid_codes(
+    variant: str,
+    values: NDArray[np.float32],
+    codes: NDArray[np.uint32],
+    step: float,
+    max_multiple: int,
+    /,
+) -> None: ...
 def subtract_values(
     variant: str,
     differences: NDArray[np.float64],

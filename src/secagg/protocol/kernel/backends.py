@@ -26,6 +26,7 @@ class Backend:
     apply_hadamard: Callable[[NDArray[np.float64]], None]
     compute_grid_indexes: Callable[[NDArray[Any], NDArray[Any], float, int], None]
     compute_grid_values: Callable[[NDArray[Any], NDArray[Any], float, int], None]
+    apply_grid_codes: Callable[[NDArray[Any], NDArray[Any], float, int], None]
     subtract_values: Callable[[NDArray[np.float64], NDArray[Any], NDArray[Any]], None]
     round_values: Callable[[NDArray[np.int64], NDArray[np.float64], NDArray[np.int16]], None]
 
@@ -46,6 +47,7 @@ def list_backends() -> dict[str, Backend]:
                 partial(_native.apply_hadamard, name),
                 partial(_native.compute_grid_indexes, name),
                 partial(_native.compute_grid_values, name),
+                partial(_native.apply_grid_codes, name),
                 partial(_native.subtract_values, name),
                 partial(_native.round_values, name),
             )
@@ -58,6 +60,7 @@ def list_backends() -> dict[str, Backend]:
         library.apply_hadamard,
         library.compute_grid_indexes,
         library.compute_grid_values,
+        library.apply_grid_codes,
         library.subtract_values,
         library.round_values,
     )

@@ -144,6 +144,25 @@ def compute_grid_values(
     bits += np.abs(multiples, out=multiples)
 
 
+def decode_zigzag(codes: NDArray[np.unsignedinteger[Any]]) -> NDArray[np.signedinteger[Any]]:
+    integers = (codes >> 1).view(f"<i{codes.itemsize}")
+    integers ^= -(codes.view(integers.dtype) & 1)
+    return integers
+
+
+def apply_grid_codes(
+    values: NDArray[Any], codes: NDArray[Any], step: float, max_multiple: int, /
+) -> None:
+    indexes, new_values = np.empty(len(values), f"<i{values.itemsize}"), np.empty_like(values)
+    compute_grid_indexes(indexes, values, step, max_multiple)
+    indexes += decode_zigzag(codes - 1)
+    compute_grid_values(new_values, indexes, step, max_multiple)
+    bits, changed_bits = values.view(indexes.dtype), new_values.view(indexes.dtype)
+    changed_bits ^= bits
+    changed_bits *= codes != 0
+    bits ^= changed_bits
+
+
 def subtract_values(
     differences: NDArray[np.float64], minuends: NDArray[Any], subtrahends: NDArray[Any], /
 ) -> None:

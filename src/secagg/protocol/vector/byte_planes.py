@@ -22,12 +22,6 @@ def encode_zigzag(integers: Integers) -> Codes:
     return codes.view(f"<u{integers.itemsize}")
 
 
-def decode_zigzag(codes: Codes) -> Integers:
-    integers = (codes >> 1).view(f"<i{codes.itemsize}")
-    integers ^= -(codes.view(integers.dtype) & 1)
-    return integers
-
-
 def compress_planes(codes: Codes) -> tuple[bytes, ...]:
     """The planes above the largest code are omitted."""
     compressor = zstandard.ZstdCompressor(compression_params=_COMPRESSION)

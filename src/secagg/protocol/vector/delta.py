@@ -13,10 +13,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from secagg.errors import ProtocolError
+from secagg.protocol.kernel import decode_zigzag
 from secagg.protocol.vector.byte_planes import (
     Codes,
     compress_planes,
-    decode_zigzag,
     decompress_planes,
     encode_zigzag,
 )
@@ -139,10 +139,13 @@ def apply_delta(base: Model, encoded_delta: BytesLike, *, overwrite_base: bool =
         selectors = decompress_planes(block.selectors, stop - start, 1)
         for segment in base.iterate_segments(start, stop):
             tensor, part = base.tensors[segment.tensor_index], segment.get_slice(start)
-            view_bits(result.get_segment(segment))[:] = _decode_bits(
+            values = result.get_segment(segment)
+            if not overwrite_base:
+                view_bits(values)[:] = view_bits(base.get_segment(segment))
+            _apply_codes(
                 tensor,
                 delta.grids[segment.tensor_index],
-                base.get_segment(segment),
+                values,
                 codes[part].astype(f"<u{tensor.dtype.itemsize}", copy=False),
                 selectors[part],
             )
@@ -191,22 +194,21 @@ def _encode_values(
     return codes, selectors
 
 
-def _decode_bits(
-    tensor: Tensor, steps: Sequence[float], base: NDArray[Any], codes: Codes, selectors: Codes
-) -> NDArray[Any]:
-    base_bits = view_bits(base)
+def _apply_codes(
+    tensor: Tensor, steps: Sequence[float], values: NDArray[Any], codes: Codes, selectors: Codes
+) -> None:
+    """Replace the base values in `values` by the target's."""
     if not steps:
         if selectors.any():
             raise ProtocolError(f"delta selects a grid that tensor {tensor.name!r} lacks")
-        return base_bits + decode_zigzag(codes)
-    grid = Grid(tensor, steps[0])
-    bits = view_bits(grid.compute_values(grid.compute_indexes(base) + decode_zigzag(codes - 1)))
-    bits ^= base_bits
-    bits *= codes != 0
-    bits ^= base_bits
-    if selectors.any():
-        later = np.flatnonzero(selectors)
-        bits[later] = _decode_bits(
-            tensor, steps[1:], base[later], codes[later], selectors[later] - 1
-        )
-    return bits
+        bits = view_bits(values)
+        bits += decode_zigzag(codes)
+        return
+    if not selectors.any():
+        Grid(tensor, steps[0]).apply_codes(values, codes)
+        return
+    later = np.flatnonzero(selectors)
+    later_values = values[later]
+    _apply_codes(tensor, steps[1:], later_values, codes[later], selectors[later] - 1)
+    Grid(tensor, steps[0]).apply_codes(values, codes)
+    view_bits(values)[later] = view_bits(later_values)

@@ -14,7 +14,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from secagg.protocol.kernel import compute_grid_indexes, compute_grid_values
+from secagg.protocol.kernel import apply_grid_codes, compute_grid_indexes, compute_grid_values
 from secagg.protocol.vector.model import Tensor
 
 
@@ -74,3 +74,6 @@ class Grid:
 
     def compute_values(self, indexes: NDArray[np.signedinteger[Any]]) -> NDArray[Any]:
         return compute_grid_values(indexes, self._dtype, self._step, self._max_multiple)
+
+    def apply_codes(self, values: NDArray[Any], codes: NDArray[np.unsignedinteger[Any]]) -> None:
+        apply_grid_codes(values, codes, self._step, self._max_multiple)

@@ -8,7 +8,8 @@ import math
 import numpy as np
 
 from secagg.errors import ProtocolError
-from secagg.protocol.vector.byte_planes import decode_zigzag, decompress_planes
+from secagg.protocol.kernel import decode_zigzag
+from secagg.protocol.vector.byte_planes import decompress_planes
 from secagg.protocol.vector.model import Model, split_range
 from secagg.protocol.wire import Document
 

@@ -9,6 +9,7 @@ import traceback
 import numpy as np
 
 from secagg.protocol.vector.model import Model
+from secagg.site.processes.allocator import copy_array
 from secagg.site.processes.channel import Call, Channel, Failed, Ready, Returned
 from secagg.site.training import InvalidResultError, Trainer, validate_result
 
@@ -36,7 +37,8 @@ def _serve_call(channel: Channel, trainer: Trainer) -> bool:
     if packet is None or not isinstance(packet.message, Call):
         return False
     context, base, process_id = packet.message.context, Model(packet.model_data), os.getpid()
-    header_size, tensors, arrays = base.header_bytes, base.tensors, base.copy_arrays()
+    header_size, tensors = base.header_bytes, base.tensors
+    arrays = {name: copy_array(values) for name, values in base.get_arrays().items()}
     del packet, base  # A forked worker would inherit the mapping, and hold its memory for good.
     try:
         returned_value = trainer(arrays, context)

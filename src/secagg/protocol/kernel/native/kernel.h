@@ -46,6 +46,8 @@ void apply_hadamard(uint8_t *values, size_t value_count);
 typedef void GridFunction(uint8_t *output, const uint8_t *input, size_t count, double step,
                           int32_t max_multiple);
 GridFunction compute_grid_indexes, compute_grid_values;
+/* The input holds uint32 codes, and the output is modified in place. */
+GridFunction apply_grid_codes;
 
 typedef void BinaryFunction(uint8_t *output, const uint8_t *left, const uint8_t *right,
                             size_t count);

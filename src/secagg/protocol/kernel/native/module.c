@@ -200,6 +200,11 @@ static PyObject *call_compute_grid_values(PyObject *Py_UNUSED(module), PyObject 
     return call_grid_function(compute_grid_values, arguments);
 }
 
+static PyObject *call_apply_grid_codes(PyObject *Py_UNUSED(module), PyObject *arguments)
+{
+    return call_grid_function(apply_grid_codes, arguments);
+}
+
 /* The output has 8 bytes an element, and the inputs have `left_bytes` and `right_bytes`. */
 static PyObject *call_binary_function(BinaryFunction *function, size_t left_bytes,
                                       size_t right_bytes, PyObject *arguments)
@@ -242,6 +247,7 @@ static PyMethodDef METHODS[] = {
     {"apply_hadamard", call_apply_hadamard, METH_VARARGS, NULL},
     {"compute_grid_indexes", call_compute_grid_indexes, METH_VARARGS, NULL},
     {"compute_grid_values", call_compute_grid_values, METH_VARARGS, NULL},
+    {"apply_grid_codes", call_apply_grid_codes, METH_VARARGS, NULL},
     {"subtract_values", call_subtract_values, METH_VARARGS, NULL},
     {"round_values", call_round_values, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
