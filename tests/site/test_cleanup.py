@@ -8,6 +8,7 @@ import pytest
 from secagg.protocol.messages import KeysRequest
 from secagg.protocol.participant import Participant
 from secagg.site import runs
+from secagg.site.guard import Guard
 from tests.support.polling import wait_until
 
 
@@ -49,10 +50,19 @@ def test_keys_outlive_a_lagging_status_but_not_their_attempt(scenario, participa
     scenario.run_script(script)
 
 
-def test_keys_are_released_if_the_attempt_ended_before_the_site_joined(scenario, participants):
-    scenario.status_changes = {"run": None, "ended_attempt": scenario.rounds.state.attempt.number}
+def test_keys_are_released_if_the_attempt_ends_while_the_site_joins(
+    scenario, participants, monkeypatch
+):
+    scenario.heartbeat_seconds, join_run = 0.5, Guard.join_run
+
+    async def end_attempt_and_join(guard, context):
+        await change_status(scenario, run=None, ended_attempt=context.descriptor.attempt)
+        await join_run(guard, context)
+
+    monkeypatch.setattr(Guard, "join_run", end_attempt_and_join)
 
     async def script():
+        await change_status(scenario)
         await scenario.exchange(scenario.get_request(KeysRequest))
         assert not participants
 
