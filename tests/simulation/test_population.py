@@ -85,3 +85,20 @@ def test_select_organization_splits_at_most_one():
 
     assert len(sites) == 60
     assert len(set(population.organizations[sites]) & set(population.organizations[others])) <= 1
+
+
+@pytest.mark.parametrize(
+    ("links", "expected_count"),
+    [
+        ("", 100),
+        (
+            "links = [{fraction = 0.7, down_mbps = 9, up_mbps = 9},"
+            " {fraction = 0.3, down_mbps = 9, up_mbps = 9, reset_seconds = 60}]",
+            70,
+        ),
+    ],
+)
+def test_sites_whose_links_reset_are_not_stable(links, expected_count):
+    text = f"versions = 1\nmodel = {{parameters = 10}}\nfederation = {{sites = 100}}\n{links}"
+
+    assert Population(parse_scenario(text)).count_stable_sites() == expected_count

@@ -5,6 +5,7 @@ import contextlib
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from secagg.concurrency import wait_until_cancelled
 from secagg.errors import UnavailableError
@@ -78,12 +79,54 @@ def test_delays_triple_only_after_every_node_refused_before_a_hedge(
     status, base_delays, outcomes, expected_factors
 ):
     async def record_delays():
-        endpoints = tuple(Endpoint(f"replica-{index}", "node.invalid", 1) for index in range(3))
-        client = mock.Mock(endpoints=endpoints)
-        connection = Connection("site-1", client, mock.Mock(), SiteObserver(), Report)
-        connection.status = status
+        connection = create_connection(status)
         return [await record_attempt_delays(connection, outcome) for outcome in outcomes]
 
     assert asyncio.run(record_delays()) == [
         [factor * seconds for seconds in base_delays] for factor in expected_factors
     ]
+
+
+def create_connection(status):
+    endpoints = tuple(Endpoint(f"replica-{index}", "node.invalid", 1) for index in range(3))
+    client = mock.Mock(endpoints=endpoints)
+    connection = Connection("site-1", client, mock.Mock(), SiteObserver(), Report)
+    connection.status = status
+    return connection
+
+
+def test_timeout_doubles_twice_while_every_node_is_silent():
+    timeouts = []
+
+    async def record_timeout(seconds):
+        if seconds > 2 * STATUS.heartbeat_seconds:  # A hedge's delay expires before it.
+            await asyncio.sleep(0)
+            timeouts.append(seconds)
+
+    async def record_timeouts():
+        connection = create_connection(STATUS)
+        connection.client.connect_websocket = lambda *_, **__: wait_until_cancelled()
+        with mock.patch("secagg.site.session_opening.sleep_excluding_stalls", record_timeout):
+            for _ in range(4):
+                with pytest.raises(UnavailableError):
+                    await connection._connect()
+        await record_attempt_delays(connection, "accepted")
+        return await record_attempt_delays(connection, "refused")
+
+    assert asyncio.run(record_timeouts()) == [3, 6, 9]
+    assert timeouts == [9, 18, 36, 36]
+
+
+@pytest.mark.parametrize(
+    ("heartbeat_seconds", "expected_delays"), [(3, [0.2, 0.4, 3]), (15, [1, 2, 15])]
+)
+def test_idle_site_retries_five_times_less_often(heartbeat_seconds, expected_delays):
+    connection = create_connection(replace(STATUS, heartbeat_seconds=heartbeat_seconds))
+    with (
+        mock.patch("secagg.site.connection.asyncio.sleep") as sleep,
+        mock.patch("secagg.site.connection.random.uniform", max),
+    ):
+        for failure_count in (1, 2, 3, 6, 30):
+            asyncio.run(connection._wait_before_retry(failure_count, "refused"))
+
+    assert [call.args[0] for call in sleep.call_args_list] == pytest.approx(expected_delays)

@@ -141,7 +141,7 @@ class Director:
                     self._tasks,
                     shares_signatures=shares_signatures,
                 )
-                await self._wait_for_cluster(self._count_stable_sites())
+                await self._wait_for_cluster(self._population.count_stable_sites())
                 await self._injector.take_snapshots(0)
         except TimeoutError:
             raise SecaggError(
@@ -149,13 +149,6 @@ class Director:
             ) from None
         self._record_event(events.SitesReady())
         self._last_change_time = time.time()
-
-    def _count_stable_sites(self) -> int:
-        """Of thousands of sites whose links reset, some are reconnecting at every instant."""
-        links = self._scenario.links
-        if not links:
-            return self._scenario.federation.sites
-        return sum(not links[index].reset_seconds for index in self._population.link_indexes)
 
     async def _resume_training(self) -> None:
         settings = msgspec.structs.replace(self._federation.settings, paused=False)

@@ -46,14 +46,13 @@ class SessionOpener:
         """The first answer wins. `reply_seconds` is None until a node has stated the settings."""
         first, *others = endpoints
         hedge_seconds = reply_seconds or _FIRST_HEDGE_SECONDS
-        timeout_seconds = (
-            max(5.0, 3 * reply_seconds * self._timeout_factor) if reply_seconds else 15.0
-        )
+        timeout_seconds = max(5.0, 3 * reply_seconds) if reply_seconds else 15.0
         if self._unhedged_attempt_count >= len(endpoints):
             # Every node refused promptly, so all sites will return at once. Hedging against the
             # resulting queue would multiply it.
             hedge_seconds *= _RESTART_TIMEOUT_FACTOR
             timeout_seconds *= _RESTART_TIMEOUT_FACTOR
+        timeout_seconds = max(timeout_seconds, 3 * (reply_seconds or 0) * self._timeout_factor)
         self._unhedged_attempt_count += 1
         sessions: list[Session] = []
 

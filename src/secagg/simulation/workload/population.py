@@ -66,6 +66,11 @@ class Population:
             create_generator(seed, Stream.LINKS), apportion_total(site_count, fractions)
         )
 
+    def count_stable_sites(self) -> int:
+        """Omit the sites whose links reset: of thousands, some are reconnecting at any instant."""
+        links = self._scenario.links
+        return sum(not (links and links[index].reset_seconds) for index in self.link_indexes)
+
     def get_train_seconds(self, site_index: int) -> float:
         """Interpolate `train_seconds` linearly between the smallest and the largest count."""
         records = self._scenario.records
