@@ -34,7 +34,11 @@ One proven site suffices for the whole round, since the floor is 1e-4 from then 
 A slow link whose probes are mostly round trips gets larger probes, up to the former limit. If it is the only slow
 link and still not proven, it sends one upload at full width, which proves it.
 
-## Wrong guess
+## Wrong guesses
+
+The first version took the bound from the latest probe size. On a trace from one core, 9 of 678 links looked slow by
+their rate, and one still did by its bound: its size had just grown, and the only probe of that size stalled for 10 s. A bound now needs
+two probes of one size. That version also let the probes after a missed upload undo a transfer's proof.
 
 The suspect was the site's masking or the node's queue during a transfer. In the trace, the lowest rate of a transfer was 1.4 MB/s:
 the time in the queue is not measured, and a long transfer amortizes the lag.

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -14,6 +15,7 @@ from secagg.protocol.rounds.requests import build_requests
 from secagg.protocol.settings import Settings
 from secagg.site import link
 from secagg.site.observer import SiteObserver
+from secagg.site.probes import get_probe_sizes, iterate_probes
 from tests.site.scenario import OTHER_SITES
 from tests.support.polling import wait_until
 
@@ -80,9 +82,10 @@ def test_fast_link_is_recognized_after_five_stalled_probes():
     assert rate > 10**7
 
 
-def report_after_probes(get_seconds):
+def report_after_probes(get_seconds, max_rate=math.inf):
     """`get_seconds` maps the size of a request on the uplink to its duration."""
     site_link = create_link()
+    site_link.upload.estimator.set_upper_bound(max_rate)
     site_link.upload._time_probe = AsyncMock(side_effect=get_seconds)
     asyncio.run(site_link.upload._send_probes(MODEL_BYTES, Settings()))
     return site_link.is_slow, site_link.get_report_fields()["may_have_fast_link"]
@@ -99,6 +102,27 @@ def test_probes_that_measure_only_round_trips_do_not_prove_a_slow_link(round_tri
 @pytest.mark.parametrize("round_trip_seconds", [0.01, 0.12, 0.6])
 def test_probes_prove_a_slow_link_despite_its_latency(round_trip_seconds):
     assert report_after_probes(lambda size: round_trip_seconds + size / 150_000) == (True, False)
+
+
+@pytest.mark.parametrize(("link_rate", "is_slow"), [(0, True), (10**8, False)])
+def test_proven_slow_link_stays_so_until_a_probe_is_faster(link_rate, is_slow):
+    def get_seconds(size):
+        return 0.01 + size / link_rate if link_rate else 1.0 + 4.0 * bool(size)
+
+    assert report_after_probes(get_seconds, SLOW_RATE) == (is_slow, not is_slow)
+
+
+def test_one_stalled_probe_of_a_larger_size_gives_no_upper_bound():
+    async def list_max_rates():
+        time_probe = AsyncMock(side_effect=[0.01, 0.5, 0.01, 10.0, 0.01, 10.0])
+        probes = iterate_probes(time_probe, 250_000, 10**6)
+        return [(await anext(probes)).max_rate for _ in range(3)]
+
+    assert asyncio.run(list_max_rates()) == [math.inf, math.inf, pytest.approx(10**5, rel=0.01)]
+
+
+def test_first_probe_reaches_the_largest_size_in_one_step():
+    assert get_probe_sizes(64 * 312_530) == (78_133, 312_530)
 
 
 def test_probe_that_lasts_a_second_is_not_enlarged():

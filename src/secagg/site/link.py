@@ -160,6 +160,8 @@ class Direction:
     async def _send_probes(self, transfer_size: int, settings: Settings) -> None:
         """A link that looks slow is probed again at intervals, until a transfer measures it."""
         probes = iterate_probes(self._time_probe, *get_probe_sizes(transfer_size))
+        # Inconclusive probes must not undo what a transfer has proven.
+        known_max_rate = self.estimator.max_rate
         for probe_count in range(1, PROBE_COUNT + 1):
             async with self._probe_lock:
                 if not self.needs_probes:
@@ -173,7 +175,7 @@ class Direction:
                 # The leader acts on the first reported rate, so that one must be reliable.
                 if is_fast or self.rate or 2 * probe_count >= PROBE_COUNT:
                     self.estimator.add_lower_bound(rate, get_monotonic_time())
-                    self.estimator.set_upper_bound(max_rate)
+                    self.estimator.set_upper_bound(min(max_rate, known_max_rate))
             if self.rate:
                 self._connection.changed.notify()
                 await self._connection.send_report()

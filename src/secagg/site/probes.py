@@ -27,7 +27,7 @@ class ProbeResult(NamedTuple):
     proven_rate: float
     """A lower bound, with the latency."""
     max_rate: float
-    """An upper bound, without all round trips of TCP's slow start; infinite if nothing remains."""
+    """An upper bound, without the round trips of TCP's slow start; infinite while unknown."""
 
 
 async def send_upload_probe(client: HttpClient, endpoint: Endpoint, size: int) -> None:
@@ -53,7 +53,7 @@ def get_probe_sizes(transfer_size: int) -> tuple[int, int]:
     """Return the sizes of the first and of the largest probe."""
     max_size = int(transfer_size * _MAX_SIZE_FRACTION)
     return (
-        min(max(max_size // _GROWTH_FACTOR, MIN_PROBE_BYTES), MAX_PROBE_BYTES),
+        min(max(math.ceil(max_size / _GROWTH_FACTOR), MIN_PROBE_BYTES), MAX_PROBE_BYTES),
         min(max(max_size, MIN_PROBE_BYTES), MAX_PROBE_BYTES),
     )
 
@@ -75,6 +75,7 @@ async def iterate_probes(
     latencies, seconds = [], math.inf
     for index in range(PROBE_COUNT):
         latencies.append(await time_probe(0))
+        is_repeated = math.isfinite(seconds)
         seconds = min(seconds, max(await time_probe(size), 1e-6))
         round_trip_count = math.ceil(math.log2(1 + size / _INITIAL_WINDOW_BYTES))
         link_seconds = seconds - round_trip_count * statistics.median_low(latencies)
@@ -82,7 +83,8 @@ async def iterate_probes(
             # Load or a handshake may overstate the latency.
             rate=size / max(seconds - min(latencies), seconds / 4),
             proven_rate=size / seconds,
-            max_rate=size / link_seconds if link_seconds > 0 else math.inf,
+            # A stall may explain the only probe of a size.
+            max_rate=size / link_seconds if is_repeated and link_seconds > 0 else math.inf,
         )
         # The first latency may include a handshake.
         is_too_short = seconds < SAMPLE_SECONDS or (index > 0 and link_seconds < seconds / 4)
