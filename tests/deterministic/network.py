@@ -145,6 +145,7 @@ class Transport(asyncio.Transport):
         self._free_at = self._last_arrival_at = self._blocked_seconds = 0.0
         self._is_sending = self._is_writing_paused = self._is_reading_paused = False
         self._is_closed = self._is_reset = False
+        self._batcher = None
         network.transports[self] = None
 
     def perform_handshake(self):
@@ -230,7 +231,15 @@ class Transport(asyncio.Transport):
         elif self._is_reset:
             return self._send_reset()
         self._unread.append(segment)
-        self.loop.call_soon(self._read_segments)
+        if self._batcher is None:
+            self.loop.call_soon(self._read_segments)
+        else:
+            self.loop.call_later(self._batcher.get_delay_seconds(), self._read_segments)
+
+    def set_read_batcher(self, batcher):
+        self._batcher = batcher
+        if batcher is None and self._unread:
+            self.loop.call_soon(self._read_segments)
 
     def _read_segments(self):
         while self._unread and not self._is_closed and not self._is_reading_paused:

@@ -15,6 +15,7 @@ import uvloop
 from secagg.identity.certificates import read_client_identity
 from secagg.identity.tls import create_client_context
 from secagg.transport import tls_server
+from secagg.transport.read_batches import ReadBatcher
 from tests.support.federations import create_small_federation
 from tests.support.polling import wait_until
 from tests.support.tls_servers import reset_socket, serve_tls, wait_until_acknowledged
@@ -128,6 +129,39 @@ def test_protocol_receives_certificate_and_every_byte(run_scenario):
         assert protocol.transport.has_received_eof
         certificate = protocol.transport.get_extra_info("peer_certificate")
         assert read_client_identity(certificate).role == "operator"
+
+    run_scenario(scenario)
+
+
+def test_batched_connection_is_read_only_once_it_leaves_the_batch(run_scenario):
+    async def scenario(harness):
+        client, protocol = await harness.connect()
+        protocol.transport.set_read_batcher(ReadBatcher(lambda: 3600.0))
+        client.sendall(b"report")
+        await harness.verify_new_connection()
+        assert not protocol.received
+
+        protocol.transport.set_read_batcher(None)
+        await wait_until(lambda: protocol.received == b"report")
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize("close_socket", [reset_socket, socket.socket.close], ids=["reset", "eof"])
+def test_batched_connections_deliver_every_byte_and_their_end(run_scenario, close_socket):
+    async def scenario(harness):
+        batcher = ReadBatcher(lambda: 0.001)
+        for _ in range(2):  # The batcher becomes idle, and a descriptor is used again.
+            connections = [await harness.connect() for _ in range(3)]
+            for client, protocol in connections:
+                protocol.transport.set_read_batcher(batcher)
+                client.sendall(b"report")
+                wait_until_acknowledged(client)
+                close_socket(client)
+            for _, protocol in connections:
+                await protocol.lost
+                assert protocol.received == b"report"
+            await asyncio.sleep(0.01)
 
     run_scenario(scenario)
 

@@ -23,6 +23,7 @@ from cryptography.hazmat.bindings.openssl.binding import Binding
 from OpenSSL import SSL, crypto
 
 from secagg.transport.accept_queue import AcceptQueue
+from secagg.transport.read_batches import ReadBatcher
 from secagg.transport.tls_records import (
     MAX_RECORD_WIRE_BYTES,
     RECORD_BYTES,
@@ -77,6 +78,7 @@ class TlsTransport(asyncio.Transport):
         self._protocol: asyncio.Protocol | None = None
         self._unsent: deque[memoryview] = deque()
         self._unsent_size = 0
+        self._batcher: ReadBatcher | None = None
         self._readable: asyncio.Future[None] | None = None
         self._is_reading = self._is_writing_paused = self._is_closing = self._is_closed = False
         self._tls = SSL.Connection(context, sock)
@@ -196,12 +198,21 @@ class TlsTransport(asyncio.Transport):
     def pause_reading(self) -> None:
         if self._is_reading:
             self._is_reading = False
-            self._loop.remove_reader(self._descriptor)
+            (self._batcher or self._loop).remove_reader(self._descriptor)
 
     def resume_reading(self) -> None:
         if not self._is_reading and not self._is_closing:
             self._is_reading = True
-            self._loop.add_reader(self._descriptor, self._read_records)
+            (self._batcher or self._loop).add_reader(self._descriptor, self._read_records)
+
+    def set_read_batcher(self, batcher: ReadBatcher | None) -> None:
+        """With None, the protocol gets bytes as soon as they arrive."""
+        if batcher is not self._batcher:
+            was_reading = self._is_reading
+            self.pause_reading()
+            self._batcher = batcher
+            if was_reading:
+                self.resume_reading()
 
     def write(self, data: Any) -> None:
         """`data` must not change until it is sent, because the unsent part is not copied."""
@@ -279,8 +290,9 @@ class TlsTransport(asyncio.Transport):
     def _finish(self, error: Exception | None) -> None:
         if self._is_closed:
             return
+        self.pause_reading()
         self._is_closing = self._is_closed = True
-        self._is_reading, self._unsent_size = False, 0
+        self._unsent_size = 0
         self._unsent.clear()
         self._timer.cancel()
         self._handshakes.pop(self, None)

@@ -36,6 +36,7 @@ from secagg.protocol.rounds.state import Phase
 from secagg.protocol.rounds.view import StateView
 from secagg.protocol.wire import decode_message, encode
 from secagg.transport.errors import ErrorCode, RequestError
+from secagg.transport.read_batches import ReadBatcher
 from secagg.transport.tls_server import TlsTransport
 from secagg.transport.websocket import Watchdog
 
@@ -44,8 +45,8 @@ logger = logging.getLogger(__name__)
 MAX_SITE_MESSAGE_BYTES = 4 * 2**20
 _IDLE_HEARTBEAT_FACTOR = 5
 _MAX_MISSED_HEARTBEATS = 5
-_REPLY_DELAY_FRACTION = 0.04
-"""Of the heartbeat interval. Replies in a batch cost less than one after each wake-up."""
+_READ_DELAY_FRACTION = 1 / 8
+"""Of the heartbeat interval, for the sessions whose messages no phase awaits."""
 _SOFTWARE_VERSION_PATTERN = re.compile(r"[0-9A-Za-z.!+_-]{0,32}")
 _NO_CONFLICT = ProcessConflict()
 
@@ -112,7 +113,7 @@ class SessionHub:
         self._endpoints = Endpoints(())
         self._is_ready = True
         """As announced to the sites. A loss counts only at a tick, and a recovery at once."""
-        self._unanswered: list[_Session] = []
+        self._batcher = ReadBatcher(self._get_read_delay)
         follower.on_attached = self._resend_sessions
 
     async def confirm_readiness(self, request: web.Request) -> web.Response:
@@ -194,28 +195,17 @@ class SessionHub:
             if message.process_ids != session.process.echoed_ids and not session.departure:
                 session.process = replace(session.process, echoed_ids=message.process_ids)
                 self._send_processes(session.index)
-            self._schedule_reply(session)
+            session.status = None
+            session.should_send.set()
             return
         run = self._follower.view.run if self._follower.view else None
         position = run.context.position_by_index.get(session.index) if run else None
         if run and position is not None and accept_answer(run, position, message):
             self._follower.send_event(SiteEvent(session.index, message))
 
-    def _schedule_reply(self, session: _Session) -> None:
-        if session.status is None:
-            session.should_send.set()  # After a stall, the reply must overtake a new session.
-            return
-        if not self._unanswered:
-            view = self._follower.view
-            heartbeat_seconds = view.state.current_settings.heartbeat_seconds if view else 0.0
-            delay_seconds = _REPLY_DELAY_FRACTION * heartbeat_seconds
-            asyncio.get_running_loop().call_later(delay_seconds, self._release_replies)
-        session.status = None
-        self._unanswered.append(session)
-
-    def _release_replies(self) -> None:
-        while self._unanswered:
-            self._unanswered.pop().should_send.set()
+    def _get_read_delay(self) -> float:
+        settings = self._follower.get_loaded_state().current_settings
+        return _READ_DELAY_FRACTION * settings.heartbeat_seconds
 
     def _resend_sessions(self) -> None:
         for index in self._sessions:
@@ -254,6 +244,9 @@ class SessionHub:
         if is_active != session.is_active:
             session.is_active = is_active
             session.watchdog.discount_ticks(2 * _IDLE_HEARTBEAT_FACTOR)
+        # The nodes, not the sites, tell the leader that an upload is complete.
+        can_wait = (position is None or run.run.phase is Phase.UPLOAD) if run else not is_active
+        session.transport.set_read_batcher(self._batcher if can_wait else None)
         conflict = self._follower.hints.process_conflicts.get(session.index, _NO_CONFLICT)
         status = Status(
             head_version=state.head_manifest.version,
