@@ -27,6 +27,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from secagg.coordinator import health_reporter, http, probes
 from secagg.identity.server_tls import ServerCredentials
 from secagg.protocol.sharing.keys import PrivateKey
+from secagg.transport import client
 from tests.deterministic.machine import UNIX_TIME_AT_START
 from tests.deterministic.scheduler import ProcessLoop
 
@@ -133,14 +134,27 @@ def _replace_disk(patch):
     _intercept(patch, shutil, "disk_usage", get_usage)
 
 
-class _ProcessTraffic:
-    def __getattr__(self, name):
-        return getattr(get_process_loop().server_traffic, name)
+class _ProcessGlobal:
+    """Replaces a global object with the attribute `name` of the running process's loop."""
+
+    def __init__(self, name):
+        vars(self)["_name"] = name
+
+    def __getattr__(self, key):
+        return getattr(getattr(get_process_loop(), self._name), key)
+
+    def __setattr__(self, key, value):
+        setattr(getattr(get_process_loop(), self._name), key, value)
+
+
+def _replace_traffic_counters(patch):
+    patch.setattr(health_reporter, "server_traffic", _ProcessGlobal("server_traffic"))
+    for module in (health_reporter, client):
+        patch.setattr(module, "client_traffic", _ProcessGlobal("client_traffic"))
 
 
 def _replace_tls(patch, network):
     """The network carries plain text, and presents the certificate of the peer's machine."""
-    patch.setattr(health_reporter, "server_traffic", _ProcessTraffic())
     patch.setattr(http, "create_listener", lambda host, port: port)
     patch.setattr(
         http, "accept_forever", lambda port, _, factory: network.accept_forever(port, factory)
@@ -177,6 +191,7 @@ def replace_operating_system(network, seed):
             _replace_threads(patch)
             _replace_disk(patch)
             _replace_tls(patch, network)
+            _replace_traffic_counters(patch)
             _cache_key_exchanges(patch)
             yield patch
     finally:

@@ -88,7 +88,8 @@ class ProcessLoop(asyncio.BaseEventLoop):
     def __init__(self, scheduler, machine, name):
         super().__init__()
         self.scheduler, self.machine, self.name = scheduler, machine, name
-        self.is_alive, self.cpu_seconds, self.server_traffic = True, 0.0, TrafficCounter()
+        self.is_alive, self.cpu_seconds = True, 0.0
+        self.server_traffic, self.client_traffic = TrafficCounter(), TrafficCounter()
         self._blocked_until = 0.0
         self._job_done_at = None
         self._is_iteration_scheduled = False

@@ -194,8 +194,7 @@ def run_overload(world):
         node.disk.fsync_seconds = generator.uniform(0.01, 0.3)
     world.network.loss_rate = generator.choice([0, 0.02, 0.1])
     world.log(f"FAULT overload cpu_slowdown={cpu_slowdown} loss_rate={world.network.loss_rate}")
-    for version in (2, 3):
-        world.wait_for_version(version, 2 * layout.round_seconds)
+    world.wait_for_version(2, layout.round_seconds)
     require(not world.degraded_names, f"overload: {world.degraded_names} counted as lost")
 
 

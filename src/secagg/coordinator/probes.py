@@ -40,7 +40,7 @@ def create_probe_route(health: HealthReporter) -> web.RouteDef:
 
     async def send_probe(request: web.Request) -> web.StreamResponse:
         size = parse_integer(request, "size", maximum=MAX_PROBE_BYTES)
-        health.exclude_sent_bytes(size)
+        health.probe_traffic.sent_bytes += size
         return await send_bytes(request, zeros[:size])
 
     return web.get(_PROBE_PATH, send_probe)
@@ -194,6 +194,7 @@ class Probes:
             ) as response:
                 async for chunk in response.content.iter_any():
                     byte_count += len(chunk)
+                    self._health.probe_traffic.received_bytes += len(chunk)
 
         with contextlib.suppress(SecaggError):
             await run_until_first_returns(receive_bytes(), sleep_excluding_stalls(PROBE_SECONDS))

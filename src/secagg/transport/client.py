@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import os
 import socket
@@ -11,6 +12,7 @@ from typing import Any, Self
 
 import aiohttp
 import msgspec
+from aiohttp.client_proto import ResponseHandler
 from yarl import URL
 
 from secagg.configuration import ClientDirectory, format_url
@@ -20,6 +22,7 @@ from secagg.protocol.messages import Endpoint
 from secagg.protocol.wire import BytesLike
 from secagg.transport.errors import ErrorCode, RequestError
 from secagg.transport.proxy import ProxyConnector, select_proxy
+from secagg.transport.traffic import client_traffic
 
 CHUNK_BYTES = 256 * 1024
 """The size of one write. Larger writes cost more CPU per byte in the TLS layer."""
@@ -126,6 +129,7 @@ async def _limit_write_time(
         if timeout.expired():
             return
         timeout.reschedule(None)
+        client_traffic.sent_bytes += len(chunk)
 
 
 async def _refuse_redirect(
@@ -139,6 +143,12 @@ async def _refuse_redirect(
     return response
 
 
+class _CountingHandler(ResponseHandler):
+    def data_received(self, data: bytes) -> None:
+        client_traffic.received_bytes += len(data)
+        super().data_received(data)
+
+
 class HttpClient:
     def __init__(
         self,
@@ -149,10 +159,13 @@ class HttpClient:
     ) -> None:
         self.ssl_context = ssl_context
         self._get_proxy = get_proxy
+        connector = ProxyConnector(
+            ssl=ssl_context, limit=0, keepalive_timeout=30, socket_factory=socket_factory
+        )
+        # aiohttp's tracing reports only the bodies that are read whole.
+        connector._factory = functools.partial(_CountingHandler, loop=asyncio.get_running_loop())
         self._session = aiohttp.ClientSession(
-            connector=ProxyConnector(
-                ssl=ssl_context, limit=0, keepalive_timeout=30, socket_factory=socket_factory
-            ),
+            connector=connector,
             cookie_jar=aiohttp.DummyCookieJar(),
             skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
             auto_decompress=False,

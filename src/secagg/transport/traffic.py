@@ -1,4 +1,4 @@
-"""The bytes that the TLS servers of this process have moved since it started."""
+"""The bytes that the TLS servers and the HTTP clients of this process have moved since it started."""
 
 from dataclasses import dataclass
 
@@ -14,3 +14,5 @@ class TrafficCounter:
 
 
 server_traffic = TrafficCounter()
+client_traffic = TrafficCounter()
+"""Its `sent_bytes` counts only the bodies that are sent in chunks."""
