@@ -165,5 +165,13 @@ def ignore_slow_replicas(monkeypatch):
     monkeypatch.setattr("secagg.protocol.health.PeerComparison.find_slow_nodes", lambda *_: {})
 
 
+def ignore_slow_cpus(monkeypatch):
+    monkeypatch.setattr("secagg.protocol.health.CPU_STEP_SECONDS", 1e9)
+
+
+def ignore_completed_work(monkeypatch):
+    monkeypatch.setattr("secagg.protocol.health.NodeSample.total_rate", 0.0)
+
+
 def keep_clock_offsets_forever(monkeypatch):
     monkeypatch.setattr("secagg.coordinator.clock._WINDOW_UPDATE_COUNT", None)

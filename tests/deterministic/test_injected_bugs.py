@@ -34,6 +34,8 @@ SLOW_FOLLOWER = {"fault": faults.slow_down_link, "is_leader": False}
         (bugs.abort_on_failover, "minority", CRASHES, "P6: a minority fault aborted"),
         (bugs.ignore_slow_replicas, "degraded", SLOW_LEADER, "P6: a minority fault aborted"),
         (bugs.ignore_slow_replicas, "degraded", SLOW_FOLLOWER, "P6: .* left out the healthy"),
+        (bugs.ignore_slow_cpus, "slow_cpu", {}, "P6|liveness"),
+        (bugs.ignore_completed_work, "overload", {}, "overload"),
         (bugs.keep_clock_offsets_forever, "drift", {}, "P6: a minority fault aborted"),
         (bugs.accept_outliers, "faulty_site", {}, "P2: the mean is wrong|liveness"),
         (bugs.omit_exclusions, "faulty_site", {}, "P7: no record names"),

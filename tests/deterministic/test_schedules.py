@@ -11,7 +11,7 @@ import pytest
 
 from secagg.concurrency import get_core_count
 from secagg.protocol.rounds.state import Phase
-from tests.deterministic import faults
+from tests.deterministic import added_time, faults
 from tests.deterministic.federation import Layout
 from tests.deterministic.schedules import run_schedule
 from tests.deterministic.world import open_world
@@ -23,6 +23,7 @@ SEED_COUNTS = {
     "mixed": 230,
     "rival_leader": 40,
     "degraded": 50,
+    "slow_cpu": 10,
     "varying_links": 10,
     "slow_uploads": 15,
     "faulty_site": 20,
@@ -31,6 +32,7 @@ SEED_COUNTS = {
     "revealed_abort": 10,
     "drift": 2,
     "long_round": 1,
+    "overload": 1,
 }
 """On `FULL_CORE_COUNT` cores. Fewer cores run a proportional number of the first seeds."""
 
@@ -90,6 +92,21 @@ def test_faults_reach_every_phase(fault):
         if all(counts[fault.__name__, phase.value] for phase in Phase):
             return
     pytest.fail(f"some phase had no fault: {counts}")
+
+
+@pytest.mark.parametrize(
+    ("fault", "is_leader", "replica_count", "seed"),
+    [
+        (faults.slow_down_disk, True, 3, 2),
+        (faults.slow_down_disk, True, 5, 0),
+        (added_time.throttle_link, False, 5, 0),
+    ],
+    ids=lambda value: getattr(value, "__name__", None),
+)
+def test_degraded_replica_adds_at_most_20_seconds(fault, is_leader, replica_count, seed):
+    seconds = added_time.measure_added_seconds(fault, is_leader, replica_count, seed)
+
+    assert seconds <= added_time.MAX_ADDED_SECONDS
 
 
 def test_store_rejects_commits_of_a_superseded_leader():

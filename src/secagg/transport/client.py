@@ -163,7 +163,8 @@ class HttpClient:
             ssl=ssl_context, limit=0, keepalive_timeout=30, socket_factory=socket_factory
         )
         # aiohttp's tracing reports only the bodies that are read whole.
-        connector._factory = functools.partial(_CountingHandler, loop=asyncio.get_running_loop())
+        handler_type: type[ResponseHandler] = _CountingHandler
+        connector._factory = functools.partial(handler_type, loop=asyncio.get_running_loop())
         self._session = aiohttp.ClientSession(
             connector=connector,
             cookie_jar=aiohttp.DummyCookieJar(),

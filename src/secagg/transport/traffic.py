@@ -1,4 +1,4 @@
-"""The bytes that the TLS servers and the HTTP clients of this process have moved since it started."""
+"""The bytes that the TLS servers and the HTTP clients of this process have moved."""
 
 from dataclasses import dataclass
 
