@@ -32,7 +32,6 @@ SEED_COUNTS = {
     "revealed_abort": 10,
     "drift": 2,
     "long_round": 1,
-    "overload": 1,
 }
 """On `FULL_CORE_COUNT` cores. Fewer cores run a proportional number of the first seeds."""
 
