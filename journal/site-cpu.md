@@ -46,11 +46,33 @@ Each C function alone, in CPU milliseconds for 20M float32 values, medians of fi
 An upload or a hung call may still read the old model. A weak reference shows whether anything does, and the delta
 then overwrites a copy.
 
+## One pass for the delta, and prefaulted arrays
+
+At 1.17 s, `perf` gave the operating system 43%, NumPy 13%, the C kernel 13% and the interpreter 10%. Each change alone,
+in CPU milliseconds for 20M float32 values, medians of seven in a separate process:
+
+| Change | Before | After |
+| --- | --- | --- |
+| `apply_grid_codes` decodes in place, instead of two C calls and eleven NumPy passes: all of `apply_delta` | 422, 473 | 107, 104 |
+| `MADV_POPULATE_WRITE` before the copy into the trainer's 20 arrays, with their release | 89 | 60 |
+
+The first figure includes page faults for temporaries, most of which the agent does not pay. Both together, in alternating
+runs of 7 versions at a load of 104 to 165, with a peak of 433 MiB:
+
+| Code | Run 1 | Run 2 | Run 3 | Worst round |
+| --- | --- | --- | --- | --- |
+| Before | 1.11 | 1.21 | 1.22 | 1.45 |
+| After | 0.98 | 1.01 | 1.23 | 1.46 |
+
+The load moves a run by as much as the change does.
+
 ## Not kept
 
+- `MADV_HUGEPAGE` on the trainer's arrays gave 41 instead of 60 ms, but helps only tensors of 2 to 4 MiB, such as the
+  benchmark's. NumPy sets it for larger ones.
 - Overwriting the held model's file (8448658) cut the file system's share from about 0.16 to 0.03 s. But a crash during the
   write lost the held model, and left no prefix from which a download continues. An existing crash test failed on it.
 - Two alternating files would keep the held model, but double the disk space for good and leave no prefix either. Not built.
 - A spare buffer for the next model would need 509 of the 531 MiB allowed. Not built.
 
-The rest of the gap to the roofline is spread out: the new file 0.15 s, NumPy 0.17 s, the interpreter 0.13 s.
+The rest of the gap to the roofline is spread out. The new file and the interpreter take about 0.1 s each.

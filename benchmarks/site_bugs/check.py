@@ -49,7 +49,7 @@ class Record:
 
 
 def list_violations(record: Record) -> list[str]:
-    violations = list(_check_bases(record))
+    violations = [*_check_bases(record), *_check_duplicates(record)]
     for version in range(1, len(record.models)):
         violations += _check_version(record, version)
     for injection in record.injections:
@@ -63,6 +63,20 @@ def _check_bases(record: Record) -> Iterator[str]:
         for version, digest in calls:
             if version < len(digests) and digest != digests[version]:
                 yield f"{site_id} trained on other values than those of version {version}"
+
+
+def _check_duplicates(record: Record) -> Iterator[str]:
+    """A restart must not pass for a clone."""
+    cloned = {
+        (attempt.number, injection.site_id)
+        for injection in record.injections
+        if injection.bug == CLONE
+        for attempt in list_attempts(record, injection)
+    }
+    for attempt in record.attempts:
+        for site_id, reason in attempt.exclusions.items():
+            if reason in OUTCOMES[CLONE] and (attempt.number, site_id) not in cloned:
+                yield f"attempt {attempt.number} names {site_id}, which has no clone, as {reason}"
 
 
 def _check_version(record: Record, version: int) -> Iterator[str]:

@@ -45,6 +45,10 @@ def exclude_healthy_site(record):
     list_attempts(record, injection)[0].exclusions[injection.site_id] = "disconnected"
 
 
+def name_site_without_clone(record):
+    record.attempts[0].exclusions["site-01"] = "duplicate_identity"
+
+
 def omit_from_status(record):
     find_injection(record, "nan").status_text = "Version: 1"
 
@@ -57,6 +61,7 @@ EXPECTED_VIOLATIONS = {
     abort_twice: "attempts",
     misname_reason: "expected one of ('training_timed_out',)",
     exclude_healthy_site: "has reasons=['disconnected']",
+    name_site_without_clone: "which has no clone",
     omit_from_status: "status does not name",
 }
 
