@@ -122,7 +122,7 @@ def test_uploads_that_are_not_addable_are_verified_once_and_are_no_backlog():
         pytest.param([0], {"now": 5.0}, 25.0, id="interval"),
         pytest.param([0], {"should_flush": True}, 0, id="flush"),
         pytest.param([0], {"needs_disk": True}, 0, id="disk"),
-        pytest.param(range(32), {}, 0, id="limit"),
+        pytest.param(range(24), {}, 0, id="limit"),
         pytest.param(
             range(EXTENSION, EXTENSION + 40), {"needs_disk": True}, math.inf, id="extensions"
         ),
@@ -136,7 +136,7 @@ def test_checkpoint_delay(slots, options, expected_delay):
     assert get_delay(state, **options) == expected_delay
 
 
-@pytest.mark.parametrize(("added_count", "expected_delay"), [(31, math.inf), (32, 0)])
+@pytest.mark.parametrize(("added_count", "expected_delay"), [(23, math.inf), (24, 0)])
 def test_complete_uploads_postpone_a_checkpoint_only_below_the_limit(added_count, expected_delay):
     state = create_state()
     add_uploads(state, range(added_count))
@@ -199,6 +199,7 @@ def check_random_schedule(seed):
         if checkpoint[0] > committed[0] and foreign_slots.isdisjoint(checkpoint[1]):
             assert set(committed[1]) <= set(checkpoint[1]), "a committed upload is omitted"
             assert len(set(checkpoint[1])) == len(checkpoint[1]), "an upload is added twice"
+            assert -1 not in checkpoint[1], "a corrupt upload is committed"
             committed = checkpoint
             publish_view()
 
@@ -223,12 +224,13 @@ def check_random_schedule(seed):
             state.begin_checkpoint()
             checkpoints.append((state.sequence_number, list(running_sum)))
         elif (upload := state.select_complete_upload()) is not None:
-            if has_faults and generator.random() < 0.2:
-                state.record_corruption(upload, 0, 0.0)
-                continue
+            is_corrupt = has_faults and generator.random() < 0.2
             if can_add := state.can_add(upload):
-                running_sum.append(upload.slot)
-            state.record_verification(upload, 0.0, is_added=can_add)
+                running_sum.append(-1 if is_corrupt else upload.slot)
+            if is_corrupt:
+                state.record_corruption(upload, 0, 0.0, is_added=can_add)
+            else:
+                state.record_verification(upload, 0.0, is_added=can_add)
     assert sorted([*committed[1], *foreign_slots]) == list(slots), "an upload is lost"
 
 
@@ -244,5 +246,5 @@ def test_random_schedules_detect_a_sum_that_is_not_rebuilt(monkeypatch):
     always_valid = property(lambda state: True, lambda state, value: None)
     monkeypatch.setattr(IngestState, "is_sum_valid", always_valid, raising=False)
 
-    with pytest.raises(AssertionError, match="an upload is lost"):
+    with pytest.raises(AssertionError, match="a corrupt upload is committed"):
         test_every_upload_is_committed_once_in_random_schedules()

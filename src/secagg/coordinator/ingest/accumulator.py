@@ -103,15 +103,14 @@ class Accumulator:
         remaining_size = None
         if self._has_found_corruption or not can_add:
             remaining_size = await asyncio.to_thread(self._read_file, upload, should_add=False)
-        if can_add and remaining_size is None:
+        if is_added := can_add and remaining_size is None:
             remaining_size = await asyncio.to_thread(self._read_file, upload, should_add=True)
-            state.is_sum_valid = remaining_size is None
         if remaining_size is None:
-            state.record_verification(upload, self._get_time(), is_added=can_add)
+            state.record_verification(upload, self._get_time(), is_added=is_added)
         else:
             logger.warning("the staged upload of slot=%d is corrupt; its site repeats it", slot)
             self._has_found_corruption = True
-            state.record_corruption(upload, remaining_size, self._get_time())
+            state.record_corruption(upload, remaining_size, self._get_time(), is_added=is_added)
         self._on_checked(upload)
 
     def _read_file(self, upload: Upload, *, should_add: bool) -> int | None:

@@ -24,7 +24,9 @@ _DISK_FRACTION = 0.7
 """Of the space that is free or staged. The rest is for blobs and the store."""
 _MIN_UNCOMMITTED_COUNT = 32
 _MIN_UNCOMMITTED_BYTES = 2**30
-"""A checkpoint is due at the larger of these two limits, which bound the dirty page cache."""
+"""New uploads wait above the larger of these two limits, which bound the dirty page cache."""
+_CHECKPOINT_FRACTION = 0.75
+"""Of that limit. A checkpoint is due earlier, so that uploads continue while it commits."""
 _CHECKPOINT_BYTES_PER_SECOND = 2e6
 """Checkpoints are spaced to replicate at most this, up to `get_stall_seconds` apart."""
 _MIN_CHECKPOINT_SECONDS = 0.1
@@ -199,8 +201,11 @@ class IngestState:
         if is_added:
             self._set_stage(upload, Stage.ADDED, now)
 
-    def record_corruption(self, upload: Upload, remaining_size: int, now: float) -> None:
+    def record_corruption(
+        self, upload: Upload, remaining_size: int, now: float, *, is_added: bool
+    ) -> None:
         """`remaining_size` is that of a truncated file, whose prefix the site need not repeat."""
+        self.is_sum_valid &= not is_added
         upload.staged_size, upload.is_verified = remaining_size, False
         upload.corruption_count += 1
         self._set_stage(upload, Stage.IDLE, now)
@@ -211,7 +216,7 @@ class IngestState:
         if not added or self.pending_slots or not self.is_sum_valid:
             return math.inf
         bases = list(filter(self.is_base, added))
-        if len(bases) >= self._max_uncommitted_count:
+        if len(bases) >= _CHECKPOINT_FRACTION * self._max_uncommitted_count:
             return 0.0
         if any(map(self.can_add, self.iterate_uploads(Stage.COMPLETE))):
             return math.inf
