@@ -5,13 +5,14 @@ import subprocess
 
 import pytest
 from aiohttp import web
+from msgspec.structs import replace
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
 from secagg.administration.provisioning import RosterRow
 from secagg.protocol import wire
 from secagg.protocol.manifest import Manifest
-from secagg.protocol.operations import Exclusion
+from secagg.protocol.operations import Exclusion, SiteSoftware
 from secagg.release import SOFTWARE_VERSION
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from tests.support.attempt_records import create_record
@@ -179,6 +180,12 @@ class LongHistoryReplica(MockReplica):
             )
             self.manifests.append(wire.encode(manifest))
 
+    def _create_status(self):
+        outdated = SiteSoftware(
+            software_version=MARKUP, site_count=3, is_behind=True, site_ids=("store-1", "store-2")
+        )
+        return replace(super()._create_status(), site_software=(outdated,))
+
     async def handle_request(self, request):
         if self.is_unavailable:
             return web.json_response({"code": "unavailable", "message": "mock outage"}, status=503)
@@ -304,6 +311,7 @@ def test_page_works_by_touch_and_by_keyboard(tmp_path, browser, start_dashboard)
         emulate_phone(browser)
         wait_for_text(browser, "#excluded-now", "attempt 3", long_name, "training failed store-2")
         wait_for_text(browser, "#cut-offs", f"{MARKUP} store-3 2", f"{long_name} store-2 1")
+        wait_for_text(browser, "#site-software", f"{MARKUP}: 3 sites behind", "store-2 and 1 more")
         wait_until(lambda: not browser.execute_script(LIST_CLIPPED_SCRIPT), "no text is clipped")
         wait_until(lambda: browser.execute_script(CURVE_FITS_SCRIPT), "the curve is redrawn")
         x, y = browser.execute_script(LOCATE_SPIKE_SCRIPT)
