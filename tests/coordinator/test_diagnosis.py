@@ -14,14 +14,22 @@ from tests.support.attempt_records import create_record
 MEMBERSHIP = Membership(30, 25)
 
 
-def list_problems(connected_count=30, roster=MEMBERSHIP.roster, policy=MEMBERSHIP.policy, **values):
+def list_problems(
+    connected_count=30,
+    roster=MEMBERSHIP.roster,
+    policy=MEMBERSHIP.policy,
+    software_versions=(),
+    **values,
+):
     state = ClusterState(
         head=MEMBERSHIP.manifest,
         signed_policy=b"",
         roster=create_blob_ref(0, b""),
         **{"settings": Settings()} | values,
     )
-    return diagnosis.list_training_problems(state, policy, roster, range(connected_count), 100.0)
+    return diagnosis.list_training_problems(
+        state, policy, roster, range(connected_count), dict(software_versions), 100.0
+    )
 
 
 @pytest.mark.parametrize(
@@ -47,6 +55,13 @@ def test_sites_beyond_the_organization_cap_do_not_count():
 
     assert "can hold 22 connected site(s)" in problem.cause
     assert problem.site_ids == ("site-28", "site-29")
+
+
+def test_absent_sites_of_the_first_release_are_told_to_upgrade():
+    [problem] = list_problems(2, software_versions={0: "", 5: "", 6: "", 7: "0.2.0"})
+
+    assert problem.remedy.startswith("upgrade the 2 of them that run 0.1.0; otherwise start")
+    assert list_problems(2)[0].remedy.startswith("start these sites")
 
 
 def test_named_sites_are_bounded():

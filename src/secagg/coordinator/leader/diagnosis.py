@@ -1,7 +1,7 @@
 """The problems that the leader can see: those of training, and those of the nodes that it links."""
 
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from datetime import UTC, datetime
 
 from msgspec.structs import replace
@@ -63,7 +63,12 @@ REMEDY_BY_EXCLUSION = {
 
 
 def list_training_problems(
-    state: ClusterState, policy: Policy, roster: Roster, connected: Collection[int], now: float
+    state: ClusterState,
+    policy: Policy,
+    roster: Roster,
+    connected: Collection[int],
+    software_versions: Mapping[int, str],
+    now: float,
 ) -> list[Problem]:
     organizations = [site.organization for site in roster.sites if not site.is_revoked]
     if shortfall := find_shortfall(policy.sample_size, policy.min_organizations, organizations):
@@ -75,7 +80,7 @@ def list_training_problems(
         return []
     is_due = state.attempt is None and idle_seconds <= 0
     problems = (
-        _find_absent_sites(policy, roster, connected, is_due),
+        _find_absent_sites(policy, roster, connected, software_versions, is_due),
         _find_overdue_attempt(state, now),
         _find_aborts(state, policy, roster),
     )
@@ -101,7 +106,11 @@ def _name_sites(problem: Problem, roster: Roster, indexes: Sequence[int]) -> Pro
 
 
 def _find_absent_sites(
-    policy: Policy, roster: Roster, connected: Collection[int], is_due: bool
+    policy: Policy,
+    roster: Roster,
+    connected: Collection[int],
+    software_versions: Mapping[int, str],
+    is_due: bool,
 ) -> Problem | None:
     enrolled = {index: site for index, site in enumerate(roster.sites) if not site.is_revoked}
     counts = Counter(site.organization for index, site in enrolled.items() if index in connected)
@@ -115,7 +124,10 @@ def _find_absent_sites(
         f"min_organizations={policy.min_organizations}. {len(absent)} site(s) are not connected"
     )
     severity = Verdict.STALLED if is_due else Verdict.WARNING
-    problem = Problem(ProblemCode.TOO_FEW_SITES, cause, _CONNECTION_REMEDY, severity)
+    remedy = _CONNECTION_REMEDY
+    if outdated_count := sum(software_versions.get(index) == "" for index in absent):
+        remedy = f"upgrade the {outdated_count} of them that run 0.1.0; otherwise {remedy}"
+    problem = Problem(ProblemCode.TOO_FEW_SITES, cause, remedy, severity)
     return _name_sites(problem, roster, absent)
 
 

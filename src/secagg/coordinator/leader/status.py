@@ -74,7 +74,12 @@ def build_status(leader: Leader, hub: LinkHub, peers: Peers, now: float) -> Clus
         expiring_site_count=len(expiries),
         problems=(
             *diagnosis.list_training_problems(
-                state, leader.view.policy, leader.view.roster, leader.presence.connected, now
+                state,
+                leader.view.policy,
+                leader.view.roster,
+                leader.presence.connected,
+                leader.processes.software_versions,
+                now,
             ),
             *diagnosis.list_duplicate_problems(
                 leader.view.roster, leader.processes.list_duplicated_sites()
