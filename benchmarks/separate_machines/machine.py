@@ -42,9 +42,10 @@ from secagg.simulation.workload.synthetic_updates import SyntheticSource
 from secagg.storage.blobs import BlobStore
 
 SAMPLE_SECONDS = 0.2
-POLL_SECONDS = 1.0
+POLL_SECONDS = 4.0
+"""Each status costs the leader about 10 ms with 2,400 sites."""
 SITE_EXIT_DELAY_SECONDS = 2.0
-NODE_EXIT_DELAY_SECONDS = 6.0
+NODE_EXIT_DELAY_SECONDS = 3 * POLL_SECONDS
 RESTART_DELAY_SECONDS = 120.0
 
 

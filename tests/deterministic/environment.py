@@ -25,6 +25,7 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from secagg.coordinator import health_reporter, http, probes
+from secagg.coordinator.ingest import cpu_meter
 from secagg.identity.server_tls import ServerCredentials
 from secagg.protocol.sharing.keys import PrivateKey
 from secagg.transport import client
@@ -97,6 +98,7 @@ def _replace_threads(patch):
 
     _intercept(patch, concurrent.futures.ThreadPoolExecutor, "submit", submit_inline)
     _intercept(patch, os, "sched_getaffinity", lambda *_: {0, 1})
+    _intercept(patch, cpu_meter, "read_idle_seconds", lambda loop, _: loop.time())
 
 
 def _replace_disk(patch):

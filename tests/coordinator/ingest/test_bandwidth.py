@@ -1,6 +1,8 @@
+import random
+
 import pytest
 
-from secagg.coordinator.ingest.bandwidth import SAMPLE_SECONDS, BandwidthBudget
+from secagg.coordinator.ingest.bandwidth import ADJUSTMENT_SECONDS, SAMPLE_SECONDS, BandwidthBudget
 
 
 def create_budget(worker_count):
@@ -10,39 +12,49 @@ def create_budget(worker_count):
 
 
 @pytest.mark.parametrize(
-    ("rates", "is_urgent", "has_capacity"),
+    ("count", "stated_rate", "rate", "has_capacity"),
     [
-        pytest.param([10**9] * 2, False, True, id="two_very_fast"),
-        pytest.param([20 * 10**6] * 3, False, False, id="three_fast"),
-        pytest.param([5 * 10**6] * 12, False, False, id="many_on_a_saturated_link"),
-        pytest.param([250_000] * 100, False, True, id="slow_links"),
-        pytest.param([0] * 100, False, True, id="stalled"),
-        pytest.param([250_000] * 1000, True, True, id="urgent_ones_leave_half"),
+        pytest.param(2, 0, 10**9, True, id="two_very_fast"),
+        pytest.param(3, 0, 20_000_000, False, id="three_fast"),
+        pytest.param(12, 0, 5_000_000, False, id="unmeasured_sites_on_a_saturated_link"),
+        pytest.param(20, 2_500_000, 1_000_000, False, id="slowed_by_the_node"),
+        pytest.param(12, 250_000, 5_000_000, False, id="faster_than_stated"),
+        pytest.param(100, 250_000, 250_000, True, id="slow_links"),
+        pytest.param(100, 125_000_000, 0, True, id="stalled"),
     ],
 )
-def test_capacity_depends_on_the_measured_rates(rates, is_urgent, has_capacity):
+def test_capacity_depends_on_the_demand(count, stated_rate, rate, has_capacity):
     budget = create_budget(1)
-    for key, rate in enumerate(rates):
-        budget.start_transfer(key, 0, 0.0, is_urgent=is_urgent)
-        budget.record_progress(key, rate, 1.0)
+    for key in range(count):
+        budget.start_transfer(key, stated_rate, 0.0, is_exempt=False)
+        budget.record_progress(key, 30 * rate, 30.0)
 
-    assert budget.request_capacity(0.0, 0) == has_capacity
+    assert budget.request_capacity() == has_capacity
+
+
+def test_exempt_transfers_leave_the_budget_to_the_others():
+    budget = create_budget(1)
+    for key in range(1000):
+        budget.start_transfer(key, 250_000, 0.0, is_exempt=True)
+
+    assert budget.request_capacity()
 
 
 def test_transfer_that_never_starts_releases_its_capacity():
     budget = create_budget(1)
     for key in range(3):
-        budget.start_transfer(key, 0, 0.0, is_urgent=False)
-    assert not budget.request_capacity(0.0, 0)
+        budget.start_transfer(key, 0, 0.0, is_exempt=False)
+    assert not budget.request_capacity()
 
-    budget.advance_time(10.0)
+    budget.adjust_rate(10.0, 1.0, is_link_full=False)
 
-    assert budget.request_capacity(10.0, 0)
+    assert budget.request_capacity()
 
 
-def run_transfers(budget, node_rate, site_rate, stated_rate, seconds=300):
+def run_transfers(budget, node_rate, site_rate, stated_rate, bottleneck, seconds=300):
     """Return the last third's utilization and peak concurrency, with a queue that never ends."""
     bytes_left, next_key, byte_count, peak_count = {}, 0, 0, 0
+    generator = random.Random(1)
     for step in range(int(seconds / SAMPLE_SECONDS)):
         now = step * SAMPLE_SECONDS
         size = int(min(site_rate, node_rate / max(1, len(bytes_left))) * SAMPLE_SECONDS)
@@ -54,10 +66,13 @@ def run_transfers(budget, node_rate, site_rate, stated_rate, seconds=300):
             if bytes_left[key] <= 0:
                 del bytes_left[key]
                 budget.end_transfer(key)
-        budget.advance_time(now)
-        while budget.request_capacity(now, 0):
-            budget.start_transfer(next_key, stated_rate, now, is_urgent=False)
-            bytes_left[next_key], next_key = 80e6, next_key + 1
+        if now % ADJUSTMENT_SECONDS == 0:
+            load = min(1.0, len(bytes_left) * site_rate / node_rate)
+            idle_fraction = {"cpu": 1 - load, "other_program": 0.0}.get(bottleneck, 1.0)
+            budget.adjust_rate(now, idle_fraction, is_link_full=bottleneck == "link" and load == 1)
+        while budget.request_capacity():
+            budget.start_transfer(next_key, stated_rate, now, is_exempt=False)
+            bytes_left[next_key], next_key = generator.uniform(50e6, 80e6), next_key + 1
         peak_count = max(peak_count, len(bytes_left) * is_measured)
     return byte_count / (node_rate * seconds / 3), peak_count
 
@@ -70,12 +85,28 @@ def run_transfers(budget, node_rate, site_rate, stated_rate, seconds=300):
         pytest.param(8, 125e6, 12.5e6, 0, id="unmeasured_sites"),
         pytest.param(2, 1250e6, 12.5e6, 12_500_000, id="link_above_the_first_budget"),
         pytest.param(2, 250e6, 2.5e6, 2_500_000, id="slow_sites"),
+        pytest.param(2, 60e6, 2.5e6, 2_500_000, id="slow_sites_on_a_small_node"),
+        pytest.param(2, 250e6, 2.5e6, 4_000_000, id="sites_slower_than_stated"),
     ],
 )
-def test_budget_follows_the_link(worker_count, node_rate, site_rate, stated_rate):
+@pytest.mark.parametrize("bottleneck", ["cpu", "link"])
+def test_budget_follows_the_node(worker_count, node_rate, site_rate, stated_rate, bottleneck):
     budget = create_budget(worker_count)
 
-    utilization, peak_count = run_transfers(budget, node_rate, site_rate, stated_rate)
+    utilization, peak_count = run_transfers(budget, node_rate, site_rate, stated_rate, bottleneck)
+
+    assert utilization > 0.8
+    assert peak_count <= 1.5 * max(node_rate / site_rate, 3 * worker_count)
+
+
+def test_throughput_bounds_the_budget_of_a_node_without_peers():
+    utilization, peak_count = run_transfers(create_budget(2), 250e6, 2.5e6, 2_500_000, None)
 
     assert utilization > 0.9
-    assert peak_count <= 5 * max(node_rate / site_rate, 3 * worker_count)
+    assert peak_count <= 5 * 100
+
+
+def test_cpu_that_another_program_fills_leaves_the_lowest_budget():
+    utilization, _ = run_transfers(create_budget(2), 250e6, 2.5e6, 2_500_000, "other_program")
+
+    assert utilization * 250e6 == pytest.approx(2 * 14e6, rel=0.1)

@@ -19,7 +19,7 @@ def create_request(key, rate=FAST_RATE, **options):
 def create_full_budget():
     budget = BandwidthBudget()
     for key in range(3):
-        budget.start_transfer(key, 0, 0.0, is_urgent=False)
+        budget.start_transfer(key, 0, 0.0, is_exempt=False)
     return budget
 
 
@@ -55,7 +55,8 @@ def test_least_slack_starts_first():
     [
         pytest.param({}, False, id="fast"),
         pytest.param({"rate": 250_000}, True, id="slow_link"),
-        pytest.param({"rate": 625_000}, True, id="medium_link"),
+        pytest.param({"rate": 625_000}, False, id="medium_link"),
+        pytest.param({"rate": 625_000, "seconds_left": 300}, True, id="late_medium_link"),
         pytest.param({"rate": 2_500_000}, False, id="20_mbps"),
         pytest.param({"seconds_left": 1}, True, id="near_the_deadline"),
         pytest.param({"is_resumed": True}, True, id="resumed"),
@@ -71,31 +72,6 @@ def test_only_urgent_transfers_pass_a_waiting_one(obstacle, options, is_urgent):
         return list_started_keys(requests)
 
     assert asyncio.run(check()) == ["second"] * is_urgent
-
-
-@pytest.mark.parametrize(
-    ("slow_rate", "rate", "request_count", "expected_count"),
-    [
-        pytest.param(250_000, FAST_RATE, 30, 1, id="one_fast_site_fills_the_first_budget"),
-        pytest.param(250_000, 12_500_000, 90, 7, id="first_budget_suffices"),
-        pytest.param(250_000, 12_500_000, 300, 18, id="more_is_required"),
-        pytest.param(10_000, 12_500_000, 90, 68, id="slow_site_cannot_finish"),
-        pytest.param(FAST_RATE, 12_500_000, 90, 62, id="no_slow_site"),
-    ],
-)
-def test_transfers_are_paced_while_the_round_waits_for_a_slow_link(
-    slow_rate, rate, request_count, expected_count
-):
-    async def count_started_requests():
-        budget = BandwidthBudget()
-        budget.worker_count, budget._fast_rate = 2, 140e6  # It has risen to 840 MB/s.
-        queue = TransferQueue(budget)
-        await queue.acquire_transfer_slot(create_request("slow", slow_rate), 120)
-        requests = [create_request(key, rate) for key in range(request_count)]
-        await enqueue_requests(queue, requests)
-        return len(list_started_keys(requests))
-
-    assert abs(asyncio.run(count_started_requests()) - expected_count) <= 0.1 * expected_count
 
 
 def test_fast_transfer_passes_slow_ones_that_wait_for_disk_space():
@@ -118,20 +94,3 @@ def test_refused_request_leaves_the_queue():
 
     assert refusal.value.code is ErrorCode.BUSY
     assert not queue.is_waiting_for_bandwidth
-
-
-def test_pacing_ends_with_the_critical_transfer():
-    async def check():
-        budget = BandwidthBudget()
-        queue = TransferQueue(budget)
-        requests = [create_request("slow", 250_000), create_request(1), create_request(2)]
-        tasks = await enqueue_requests(queue, requests)
-        assert list_started_keys(requests) == ["slow", 1]
-
-        budget.end_transfer("slow")
-        queue.start_transfers()
-
-        assert list_started_keys(requests) == ["slow", 1, 2]
-        await asyncio.gather(*tasks)
-
-    asyncio.run(check())

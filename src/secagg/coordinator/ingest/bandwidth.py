@@ -1,46 +1,67 @@
-"""One direction of a node's link: how many large transfers may run. The caller passes the time.
+"""One direction of a node: how many large transfers may run. The caller passes the time.
 
-Hundreds of concurrent fast transfers finish no sooner than a few. They fill the network's queues,
-which starves heartbeats and consensus. A transfer counts by its measured rate, up to a cap, so a
-saturated link keeps the load high, while slow and stalled transfers leave room for many others.
+More transfers than a node can carry finish no sooner. They fill its queues, which starves
+heartbeats and checkpoints, and makes every site measure a slow link. The budget therefore bounds
+the demand: the sum of the rates that the transfers would have on an idle node.
 
-The budget follows the link. It rises above the throughput while that keeps up with it, and falls
-below the throughput once more transfers add nothing, so that the excess ones finish first.
+The budget rises while the node has idle CPU and its link has room for the traffic between nodes,
+and falls when either runs out.
 """
 
+import logging
 import math
 from collections.abc import Hashable
 from dataclasses import dataclass
 
-from secagg.protocol.rounds.pacing import SLOW_FRACTION
+logger = logging.getLogger(__name__)
 
 SAMPLE_SECONDS = 0.5
 """Workers report their transfers at this interval."""
-_ADJUSTMENT_SECONDS = 4 * SAMPLE_SECONDS
-_ADJUSTMENT_FACTOR = 1.25
+ADJUSTMENT_SECONDS = 4 * SAMPLE_SECONDS
+"""Also the time constant of a transfer's measured rate."""
+_ADJUSTMENT_FACTOR = 1.125
+_MIN_IDLE_FRACTION = 0.08
+"""Of the CPU. The budget falls below this fraction, and rises above twice as much."""
+_MAX_OVERSUBSCRIPTION = 3
+"""Of the throughput. Sites overstate their rates, so only a large shortfall shows a full link."""
+_MAX_SLOWDOWN_FACTOR = 2 * _MAX_OVERSUBSCRIPTION
+"""A transfer demands at most this multiple of its rate, so a stalled one delays no other."""
 _FAST_TRANSFERS_PER_WORKER = 3
-_INITIAL_FAST_RATE = 14e6
-"""In bytes a second: the first cap on one transfer, and the lowest budget."""
+"""The first budget is that of this many fast transfers, and any budget admits as many."""
+_FAST_RATE = 14e6
+"""In bytes a second: the most that a stated rate demands, and the lowest budget of a worker."""
 
 
 @dataclass
 class _Transfer:
+    stated_rate: float
     rate: float
     sampled_at: float
-    is_urgent: bool
-    critical_end_time: float = -math.inf
-    """The predicted end, if the round waits for this transfer."""
+    is_exempt: bool = False
     byte_count: int = 0
+
+    @property
+    def demand(self) -> float:
+        return max(self.rate, min(self.stated_rate, _MAX_SLOWDOWN_FACTOR * self.rate))
+
+    def add_bytes(self, byte_count: int, now: float) -> None:
+        self.byte_count += byte_count
+        if (seconds := now - self.sampled_at) < SAMPLE_SECONDS:
+            return
+        rate = self.byte_count / seconds
+        if self.stated_rate:
+            rate += (self.rate - rate) * math.exp(-seconds / ADJUSTMENT_SECONDS)
+        else:
+            self.stated_rate = min(rate, _FAST_RATE)
+        self.rate, self.sampled_at, self.byte_count = rate, now, 0
 
 
 class BandwidthBudget:
     def __init__(self) -> None:
         self.worker_count = 0
-        self._fast_rate = _INITIAL_FAST_RATE
+        self._max_transfer_demand = _FAST_RATE
         self._transfers: dict[Hashable, _Transfer] = {}
-        self._adjusted_at, self._previous_throughput = -math.inf, 0.0
-        self._byte_count = 0
-        self._has_refused = self._has_admitted = False
+        self._has_refused = False
 
     @property
     def _max_fast_count(self) -> int:
@@ -48,61 +69,60 @@ class BandwidthBudget:
 
     @property
     def rate(self) -> float:
-        return self._fast_rate * self._max_fast_count
+        return self._max_transfer_demand * self._max_fast_count
 
-    def start_transfer(
-        self, key: Hashable, rate: int, now: float, *, is_urgent: bool, critical_seconds: float = 0
-    ) -> None:
-        """`rate` is what the site expects, or 0. It counts until the first sample replaces it."""
-        self._transfers[key] = _Transfer(rate or math.inf, now, is_urgent, now + critical_seconds)
-        self._has_admitted |= not is_urgent
+    def _list_counted_transfers(self) -> list[_Transfer]:
+        return [item for item in self._transfers.values() if not item.is_exempt]
+
+    def start_transfer(self, key: Hashable, rate: int, now: float, *, is_exempt: bool) -> None:
+        """`rate` is what the site expects. If it is 0, the first sample takes its place.
+
+        An exempt transfer uses no budget, because waiting for it to end would take too long.
+        """
+        stated_rate = min(rate, _FAST_RATE)
+        self._transfers[key] = _Transfer(stated_rate, stated_rate or _FAST_RATE, now, is_exempt)
 
     def record_progress(self, key: Hashable, byte_count: int, now: float) -> None:
-        self._byte_count += byte_count
-        transfer = self._transfers.setdefault(key, _Transfer(0.0, now, is_urgent=False))
-        transfer.byte_count += byte_count
-        if (seconds := now - transfer.sampled_at) >= SAMPLE_SECONDS:
-            transfer.rate = transfer.byte_count / seconds
-            transfer.sampled_at, transfer.byte_count = now, 0
+        self._transfers.setdefault(key, _Transfer(0.0, 0.0, now)).add_bytes(byte_count, now)
 
     def end_transfer(self, key: Hashable) -> None:
         self._transfers.pop(key, None)
 
-    def request_capacity(self, now: float, waiting_bytes: int) -> bool:
-        """Whether one more transfer may start. Urgent ones use at most half of the budget.
-
-        While a critical transfer runs, the others get only the rate at which `waiting_bytes` are
-        not slow compared with it, or the first budget, at their uncapped rates. A link is thus
-        never filled, nor its limit probed, for transfers that can wait.
-        """
-        end_time, paced_rate, load_by_urgency = now, 0.0, {False: 0.0, True: 0.0}
-        for transfer in self._transfers.values():
-            end_time = max(end_time, transfer.critical_end_time)
-            paced_rate += 0.0 if transfer.is_urgent else transfer.rate
-            load_by_urgency[transfer.is_urgent] += min(1.0, transfer.rate / self._fast_rate)
-        if end_time > now:
-            required_rate = waiting_bytes / (SLOW_FRACTION * (end_time - now))
-            if paced_rate >= max(required_rate, _INITIAL_FAST_RATE * self._max_fast_count):
-                return False
-        load = load_by_urgency[False] + min(load_by_urgency[True], self._max_fast_count / 2)
+    def request_capacity(self) -> bool:
+        """Whether one more transfer may start."""
+        transfers = self._list_counted_transfers()
+        load = sum(min(1.0, item.demand / self._max_transfer_demand) for item in transfers)
         self._has_refused |= load >= self._max_fast_count
         return load < self._max_fast_count
 
-    def advance_time(self, now: float) -> None:
-        """Forget the transfers that no worker reports, and adjust `rate`."""
-        if (seconds := now - self._adjusted_at) < _ADJUSTMENT_SECONDS:
-            return
+    def adjust_rate(self, now: float, idle_fraction: float, *, is_link_full: bool) -> None:
+        """Call every `ADJUSTMENT_SECONDS`. It also forgets the transfers that no worker reports."""
         self._transfers = {
             key: transfer
             for key, transfer in self._transfers.items()
-            if now - transfer.sampled_at < _ADJUSTMENT_SECONDS
+            if now - transfer.sampled_at < 2 * ADJUSTMENT_SECONDS
         }
-        throughput = self._byte_count / seconds
-        if self._has_refused and self._has_admitted:
-            if throughput >= self.rate / math.sqrt(_ADJUSTMENT_FACTOR):
-                self._fast_rate = throughput * _ADJUSTMENT_FACTOR / self._max_fast_count
-            elif 0 < throughput <= self._previous_throughput:
-                rate = max(_INITIAL_FAST_RATE, throughput / _ADJUSTMENT_FACTOR)
-                self._fast_rate = rate / self._max_fast_count
-        self._adjusted_at, self._previous_throughput, self._byte_count = now, throughput, 0
-        self._has_refused = self._has_admitted = False
+        if not self._has_refused:
+            return
+        transfers, rate = self._list_counted_transfers(), self.rate
+        throughput = sum(item.rate for item in transfers)
+        if is_link_full:
+            rate = min(rate, throughput)
+        elif idle_fraction < _MIN_IDLE_FRACTION:
+            # Running transfers end slowly, so repeated steps from `rate` would overshoot.
+            rate = min(rate, sum(item.demand for item in transfers) / _ADJUSTMENT_FACTOR)
+        elif idle_fraction > 2 * _MIN_IDLE_FRACTION:
+            rate *= _ADJUSTMENT_FACTOR
+        rate = min(rate, _MAX_OVERSUBSCRIPTION * throughput)
+        self._max_transfer_demand = max(
+            rate / self._max_fast_count, _FAST_RATE / _FAST_TRANSFERS_PER_WORKER
+        )
+        self._has_refused = False
+        logger.debug(
+            "transfer_count=%d throughput=%.0f idle_fraction=%.2f is_link_full=%d budget=%.0f",
+            len(self._transfers),
+            throughput,
+            idle_fraction,
+            is_link_full,
+            self.rate,
+        )

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import math
 from collections.abc import Hashable
 from typing import NoReturn
 
@@ -17,7 +18,8 @@ from secagg.concurrency import (
 )
 from secagg.coordinator.http import create_response
 from secagg.coordinator.ingest import messages
-from secagg.coordinator.ingest.bandwidth import SAMPLE_SECONDS, BandwidthBudget
+from secagg.coordinator.ingest.bandwidth import ADJUSTMENT_SECONDS, BandwidthBudget
+from secagg.coordinator.ingest.cpu_meter import CpuMeter
 from secagg.coordinator.ingest.messages import Reply, UploadId
 from secagg.coordinator.ingest.mirroring import read_batch
 from secagg.coordinator.ingest.run_ingest import RunIngest
@@ -49,7 +51,7 @@ class IngestOwner:
         ]
 
     async def run(self) -> NoReturn:
-        await run_until_first_raises(self._follow_runs(), self._advance_budgets())
+        await run_until_first_raises(self._follow_runs(), self._adjust_budgets())
 
     def _report_uploads(self) -> None:
         if self._ingest is not None:
@@ -86,11 +88,15 @@ class IngestOwner:
             ingest.close()
         await ingest.delete_files()
 
-    async def _advance_budgets(self) -> NoReturn:
+    async def _adjust_budgets(self) -> NoReturn:
+        meter = CpuMeter()
         while True:
-            await asyncio.sleep(SAMPLE_SECONDS)
-            self._upload_budget.advance_time(get_monotonic_time())
-            self._download_budget.advance_time(get_monotonic_time())
+            await asyncio.sleep(ADJUSTMENT_SECONDS)
+            idle_fraction = meter.measure_idle_fraction()
+            probe_rate = max(self._services.health.report.probe_rates.values(), default=math.inf)
+            is_link_full = probe_rate < self._follower.workload.flow_rate
+            for budget in (self._upload_budget, self._download_budget):
+                budget.adjust_rate(get_monotonic_time(), idle_fraction, is_link_full=is_link_full)
             self._download_queue.start_transfers()
 
     def _find_ingest(self, run: bytes) -> RunIngest | None:

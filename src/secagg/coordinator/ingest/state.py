@@ -15,8 +15,7 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from secagg.coordinator.ingest.messages import MirrorRange
-from secagg.coordinator.ingest.transfer_queue import is_critical
-from secagg.protocol.rounds.pacing import get_slack_seconds, get_transfer_seconds
+from secagg.protocol.rounds.pacing import get_slack_seconds, get_transfer_seconds, is_slow
 from secagg.protocol.rounds.rates import RateEstimator
 from secagg.protocol.rounds.view import RunView
 
@@ -282,7 +281,7 @@ class IngestState:
             if (
                 get_transfer_seconds(repeat) < settings.silence_seconds
                 or not (should_flush or self.is_base(upload))
-                or (is_congested and not is_critical(deadline - now, repeat))
+                or (is_congested and not is_slow(deadline - now, repeat))
             ):
                 continue
             start = upload.mirrored_size or 0

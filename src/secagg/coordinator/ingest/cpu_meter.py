@@ -1,0 +1,29 @@
+"""How much of the cores on which this process may run is idle, whichever program uses the rest."""
+
+import os
+
+import psutil
+
+from secagg.concurrency import get_monotonic_time
+
+
+def read_idle_seconds() -> float:
+    """Return the mean over the cores, since boot. Time that a hypervisor takes is not idle."""
+    times = psutil.cpu_times(percpu=True)
+    # A container may list only its own cores, with other indexes than its affinity.
+    own_times = [times[index] for index in os.sched_getaffinity(0) if index < len(times)] or times
+    return sum(item.idle + item.iowait for item in own_times) / len(own_times)
+
+
+class CpuMeter:
+    def __init__(self) -> None:
+        self._time, self._idle_seconds = get_monotonic_time(), read_idle_seconds()
+
+    def measure_idle_fraction(self) -> float:
+        """Return the fraction since the previous call."""
+        previous_time, previous_seconds = self._time, self._idle_seconds
+        try:
+            self._time, self._idle_seconds = get_monotonic_time(), read_idle_seconds()
+        except OSError:  # Reading /proc needs a free descriptor.
+            return 0.0
+        return (self._idle_seconds - previous_seconds) / (self._time - previous_time)
