@@ -22,7 +22,7 @@ from secagg.protocol.sharing.shamir import SHARE_BYTES
 from secagg.protocol.sharing.shares import CIPHERTEXT_BYTES, ShareTable
 from secagg.protocol.signatures import sign_payload
 from secagg.protocol.vector.decoding import CHECKSUM_FAILURE, VersionDecoder
-from secagg.protocol.vector.encoding import Encoding
+from secagg.protocol.vector.encoding import UPLOAD_DIGEST_BYTES, Encoding
 from secagg.protocol.wire import compute_digest, decode, encode, pack_positions
 from tests.protocol.membership_fixtures import get_membership, seed_urandom
 from tests.protocol.memory_run import MemoryCoordinator, create_result, create_update, unmask_sum
@@ -143,7 +143,10 @@ def test_site_shown_another_list_or_encoding_keeps_its_self_mask(coordinator, fi
     site.accept_upload_request(replace(request, **{field: value}))
     base = coordinator.run.base_model
     [upload] = site.create_uploads(base, create_update(0, 0, base))
-    data = memoryview(bytes(upload.read_from(0)) + upload.read_from(16))
+    body = (bytes(upload.read_from(0)) + upload.read_from(16))[:-UPLOAD_DIGEST_BYTES]
+    # The digest binds the encoding, but has no key, so a lying coordinator can replace it.
+    (hasher := coordinator.run.upload_format.create_hasher(0)).update(body)
+    data = body + hasher.digest()
     coordinator.close_upload([1, 2, 3, 4], extra_uploads={0: data})
     coordinator.close_confirm([1, 2, 3])
 
