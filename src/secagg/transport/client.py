@@ -34,8 +34,14 @@ Params = Mapping[str, str | int] | None
 
 
 def _should_log_record(record: logging.LogRecord) -> bool:
-    """uvloop logs an error if a connection is cancelled just as its TLS handshake completes."""
+    """Drop two errors that the request also reports.
+
+    uvloop logs one if a connection is cancelled just as its TLS handshake completes. aiohttp's
+    writer task leaves one unretrieved if the connection closes just before a body's last chunk.
+    """
     error = record.exc_info[1] if record.exc_info else None
+    if isinstance(error, aiohttp.ClientConnectionResetError):
+        return "ClientRequest.write_bytes()" not in record.getMessage()
     is_closed = isinstance(error, RuntimeError) and str(error).endswith("the handler is closed")
     return not (is_closed and record.getMessage().startswith("Fatal error on SSL protocol"))
 
