@@ -19,14 +19,12 @@ from secagg.cluster.heartbeats import HEARTBEAT_SECONDS, HangDetector
 from secagg.concurrency import run_until_first_returns
 from secagg.configuration import NodeDirectory
 from secagg.errors import UnavailableError
-from secagg.protocol.health import PROBE_SECONDS
+from secagg.protocol.health import MIN_PROBE_BYTES, PROBE_SECONDS
 from secagg.storage.etcd_gateway import REQUEST_TIMEOUT_SECONDS, EtcdGateway
 
 MAX_ISOLATED_SECONDS = 10.0
 _RESIGNATION_POLL_SECONDS = 0.5
 _PROBE_KEY = b"cluster/probe"
-_PROBE_BYTES = 16 * 1024
-"""Several packets, like a state record."""
 
 
 @dataclass(frozen=True)
@@ -116,7 +114,7 @@ class RestartCauses:
 
     async def _can_commit(self) -> bool:
         """An election would only add to the load that may have caused the verdict."""
-        request = {"key": _PROBE_KEY, "value": bytes(_PROBE_BYTES)}
+        request = {"key": _PROBE_KEY, "value": bytes(MIN_PROBE_BYTES)}
         try:
             await self._gateway.call_method("kv/put", request, PROBE_SECONDS)
         except UnavailableError:

@@ -21,7 +21,8 @@ PROBE_SECONDS = 1.0
 MAX_PROBE_BYTES = 8 * 2**20
 CPU_STEP_SECONDS = PROBE_SECONDS / 50
 """The time that a round allows for one step of the CPU probe, which needs about 1 ms."""
-_MIN_PROBE_BYTES = 16 * 1024
+MIN_PROBE_BYTES = 16 * 1024
+"""Several packets, like a state record."""
 _MIN_PEER_RATIO = 4.0
 _MIN_BUSY_DISK_RATE = 20e6
 """Bytes a second. Fewer bytes explain no slow fsync, however small that share is."""
@@ -105,7 +106,7 @@ class Workload:
     ) -> Self:
         window_seconds = settings.upload_window_seconds
         probe_bytes = PROBE_SECONDS * 2 * model_bytes / (settings.round_seconds - window_seconds)
-        flow_rate = min(max(probe_bytes, _MIN_PROBE_BYTES), MAX_PROBE_BYTES) / PROBE_SECONDS
+        flow_rate = min(max(probe_bytes, MIN_PROBE_BYTES), MAX_PROBE_BYTES) / PROBE_SECONDS
         return cls(
             flow_rate=flow_rate,
             node_rate=max(flow_rate, sample_size * model_bytes / node_count / window_seconds),
