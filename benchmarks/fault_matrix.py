@@ -86,8 +86,8 @@ def _create_case(
 
 def iterate_minority_cases(seed: int, replica_count: int, round_seconds: int) -> Iterator[Case]:
     """The target returns before its loss is noticed, while the cluster recovers, or never."""
-    silence_seconds = Settings(round_seconds=round_seconds).silence_seconds
-    durations = ({"duration_seconds": 0.3}, {"duration_seconds": silence_seconds}, {})
+    liveness_timeout_seconds = Settings(round_seconds=round_seconds).liveness_timeout_seconds
+    durations = ({"duration_seconds": 0.3}, {"duration_seconds": liveness_timeout_seconds}, {})
     cells = itertools.product(ACTIONS, ("leader", "follower"), FAULT_PHASES)
     for index, (action, target, phase) in enumerate(cells):
         duration = durations[(seed + round_seconds + index + index // 6) % len(durations)]

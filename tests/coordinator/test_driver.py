@@ -12,7 +12,7 @@ from secagg.protocol.rounds.presence import Departure, Presence
 from secagg.protocol.settings import Settings
 
 STATE = SimpleNamespace(current_settings=Settings(round_seconds=120), attempt=None, attempt_count=1)
-SILENCE_SECONDS = STATE.current_settings.silence_seconds
+LIVENESS_TIMEOUT_SECONDS = STATE.current_settings.liveness_timeout_seconds
 LIVE_SITE, STOPPED_SITE, UNKNOWN_SITE = range(3)
 
 
@@ -40,5 +40,5 @@ def test_sites_stay_awaited_while_the_node_refuses_them(
     def list_awaited_sites(now):
         return [index for index in range(3) if presence.is_awaited(index, now)]
 
-    assert list_awaited_sites(10 + SILENCE_SECONDS) == expected_sites
-    assert list_awaited_sites(10 + 2 * SILENCE_SECONDS) == []
+    assert list_awaited_sites(10 + LIVENESS_TIMEOUT_SECONDS) == expected_sites
+    assert list_awaited_sites(10 + 2 * LIVENESS_TIMEOUT_SECONDS) == []

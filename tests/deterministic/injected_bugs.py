@@ -96,7 +96,7 @@ def reveal_mask_key_of_survivor(monkeypatch):
 
 
 def ignore_min_survivors(monkeypatch):
-    monkeypatch.setattr(RunContext, "find_survivor_defect", lambda *_: None)
+    monkeypatch.setattr(RunContext, "find_survivor_error", lambda *_: None)
 
 
 def refuse_valid_statement(monkeypatch):

@@ -66,7 +66,7 @@ class Round:
 
         The link "other" is suspected from `failover_at`. Returns the state after the phase.
         """
-        leader, digest = self.leader, self.coordinator.run.run.digest
+        leader, digest = self.leader, self.coordinator.run.state.digest
         while (proposal := leader.plan_step(self.now)) is None:
             self.now += STEP_SECONDS
             if failover_at is not None and self.now >= failover_at:
@@ -186,7 +186,7 @@ class TestMeasuredUploads:
         state = round_.run_uploads(finish_times, failover_at=failover_at)
 
         assert state.attempt.run.exclusions == {slow_site: Exclusion.LINK_TOO_SLOW}
-        assert round_.now < 11.6  # One heartbeat interval and half of `silence_seconds` later.
+        assert round_.now < 11.6  # One heartbeat interval and half of the liveness timeout later.
 
     def test_attempt_aborts_if_the_extension_cannot_reach_min_survivors(self):
         round_ = Round(round_seconds=60)

@@ -100,7 +100,7 @@ def create_checkpoint(run, blobs, uploads, source="node", sequence_number=1):
     return Checkpoint(
         source=source,
         sequence_number=sequence_number,
-        run=run.run.digest,
+        run=run.state.digest,
         members=pack_positions(positions, run.upload_format.slot_count),
         partial_sum=store_blob(blobs, attempt, total.data),
         self_mask_shares=(ShareTableRef(senders, table),),
@@ -110,16 +110,16 @@ def create_checkpoint(run, blobs, uploads, source="node", sequence_number=1):
 def unmask_sum(view, reveals):
     """Return the decoder's outcome, or None if `reveals` hold too few correct shares."""
     run = view.run
-    secrets = restore_secrets(run.context, run.run.statement, run.reveal_tables, reveals)
+    secrets = restore_secrets(run.context, run.state.statement, run.reveal_tables, reveals)
     if secrets is None:
         return None
-    total, digest, survivors = PartialSum(run.upload_format), run.run.digest, run.committed
+    total, digest, survivors = PartialSum(run.upload_format), run.state.digest, run.committed
     total.add_partial_sums(
-        memoryview(view.blobs[item.partial_sum.digest]) for item in run.run.checkpoints
+        memoryview(view.blobs[item.partial_sum.digest]) for item in run.state.checkpoints
     )
     dropped_sites = list_dropped_sites(run.context, survivors, secrets, run.key_table)
     pairwise_seeds = [derive_pairwise_mask_removal(digest, site) for site in dropped_sites]
-    opens_vector = run.run.phase is Phase.PUBLISH
+    opens_vector = run.state.phase is Phase.PUBLISH
     seeds, trailer_seeds = (
         join_seeds([derive_self_mask_removal(digest, survivors, item), *pairwise_seeds])
         for item in (

@@ -63,7 +63,7 @@ def create_parsers():
         "state": (lambda data: decode(data, ClusterState), encode(state)),
         "descriptor": (
             lambda data: RunContext(data, MEMBERSHIP.policy, roster),
-            run.run.descriptor,
+            run.state.descriptor,
         ),
         "encoding": (lambda data: UploadFormat(run.context, data, MODEL), encode(ENCODING)),
         "model": (lambda data: Model(data).copy_arrays(), bytes(MODEL.data)),

@@ -166,7 +166,7 @@ def test_site_shown_another_list_or_encoding_keeps_its_self_mask(coordinator, fi
 )
 def test_invalid_statement_is_refused(coordinator, changes, expected_message):
     coordinator.advance_to_reveal()
-    statement = replace(coordinator.run.run.statement, **changes)
+    statement = replace(coordinator.run.state.statement, **changes)
     member = Participant(coordinator.run.context, 0, coordinator.membership.identity_keys[0])
 
     with pytest.raises(ProtocolError, match=expected_message):
@@ -177,7 +177,7 @@ def test_invalid_statement_is_refused(coordinator, changes, expected_message):
 def test_survivors_of_too_few_organizations_are_refused():
     context = get_membership(SIZE, 3, min_organizations=4).create_context()
 
-    assert "organization_count=3" in context.find_survivor_defect(context.unpack(pack(0, 1, 2)))
+    assert "organization_count=3" in context.find_survivor_error(context.unpack(pack(0, 1, 2)))
 
 
 @pytest.mark.parametrize(
@@ -233,7 +233,7 @@ def test_member_opens_only_the_certified_kind_from_the_named_sender(coordinator,
     """Site 1 survives and site 4 is dropped. Each forgery targets a share of the mask key."""
     coordinator.advance_to_reveal([0, 1, 2, 3])
     run, member = coordinator.run, coordinator.participants[0]
-    table = ShareTable(coordinator.blobs[run.run.mask_key_shares.blob.digest], range(SIZE))
+    table = ShareTable(coordinator.blobs[run.state.mask_key_shares.blob.digest], range(SIZE))
     request = coordinator.get_request(0, RevealRequest)
     rows = split_rows(request.ciphertexts, SIZE, CIPHERTEXT_BYTES, "shares")
 

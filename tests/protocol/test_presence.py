@@ -1,4 +1,4 @@
-"""The lease of a disconnected site, in a 600 s round: `silence_seconds` is 15."""
+"""The lease of a disconnected site, in a 600 s round: `liveness_timeout_seconds` is 15."""
 
 from types import SimpleNamespace
 

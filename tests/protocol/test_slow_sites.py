@@ -116,7 +116,7 @@ def run_upload(size, get_rate, peak_rate):
     round_ = Round(round_seconds=600)
     round_.start_upload(range(LATE_SITE))
     round_.advance_to(TAKEOVER_END_SECONDS)
-    leader, run = round_.leader, round_.coordinator.run.run.digest
+    leader, run = round_.leader, round_.coordinator.run.state.digest
     while (proposal := leader.plan_step(round_.now)) is None:
         round_.now += 1
         size = max(0, size - (rate := get_rate(round_.now)))
@@ -149,7 +149,7 @@ def test_site_that_cannot_finish_does_not_hold_the_round(peak_rate):
 def test_site_is_told_to_stop_only_if_its_link_was_never_fast_enough(peak_rate, is_stopped):
     round_ = Round(round_seconds=600)
     round_.start_upload(range(3))  # The phase stays open for site 3.
-    run = round_.coordinator.run.run.digest
+    run = round_.coordinator.run.state.digest
     report = Report(run=run, upload_bytes_left=10**7, upload_rate=1000, peak_upload_rate=peak_rate)
     round_.leader.receive_message(LATE_SITE, report)
     round_.advance_to(60)
@@ -160,7 +160,7 @@ def test_site_is_told_to_stop_only_if_its_link_was_never_fast_enough(peak_rate, 
 def test_expected_end_is_that_of_the_last_site_that_can_finish():
     round_ = Round(round_seconds=600)
     round_.start_upload(range(2))
-    run = round_.coordinator.run.run.digest
+    run = round_.coordinator.run.state.digest
     for position, seconds in ((2, 100), (3, 300), (4, 900)):
         report = Report(run=run, upload_bytes_left=seconds * SLOW_RATE, upload_rate=SLOW_RATE)
         round_.leader.receive_message(position, report)

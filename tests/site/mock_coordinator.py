@@ -130,7 +130,7 @@ class MockCoordinator:
             head_digest=state.head_digest,
             round_seconds=600.0,
             heartbeat_seconds=self.heartbeat_seconds,
-            run=self.rounds.run.run.digest,
+            run=self.rounds.run.state.digest,
         )
         statuses = [] if self.status_changes is None else [replace(status, **self.status_changes)]
         if (websocket := self._websocket) is not None:

@@ -29,7 +29,7 @@ def participants(monkeypatch):
 async def change_status(scenario, **changes):
     """Return once the site has applied the status, and has reported on it."""
     scenario.status_changes = changes
-    expected_run = changes.get("run", scenario.rounds.run.run.digest)
+    expected_run = changes.get("run", scenario.rounds.run.state.digest)
     await scenario.send_status()
     await wait_until(lambda: scenario.report and scenario.report.run == expected_run)
 

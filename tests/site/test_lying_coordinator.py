@@ -182,7 +182,7 @@ def test_isolated_site_does_not_upload(scenario):
 def test_second_participant_list_is_refused(scenario):
     async def script():
         await scenario.close_upload()
-        run = scenario.rounds.run.run
+        run = scenario.rounds.run.state
         request = UploadRequest(run.digest, pack_positions([0, 1, 2], 4), run.encoding)
         await scenario.assert_refused(request, "differs from the accepted one")
 
@@ -215,7 +215,7 @@ def test_reveal_needs_certificate_and_opens_no_relabelled_or_reflected_share(sce
         rounds.close_confirm(OTHER_SITES)
         request = scenario.get_request(RevealRequest)
         get_member_index = rounds.run.context.topology.get_member_index
-        table = ShareTable(rounds.blobs[rounds.run.run.mask_key_shares.blob.digest], range(4))
+        table = ShareTable(rounds.blobs[rounds.run.state.mask_key_shares.blob.digest], range(4))
         relabelled = table.entries[get_member_index(0), 1, :CIPHERTEXT_BYTES].tobytes()
         reflected = rounds.get_request(2, RevealRequest).ciphertexts[:CIPHERTEXT_BYTES]
         first, last = (

@@ -135,7 +135,7 @@ class Follower:
         # Without a majority, no leader can be elected here and a local one cannot commit.
         if not self.reaches_majority:
             return False
-        grace_seconds = max(2.0, self.view.state.current_settings.silence_seconds / 2)
+        grace_seconds = max(2.0, self.view.state.current_settings.liveness_timeout_seconds / 2)
         return self.has_leader or get_monotonic_time() < self._leader_lost_at + grace_seconds
 
     async def wait_for_first_leader(self) -> None:
@@ -181,7 +181,7 @@ class Follower:
         """
         settings = self.state.current_settings if self.state else Settings()
         for departed_at, event in self._final_departures.values():
-            if get_monotonic_time() < departed_at + 2 * settings.silence_seconds:
+            if get_monotonic_time() < departed_at + 2 * settings.liveness_timeout_seconds:
                 link.events += [SiteEvent(event.index), event]
 
     async def run(self) -> NoReturn:

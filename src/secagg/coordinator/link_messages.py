@@ -20,7 +20,7 @@ MAX_MISSED_TICKS = 5
 
 def get_tick_seconds(settings: Settings | None) -> float:
     """The interval of a replica's heartbeat."""
-    return min(settings.silence_seconds / 8, 0.5) if settings else 0.5
+    return min(settings.liveness_timeout_seconds / 8, 0.5) if settings else 0.5
 
 
 class Hello(Document, frozen=True):

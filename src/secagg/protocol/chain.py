@@ -30,8 +30,8 @@ def validate_statement(context: RunContext, statement: Statement) -> None:
     survivors = context.unpack(statement.survivors)
     if (survivors & ~context.unpack(statement.participants)).any():
         raise ProtocolError("survivor set is not within the participant list")
-    if defect := context.find_survivor_defect(survivors):
-        raise ProtocolError(f"cannot accept survivor set: {defect}")
+    if validation_error := context.find_survivor_error(survivors):
+        raise ProtocolError(f"cannot accept survivor set: {validation_error}")
 
 
 def verify_certificate(

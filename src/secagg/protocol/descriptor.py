@@ -82,7 +82,7 @@ class RunContext:
     def list_positions(self, bitmap: bytes) -> list[int]:
         return list_positions(self.unpack(bitmap))
 
-    def find_survivor_defect(self, survivors: Flags) -> str | None:
+    def find_survivor_error(self, survivors: Flags) -> str | None:
         """Return why the sum of `survivors` must not be revealed, or None if it may be."""
         positions = list_positions(survivors)
         if len(positions) < self.policy.min_survivors:

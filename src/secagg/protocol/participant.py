@@ -142,8 +142,10 @@ class Participant:
         participants = context.unpack(request.participants)
         if self._shares is None or not participants[self.position]:
             raise ProtocolError("cannot upload: this site is not a participant")
-        if defect := context.find_survivor_defect(participants):
-            raise ProtocolError(f"cannot upload: even if every participant survives, {defect}")
+        if validation_error := context.find_survivor_error(participants):
+            raise ProtocolError(
+                f"cannot upload: even if every participant survives, {validation_error}"
+            )
         neighbors = context.topology.get_neighbors(self.position)
         neighbor_positions: list[int] = neighbors[participants[neighbors]].tolist()
         if missing := [index for index in neighbor_positions if index not in self._mask_keys]:

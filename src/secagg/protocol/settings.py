@@ -18,13 +18,13 @@ class Settings(Document, frozen=True, kw_only=True):
     paused: bool = False
 
     @property
-    def silence_seconds(self) -> float:
+    def liveness_timeout_seconds(self) -> float:
         """A connection that carries no message for this long is treated as lost."""
         return min(max(self.round_seconds / 40, 2.0), 15.0)
 
     @property
     def heartbeat_seconds(self) -> float:
-        return self.silence_seconds / 5
+        return self.liveness_timeout_seconds / 5
 
     @property
     def probe_seconds(self) -> float:

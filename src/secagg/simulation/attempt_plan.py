@@ -48,7 +48,7 @@ class AttemptPlan:
         )
         member_count = sum(self._is_present(site, "before_reveal") for site in self._members)
         return (
-            self._context.find_survivor_defect(survivors) is None
+            self._context.find_survivor_error(survivors) is None
             and member_count >= self._context.parameters.threshold
         )
 
@@ -71,7 +71,7 @@ class AttemptPlan:
             revealed_sets,
             self._population.organizations.tolist(),
             context.policy.min_organizations,
-            lambda sites: not context.find_survivor_defect(np.isin(context.sample, list(sites))),
+            lambda sites: not context.find_survivor_error(np.isin(context.sample, list(sites))),
         )
 
     def create_progress(self, phase: FaultPhase) -> PhaseProgress:

@@ -65,7 +65,7 @@ async def run_simulation(
         limits = Limits(
             scenario.federation.replicas,
             federation.policy.min_survivors,
-            settings.round_seconds + settings.silence_seconds,
+            settings.round_seconds + settings.liveness_timeout_seconds,
         )
         report = build_report(scenario, parameter_count, history, check_history(history, limits))
         if not report["passed"]:

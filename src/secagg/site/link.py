@@ -220,7 +220,7 @@ class Link:
         if (status := self._connection.status) is None:
             return 0.0
         seconds = get_transfer_seconds((self.upload_size or status.upload_bytes, self.upload.rate))
-        commit_seconds = Settings(round_seconds=status.round_seconds).silence_seconds / 2
+        commit_seconds = Settings(round_seconds=status.round_seconds).liveness_timeout_seconds / 2
         return _UPLOAD_MARGIN * seconds + commit_seconds
 
     def get_report_fields(self) -> dict[str, Any]:

@@ -32,7 +32,7 @@ def create_stream(body):
 class Node:
     def __init__(self, path):
         self.name, self.files, self.state = path.name, StagedRun(path), create_state()
-        self.state.run.run = SimpleNamespace(digest=RUN)
+        self.state.run.state = SimpleNamespace(digest=RUN)
         self.other_nodes, self.received_size, self.is_reachable = [], 0, True
         self.changed = Notifier()
         services = SimpleNamespace(

@@ -82,7 +82,7 @@ class Node:
         return next(self.path.glob(f"*/{slot}.part"))
 
     async def reserve_upload(self, slot):
-        upload = UploadId(self.rounds.run.run.digest, slot)
+        upload = UploadId(self.rounds.run.state.digest, slot)
         return await self.ingest.reserve_upload(ReserveUpload(0, upload, 0, False))
 
     async def write_upload(self, slot):
@@ -95,7 +95,7 @@ class Node:
             await self.ingest.complete_upload(slot)
 
     async def flush_until(self, condition):
-        self.follower.hints = Hints(run=self.rounds.run.run.digest, should_flush=True)
+        self.follower.hints = Hints(run=self.rounds.run.state.digest, should_flush=True)
         self.ingest.changed.notify()
         await wait_until(condition)
         self.follower.hints = Hints()
@@ -105,7 +105,7 @@ class Node:
 
     def assert_exact_sum(self, slots):
         run, blobs = self.rounds.run, self.rounds.blobs
-        [actual] = (item for item in run.run.checkpoints if item.source.startswith("replica-1"))
+        [actual] = (item for item in run.state.checkpoints if item.source.startswith("replica-1"))
         expected = create_checkpoint(run, blobs, {slot: self.uploads[slot] for slot in slots})
         assert (actual.members, actual.partial_sum) == (expected.members, expected.partial_sum)
         tables = actual.self_mask_shares
@@ -123,7 +123,7 @@ def test_file_that_is_corrupt_on_completion_is_sent_again(tmp_path, corrupt_file
                 await node.ingest.complete_upload(0)
 
             await node.send_uploads(0, 1)
-            run = node.rounds.run.run.digest
+            run = node.rounds.run.state.digest
             assert [(item.index, item.staged_run) for item in node.events] == [
                 (0, b""),
                 (0, run),

@@ -80,7 +80,7 @@ def test_backlog_lasts_until_a_commit_or_until_commits_are_overdue():
     state.record_file_size(32, SIZE, 1.0)
 
     assert state.has_backlog(1.0)
-    assert not state.has_backlog(1.0 + SETTINGS.silence_seconds)
+    assert not state.has_backlog(1.0 + SETTINGS.liveness_timeout_seconds)
     state.adopt_view(create_view(closed_slots=range(32)), 1, 2.0)
     assert not state.has_backlog(2.0)
 

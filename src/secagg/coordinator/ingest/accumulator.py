@@ -67,9 +67,9 @@ class Accumulator:
         state, view = self._state, self._services.follower.view
         if view is None or view.run is None or view.run is state.run:
             return []
-        if (run := view.run).run.digest != state.run.run.digest:
+        if (run := view.run).state.digest != state.run.state.digest:
             return []
-        checkpoints = (item for item in run.run.checkpoints if item.source == self._source)
+        checkpoints = (item for item in run.state.checkpoints if item.source == self._source)
         self._committed = next(checkpoints, None)
         sequence_number = self._committed.sequence_number if self._committed else 0
         return state.adopt_view(run, sequence_number, self._get_time())
@@ -85,7 +85,7 @@ class Accumulator:
                 task.cancel()
         delay_seconds = state.get_checkpoint_delay(
             self._get_time(),
-            should_flush=hints.should_flush and hints.run == state.run.run.digest,
+            should_flush=hints.should_flush and hints.run == state.run.state.digest,
             needs_disk=self._needs_disk(),
         )
         if not (state.is_sum_valid or state.pending_slots):

@@ -85,7 +85,7 @@ async def _replicate_draft(services: NodeServices, draft: CheckpointDraft) -> Ch
     return Checkpoint(
         source=draft.source,
         sequence_number=draft.sequence_number,
-        run=run.run.digest,
+        run=run.state.digest,
         members=pack_positions([*old_slots, *draft.new_slots], slot_count),
         partial_sum=sum_blob,
         self_mask_shares=tuple(tables),

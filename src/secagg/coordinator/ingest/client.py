@@ -83,13 +83,13 @@ class IngestClient:
             self._outbox.put_nowait(message)
 
     async def _call_core(self, call: messages.Call) -> Reply:
-        """The core answers within `silence_seconds`. A restarted one receives the call again."""
+        """The core answers within the liveness timeout. A restarted one receives the call again."""
         settings = self._follower.get_loaded_state().current_settings
         future: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
         self._calls[call.number] = (call, future)
         self._send_message(call)
         try:
-            async with asyncio.timeout(2 * settings.silence_seconds):
+            async with asyncio.timeout(2 * settings.liveness_timeout_seconds):
                 reply = await future
         except TimeoutError:
             raise UnavailableError("the core of this node does not answer") from None

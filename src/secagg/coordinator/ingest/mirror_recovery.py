@@ -53,7 +53,7 @@ class MirrorRecovery:
         self, run: RunView, slot: int, offset: int, repeat_seconds: float
     ) -> None:
         """Extend the local file of `offset` bytes. Its site needs `repeat_seconds` to do that."""
-        files, path = self._staging.get_run(run), f"{MIRRORS_PATH}/{run.run.digest.hex()}/{slot}"
+        files, path = self._staging.get_run(run), f"{MIRRORS_PATH}/{run.state.digest.hex()}/{slot}"
         sizes = await self._collect_sizes(run, path, repeat_seconds)
         stall_seconds = get_stall_seconds(run)
         for node, size in sorted(sizes.items(), key=lambda item: -item[1]):

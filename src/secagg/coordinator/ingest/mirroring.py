@@ -85,7 +85,7 @@ class Mirroring:
 
     def _plan_ranges(self) -> list[MirrorRange]:
         state, follower = self._state, self._services.follower
-        if has_hints := follower.hints.run == state.run.run.digest:
+        if has_hints := follower.hints.run == state.run.state.digest:
             self._expected_end = follower.hints.expected_upload_end
         return state.plan_mirrors(
             follower.clock.get_time(),
@@ -103,7 +103,7 @@ class Mirroring:
                 "POST",
                 MIRRORS_PATH,
                 body=await asyncio.to_thread(self._encode_batch, batch),
-                timeout_seconds=run.attempt.settings.silence_seconds,
+                timeout_seconds=run.attempt.settings.liveness_timeout_seconds,
             )
             sizes = decode(answer, list[int])
             for item, size in zip(batch, sizes, strict=True):
@@ -115,7 +115,7 @@ class Mirroring:
 
     def _encode_batch(self, ranges: list[MirrorRange]) -> memoryview:
         """The files are read straight into the body, whose copies would cost more than TLS."""
-        run = self._state.run.run.digest
+        run = self._state.run.state.digest
         data_start = offset = 4 + len(encode(MirrorBatch(run, ranges)))
         body = np.empty(offset + sum(item.stop - item.start for item in ranges), np.uint8).data
         read_ranges = []

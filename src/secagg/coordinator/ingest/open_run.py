@@ -7,7 +7,7 @@ from secagg.transport.errors import ErrorCode, RequestError
 
 def find_open_run(follower: Follower, run_digest: bytes) -> RunView | None:
     run = follower.view.run if follower.view else None
-    return run if run and run.run.digest == run_digest and run.run.encoding else None
+    return run if run and run.state.digest == run_digest and run.state.encoding else None
 
 
 async def wait_for_open_run(follower: Follower, run_digest: bytes) -> RunView:
@@ -15,7 +15,7 @@ async def wait_for_open_run(follower: Follower, run_digest: bytes) -> RunView:
 
     def is_early() -> bool:
         run = follower.view.run if follower.view else None
-        return run is None or (run.run.digest == run_digest and not run.run.encoding)
+        return run is None or (run.state.digest == run_digest and not run.state.encoding)
 
     await follower.changed.wait_until(lambda: not is_early(), 2 * follower.tick_seconds)
     if (run := find_open_run(follower, run_digest)) is None:

@@ -71,7 +71,7 @@ class IngestOwner:
         ingest = RunIngest(self._services, run, self._upload_budget)
 
         async def wait_until_closed() -> None:
-            while (current := self._get_upload_run()) and current.run.digest == run.run.digest:
+            while (current := self._get_upload_run()) and current.state.digest == run.state.digest:
                 ingest.changed.notify()
                 await self._follower.changed.wait()
 
@@ -105,7 +105,7 @@ class IngestOwner:
     async def _wait_for_ingest(self, run: bytes) -> RunIngest:
         """The sender's view may be ahead of this process's."""
         state = self._follower.state
-        timeout_seconds = state.current_settings.silence_seconds if state else 0.0
+        timeout_seconds = state.current_settings.liveness_timeout_seconds if state else 0.0
         await self._ingest_changed.wait_until(lambda: self._find_ingest(run), timeout_seconds)
         if (ingest := self._find_ingest(run)) is None:
             raise UnavailableError("the core of this node does not accept the run's uploads")
@@ -174,7 +174,7 @@ class IngestOwner:
         request = TransferRequest(
             key=key, size=size, rate=rate, seconds_left=settings.upload_window_seconds - age_seconds
         )
-        await self._download_queue.acquire_transfer_slot(request, settings.silence_seconds)
+        await self._download_queue.acquire_transfer_slot(request, settings.liveness_timeout_seconds)
 
     def _record_progress(
         self, link_number: int, transfers: list[messages.TransferProgress]

@@ -28,7 +28,7 @@ class RunIngest:
         self._services, self._get_time = services, services.follower.clock.get_time
         self._files, self._settings = services.staging.get_run(run), run.attempt.settings
         self._sequence_number = run.context.descriptor.sequence_number
-        self.digest = run.run.digest
+        self.digest = run.state.digest
         self.state = IngestState(run)
         self.changed = Notifier()
         self.queue = TransferQueue(budget, lambda: self.state.has_backlog(self._get_time()))
@@ -151,7 +151,7 @@ class RunIngest:
                 is_resumed=call.is_resumed,
                 reserve_disk=lambda: state.reserve_upload(slot, call.rate, self._get_time()),
             )
-            await self.queue.acquire_transfer_slot(request, self._settings.silence_seconds)
+            await self.queue.acquire_transfer_slot(request, self._settings.liveness_timeout_seconds)
         if not self._is_open(slot):
             raise RequestError(ErrorCode.UPLOAD_CLOSED, "the run no longer accepts this upload")
         if upload.stage not in (Stage.COMPLETE, Stage.ADDED):
@@ -168,7 +168,7 @@ class RunIngest:
         self._record_file_size(slot, upload.size)
         if self._is_open(slot) and not upload.is_verified:
             check = self._checks.setdefault(slot, asyncio.Event())
-            await wait_for_event(check, self._settings.silence_seconds)
+            await wait_for_event(check, self._settings.liveness_timeout_seconds)
         if upload.stage in (Stage.COMPLETE, Stage.ADDED) or not self._is_open(slot):
             return
         # After BAD_REQUEST a site starts at offset 0; after WRONG_OFFSET, at the longest copy.

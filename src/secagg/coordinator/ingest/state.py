@@ -157,7 +157,7 @@ class IngestState:
         if len(times) <= self._max_uncommitted_count:
             return False
         started_at = max(times[self._max_uncommitted_count], self._committed_at)
-        return now < started_at + self._settings.silence_seconds
+        return now < started_at + self._settings.liveness_timeout_seconds
 
     # Reception
 
@@ -272,14 +272,14 @@ class IngestState:
         mirrored, so that the copy is not added there too.
         """
         settings, deadline = self._settings, self.run.attempt.upload_deadline
-        # A loss is noticed up to `silence_seconds` late, and the next plan is a heartbeat away.
-        repeat_deadline = min(expected_end, deadline - settings.silence_seconds)
+        # A loss is noticed up to the liveness timeout late, and the next plan is a heartbeat away.
+        repeat_deadline = min(expected_end, deadline - settings.liveness_timeout_seconds)
         seconds_left = repeat_deadline - now - settings.heartbeat_seconds
         ranges = []
         for upload in self.iterate_uploads(Stage.RECEIVING, *_WHOLE_STAGES):
             repeat = (upload.size, upload.link.rate)
             if (
-                get_transfer_seconds(repeat) < settings.silence_seconds
+                get_transfer_seconds(repeat) < settings.liveness_timeout_seconds
                 or not (should_flush or self.is_base(upload))
                 or (is_congested and not is_slow(deadline - now, repeat))
             ):
@@ -302,4 +302,4 @@ class IngestState:
 
 def get_stall_seconds(run: RunView) -> float:
     """Return how long a transfer may make no progress before it is abandoned."""
-    return 2 * run.attempt.settings.silence_seconds
+    return 2 * run.attempt.settings.liveness_timeout_seconds

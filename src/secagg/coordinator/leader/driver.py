@@ -51,7 +51,7 @@ class Driver:
         self._get_time = services.follower.clock.get_time
         self._revision = record.revision
         self.leader = Leader(view, random.Random(), self._get_time())
-        if view.run is not None and view.run.run.digest == previous_hints.run:
+        if view.run is not None and view.run.state.digest == previous_hints.run:
             self.leader.presence.adopt_leases(previous_hints.lease_ends, self._get_time())
         self._lease_ends: dict[int, float] = {}
         self._leases_read_at = -math.inf
@@ -189,7 +189,11 @@ class Driver:
     async def _run_planner(self) -> Proposal | UnmaskJob | None:
         """Building a large share table on the event loop would stop the leader's heartbeats."""
         run = self.leader.view.run
-        if run and run.run.phase is Phase.SHARES and run.context.size >= _MIN_THREADED_SAMPLE_SIZE:
+        if (
+            run
+            and run.state.phase is Phase.SHARES
+            and run.context.size >= _MIN_THREADED_SAMPLE_SIZE
+        ):
             # Only this task modifies the leader, and it waits for the thread.
             return await asyncio.to_thread(self.leader.plan_step, self._get_time())
         return self.leader.plan_step(self._get_time())
@@ -197,7 +201,7 @@ class Driver:
     def _get_publication(self) -> Publication | None:
         """A publication lasts from the freeze of the survivor set to the end of its run."""
         run = self.leader.view.run
-        statement = run.run.statement if run else None
+        statement = run.state.statement if run else None
         if self._publication is not None and self._publication.statement != statement:
             self._publication.cancel()
             self._publication = None
@@ -229,7 +233,7 @@ class Driver:
             self._leases_read_at = now
         self._hub.set_hints(
             Hints(
-                run=collection.view.run.digest if collection else b"",
+                run=collection.view.state.digest if collection else b"",
                 should_flush=self.leader.should_flush,
                 expected_upload_end=collection.expected_upload_end if collection else 0.0,
                 cut_off=frozenset(collection.cut_off if collection else ()),
@@ -248,8 +252,8 @@ def _log_transition(previous: ClusterState, view: StateView) -> None:
             "attempt %d: %s run is in phase %s",
             descriptor.attempt,
             descriptor.kind,
-            view.run.run.phase,
-            extra={"attempt": descriptor.attempt, "phase": view.run.run.phase},
+            view.run.state.phase,
+            extra={"attempt": descriptor.attempt, "phase": view.run.state.phase},
         )
     elif record is not None and record != previous.last_attempt:
         extra = {"attempt": record.attempt, "version": record.version}

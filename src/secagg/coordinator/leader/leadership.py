@@ -220,8 +220,12 @@ class Leadership:
         def get_max_missed_ticks() -> int:
             # A saturated machine or network delays reads by seconds; a long round can wait.
             state = self._follower.state
-            silence_seconds = state.current_settings.silence_seconds if state else 0.0
-            return max(2 * MAX_MISSED_TICKS, int(silence_seconds / self._follower.tick_seconds))
+            liveness_timeout_seconds = (
+                state.current_settings.liveness_timeout_seconds if state else 0.0
+            )
+            return max(
+                2 * MAX_MISSED_TICKS, int(liveness_timeout_seconds / self._follower.tick_seconds)
+            )
 
         await run_until_first_returns(
             repeat_forever(read_epoch, 2 * self._follower.tick_seconds),

@@ -30,7 +30,9 @@ class MaskedSum:
 
     async def _add_checkpoints(self) -> tuple[PartialSum, RunView]:
         run, load_blob = self._get_run(), self._services.blobs.load_despite_disk_errors
-        parts = await asyncio.gather(*(load_blob(item.partial_sum) for item in run.run.checkpoints))
+        parts = await asyncio.gather(
+            *(load_blob(item.partial_sum) for item in run.state.checkpoints)
+        )
         total = PartialSum(run.upload_format)
         await asyncio.to_thread(total.add_partial_sums, parts, self._services.compute_pool.map)
         return total, run
@@ -47,7 +49,7 @@ class MaskedSum:
     async def unmask_trailer(self, secrets: Mapping[int, bytes]) -> int:
         """`secrets` are the survivors' trailer secrets and the dropped sites' mask keys."""
         run = self._get_run()
-        digest, trailer_format = run.run.digest, run.upload_format.trailer
+        digest, trailer_format = run.state.digest, run.upload_format.trailer
         dropped_sites = list_dropped_sites(run.context, run.committed, secrets, run.key_table)
 
         def sum_self_masks() -> int:
@@ -82,7 +84,7 @@ class MaskedSum:
         pairwise_seeds, self._remaining_seeds = self._remaining_seeds, []
         total, run = await self.get_total()
         self_seeds = await asyncio.to_thread(
-            derive_self_mask_removal, run.run.digest, run.committed, secrets
+            derive_self_mask_removal, run.state.digest, run.committed, secrets
         )
         if self._removal is not None:
             await self._removal

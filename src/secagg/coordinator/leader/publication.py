@@ -101,7 +101,7 @@ class Publication:
             self._started_at_by_step[step] = get_monotonic_time()
 
     async def _unmask(self, job: UnmaskJob) -> Outcome:
-        run, opens_vector = job.run, job.run.run.phase is Phase.PUBLISH
+        run, opens_vector = job.run, job.run.state.phase is Phase.PUBLISH
         await self._enter_step(run, "restore")
         secrets = await asyncio.to_thread(
             restore_secrets, run.context, self.statement, run.reveal_tables, job.reveals

@@ -16,7 +16,7 @@ def build_status(leader: Leader, hub: LinkHub, peers: Peers, now: float) -> Clus
         attempt_status = AttemptStatus(
             attempt=run.attempt.number,
             run_kind=run.context.descriptor.kind,
-            phase=run.run.phase,
+            phase=run.state.phase,
             opened_at=run.attempt.opened_at,
             upload_deadline=run.attempt.upload_deadline,
             deadline=run.attempt.deadline,

@@ -245,7 +245,7 @@ class SessionHub:
             session.is_active = is_active
             session.watchdog.discount_ticks(2 * _IDLE_HEARTBEAT_FACTOR)
         # The nodes, not the sites, tell the leader that an upload is complete.
-        can_wait = (position is None or run.run.phase is Phase.UPLOAD) if run else not is_active
+        can_wait = (position is None or run.state.phase is Phase.UPLOAD) if run else not is_active
         session.transport.set_read_batcher(self._batcher if can_wait else None)
         conflict = self._follower.hints.process_conflicts.get(session.index, _NO_CONFLICT)
         status = Status(
@@ -255,7 +255,7 @@ class SessionHub:
             round_seconds=settings.round_seconds,
             heartbeat_seconds=settings.heartbeat_seconds
             * (1 if is_active else _IDLE_HEARTBEAT_FACTOR),
-            run=run.run.digest if run and position is not None else None,
+            run=run.state.digest if run and position is not None else None,
             ended_attempt=state.ended_attempt,
             upload_state=self._get_upload_state(view, position),
             is_in_next_sample=is_in_next_sample,
@@ -281,10 +281,10 @@ class SessionHub:
                 run,
                 position,
                 self._follower.clock.get_time(),
-                has_member_keys=session.member_keys_run == run.run.digest,
+                has_member_keys=session.member_keys_run == run.state.digest,
             )
             if any(isinstance(request, MemberKeys) for request in requests):
-                session.member_keys_run = run.run.digest
+                session.member_keys_run = run.state.digest
             messages += requests
         return messages
 
@@ -295,8 +295,8 @@ class SessionHub:
         if run.committed[position]:
             is_complete = not run.missing_extensions[position]
             return UploadState.COMMITTED if is_complete else UploadState.PENDING
-        is_cut_off = hints.run == run.run.digest and position in hints.cut_off
-        is_excluded = is_cut_off or position in run.run.exclusions
+        is_cut_off = hints.run == run.state.digest and position in hints.cut_off
+        is_excluded = is_cut_off or position in run.state.exclusions
         return UploadState.CLOSED if is_excluded else UploadState.PENDING
 
     async def push_changes_forever(self) -> NoReturn:
@@ -361,7 +361,7 @@ class SessionHub:
                 np.flatnonzero(run.committed_slots != old_run.committed_slots) % len(sample)
             ).tolist(),
             *cut_off,
-            *(run.run.exclusions.keys() - old_run.run.exclusions.keys()),
+            *(run.state.exclusions.keys() - old_run.state.exclusions.keys()),
         ]
         return [sample[position] for position in positions if position < len(sample)]
 

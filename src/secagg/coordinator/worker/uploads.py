@@ -60,7 +60,7 @@ class UploadHandlers:
             raise RequestError(ErrorCode.FORBIDDEN, "this site is not a participant of the run")
         slots = run.upload_format.list_slots(position)
         part = parse_integer(request, "part", default=0, maximum=len(slots) - 1)
-        upload = UploadId(run.run.digest, slots[part])
+        upload = UploadId(run.state.digest, slots[part])
         self._validate_open_slot(upload)
         return run, upload
 

@@ -48,14 +48,14 @@ class PhaseCollection:
 
     def _list_expected_positions(self) -> list[int]:
         view = self.view
-        match view.run.phase:
+        match view.state.phase:
             case Phase.KEYS:
                 return list(range(view.context.size))
             case Phase.SHARES:
                 return list_positions(view.key_holders)
             case Phase.UPLOAD:
                 positions = list_positions(view.participants & ~view.committed)
-                return [item for item in positions if item not in view.run.exclusions]
+                return [item for item in positions if item not in view.state.exclusions]
             case Phase.CONFIRM | Phase.REVEAL | Phase.PUBLISH:
                 return [
                     position for position in view.context.committee if view.key_holders[position]
@@ -63,7 +63,7 @@ class PhaseCollection:
 
     def _select_common_upload_deadline(self) -> float:
         view = self.view
-        if view.run.phase is Phase.UPLOAD and view.context.find_survivor_defect(view.committed):
+        if view.state.phase is Phase.UPLOAD and view.context.find_survivor_error(view.committed):
             return self._extended_deadline
         return view.attempt.upload_deadline
 
@@ -81,33 +81,33 @@ class PhaseCollection:
     def update_view(self, view: RunView, now: float) -> None:
         """Adopt a later state of the same phase."""
         self.view = view
-        if view.run.phase is Phase.UPLOAD:
-            self.pending.difference_update(list_positions(view.committed), view.run.exclusions)
+        if view.state.phase is Phase.UPLOAD:
+            self.pending.difference_update(list_positions(view.committed), view.state.exclusions)
             # An extension that has begun outlasts the commit that averts the abort.
             if now < view.attempt.upload_deadline:
                 self.common_upload_deadline = self._select_common_upload_deadline()
 
     def add_answer(self, position: int, answer: Answer) -> None:
         """`answer` must have passed `accept_answer`. A site's first answer stands."""
-        if answer.run != self.view.run.digest:
+        if answer.run != self.view.state.digest:
             return
         is_duplicate = answer == Withdrawal(answer.run, WithdrawalReason.DUPLICATE_IDENTITY)
-        if is_duplicate and self.view.run.phase is Phase.SHARES and position in self.answers:
+        if is_duplicate and self.view.state.phase is Phase.SHARES and position in self.answers:
             del self.answers[position]  # Nobody can tell which process is the original.
             self.pending.add(position)
         if position not in self.pending or self._is_excluded_duplicate(position):
             return
         if isinstance(answer, Withdrawal):
             exclusion = Exclusion(answer.reason.value)
-            if exclusion not in _TRAINER_EXCLUSIONS or self.view.run.phase is Phase.UPLOAD:
+            if exclusion not in _TRAINER_EXCLUSIONS or self.view.state.phase is Phase.UPLOAD:
                 self._withdrawals[position] = exclusion
-        elif get_answer_phase(answer) is self.view.run.phase:
+        elif get_answer_phase(answer) is self.view.state.phase:
             self.answers[position] = answer
             self.pending.remove(position)
 
     def _is_excluded_duplicate(self, position: int) -> bool:
         """In later phases, the process that holds the keys may still serve on the committee."""
-        is_setup = self.view.run.phase in (Phase.KEYS, Phase.SHARES)
+        is_setup = self.view.state.phase in (Phase.KEYS, Phase.SHARES)
         return is_setup and self._withdrawals.get(position) is Exclusion.DUPLICATE_IDENTITY
 
     def iterate_awaited(self, now: float) -> Iterator[int]:
@@ -122,7 +122,10 @@ class PhaseCollection:
             return self._explain_absence(index)
         # An estimate must persist, because one stall distorts a rate that is measured briefly.
         late_seconds = now - self._late_since.get(position, now)
-        if position in self.cut_off or late_seconds >= attempt.settings.silence_seconds / 2:
+        if (
+            position in self.cut_off
+            or late_seconds >= attempt.settings.liveness_timeout_seconds / 2
+        ):
             return Exclusion.LINK_TOO_SLOW
         return None
 
@@ -134,13 +137,13 @@ class PhaseCollection:
 
     def _explain_absence(self, index: int) -> Exclusion:
         has_left = self._presence.has_departed_since(index, self.view.attempt.opened_at)
-        is_known = has_left or self.view.run.phase is not Phase.KEYS
+        is_known = has_left or self.view.state.phase is not Phase.KEYS
         return Exclusion.DISCONNECTED if is_known else Exclusion.NOT_CONNECTED
 
     def _explain_missed_deadline(self, position: int) -> Exclusion:
         if (index := self.view.context.sample[position]) not in self._presence.connected:
             return self._explain_absence(index)  # Its lease outlasts the phase.
-        if self.view.run.phase is Phase.UPLOAD and self._get_activity(position) == "training":
+        if self.view.state.phase is Phase.UPLOAD and self._get_activity(position) == "training":
             return Exclusion.TRAINING_TIMED_OUT
         return Exclusion.MISSED_DEADLINE
 
@@ -175,7 +178,8 @@ class PhaseCollection:
         ):
             self._late_since.pop(position, None)
         elif (
-            now - self._late_since.setdefault(position, now) >= 2 * settings.silence_seconds
+            now - self._late_since.setdefault(position, now)
+            >= 2 * settings.liveness_timeout_seconds
             and get_site_slack(RATE_VARIATION * seconds_left, assume_peak_rates(report), *sizes) < 0
         ):
             self.cut_off.add(position)
@@ -184,7 +188,7 @@ class PhaseCollection:
         """Return what the site has to download and to upload."""
         view = self.view
         upload_size = report.upload_bytes_left
-        if report.run != view.run.digest or upload_size is None:
+        if report.run != view.state.digest or upload_size is None:
             upload_size = view.upload_format.get_upload_size(position)
         return get_download_bytes_left(report, view.context.descriptor.base_version), upload_size
 
@@ -206,15 +210,15 @@ class PhaseCollection:
         view = self.view
         if view.committed[position]:
             return "committed"
-        if position in view.run.exclusions:
-            return view.run.exclusions[position].value
+        if position in view.state.exclusions:
+            return view.state.exclusions[position].value
         if position in self.pending and (exclusion := self.get_exclusion(position, now)):
             return exclusion.value
         return self._get_activity(position)
 
     def _get_activity(self, position: int) -> str:
         report = self._presence.get_report(self.view.context.sample[position])
-        if report.run != self.view.run.digest:
+        if report.run != self.view.state.digest:
             return "connected"
         if report.upload_bytes_left is not None:
             return "uploading"

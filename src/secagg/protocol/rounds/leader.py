@@ -43,7 +43,7 @@ class Leader:
     def _create_planner(self, now: float) -> PhasePlanner | None:
         if (run := self.view.run) is None:
             return None
-        match run.run.phase:
+        match run.state.phase:
             case Phase.KEYS | Phase.SHARES:
                 return SetupPlanner(run, self.presence, self._generator, now)
             case Phase.UPLOAD:
@@ -78,7 +78,7 @@ class Leader:
         if (collection := self.collection) is not None:
             position = collection.view.context.position_by_index.get(site_index)
             if position is not None:
-                collection.set_staged(link_name, position, run == collection.view.run.digest)
+                collection.set_staged(link_name, position, run == collection.view.state.digest)
 
     def disconnect_link(self, link_name: str, now: float) -> None:
         self.presence.disconnect_link(link_name, now)
@@ -88,7 +88,7 @@ class Leader:
 
     def plan_step(self, now: float) -> Proposal | UnmaskJob | None:
         state = self.view.state
-        if now - self._planned_at > state.current_settings.silence_seconds / 2:
+        if now - self._planned_at > state.current_settings.liveness_timeout_seconds / 2:
             self.presence.suspend_all_links(now)  # This process or the store was stalled.
         self._planned_at = now
         if self.planner is None:

@@ -26,9 +26,9 @@ _RESTART_SECONDS = 3.0
 _PACKET_LOSS_SECONDS = 6.0
 """The shortest lease after a reset or a timeout, because that link may also lose packets."""
 _MAX_SILENT_FACTOR = 1.5
-"""Of `silence_seconds`: from a site's last message to the end of its lease."""
+"""Of `liveness_timeout_seconds`: from a site's last message to the end of its lease."""
 _FAILOVER_FACTOR = 2.0
-"""Of `silence_seconds`: from a node's failure until its sites answer through another node."""
+"""Of the liveness timeout: from a node's failure until its sites answer through another node."""
 _MAX_FAILOVER_SECONDS = 17.0
 """A site leaves a silent node within 9 s, and tries another of five replicas every 3 s."""
 
@@ -101,7 +101,9 @@ class Presence:
         if has_opened and state.last_attempt is not None:
             for lease in (self._unknown_site_lease, *self._leases.values()):
                 if lease.departed_at >= state.last_attempt.opened_at:
-                    lease.expires_at = max(lease.expires_at, now + self._settings.silence_seconds)
+                    lease.expires_at = max(
+                        lease.expires_at, now + self._settings.liveness_timeout_seconds
+                    )
 
     @property
     def connected(self) -> Collection[int]:
@@ -147,8 +149,10 @@ class Presence:
     def _get_lease_seconds(self, departure: Departure, silent_seconds: float, now: float) -> float:
         if departure is Departure.STOPPED:
             return 0.0
-        attempt, silence_seconds = self._attempt, self._settings.silence_seconds
-        max_seconds = min(silence_seconds, _MAX_SILENT_FACTOR * silence_seconds - silent_seconds)
+        attempt, liveness_timeout_seconds = self._attempt, self._settings.liveness_timeout_seconds
+        max_seconds = min(
+            liveness_timeout_seconds, _MAX_SILENT_FACTOR * liveness_timeout_seconds - silent_seconds
+        )
         if attempt is None:
             return max_seconds
         if departure is Departure.LOST:
@@ -186,7 +190,9 @@ class Presence:
 
     @property
     def _failover_seconds(self) -> float:
-        return min(_FAILOVER_FACTOR * self._settings.silence_seconds, _MAX_FAILOVER_SECONDS)
+        return min(
+            _FAILOVER_FACTOR * self._settings.liveness_timeout_seconds, _MAX_FAILOVER_SECONDS
+        )
 
     def was_failing_over(self, index: int, since: float) -> bool:
         """Whether a node's failure may have delayed the site at or after `since`."""

@@ -45,7 +45,7 @@ def build_requests(
     view: RunView, position: int, now: float, *, has_member_keys: bool = False
 ) -> list[Request]:
     """`has_member_keys`: this connection already carried the run's `MemberKeys`."""
-    run, context = view.run, view.context
+    run, context = view.state, view.context
     if run.phase is Phase.KEYS:
         seconds_left = max(0.0, view.attempt.upload_deadline - now)
         return [KeysRequest(run.descriptor, view.attempt.signed_policy, seconds_left)]
@@ -82,7 +82,7 @@ def build_requests(
 
 def accept_answer(view: RunView, position: int, answer: Answer) -> bool:
     """Return False for an answer that is late; raise ProtocolError for one that is invalid."""
-    run, context = view.run, view.context
+    run, context = view.state, view.context
     if answer.run != run.digest:
         return False
     if isinstance(answer, Withdrawal):

@@ -103,11 +103,11 @@ class Scheduler:
 
     def _draw_when_ready(self, view: StateView, due_seconds: float, now: float) -> list[int] | str:
         connected, policy = self._presence.connected, view.policy
-        silence_seconds = view.state.settings.silence_seconds
+        liveness_timeout_seconds = view.state.settings.liveness_timeout_seconds
         kept: Collection[int] = view.next_sample
         present = [index for index in kept if index in connected]
         if not kept:
-            grace_seconds = max(silence_seconds, _MIN_ARRIVAL_GRACE_SECONDS)
+            grace_seconds = max(liveness_timeout_seconds, _MIN_ARRIVAL_GRACE_SECONDS)
             is_arriving = (
                 due_seconds < grace_seconds or now < self._presence.last_arrival_at + grace_seconds
             )
@@ -116,7 +116,7 @@ class Scheduler:
                 return f"{len(connected)} of {enrolled_count} sites are connected; waiting for more"
         elif 2 * len(present) < policy.sample_size + policy.min_survivors:
             # Substitutes have not prefetched, so they replace absent sites only as a last resort.
-            if len(connected) > len(present) and due_seconds < silence_seconds:
+            if len(connected) > len(present) and due_seconds < liveness_timeout_seconds:
                 return f"{len(present)} of {len(kept)} announced sites are connected"
             kept = present
         if reason := self._find_unprepared_sites(view, present, now - due_seconds, now):

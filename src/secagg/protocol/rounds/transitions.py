@@ -133,7 +133,7 @@ def open_attempt(
 
 
 def _update_run(state: ClusterState, view: RunView, **changes: object) -> ClusterState:
-    return replace(state, attempt=replace(view.attempt, run=replace(view.run, **changes)))
+    return replace(state, attempt=replace(view.attempt, run=replace(view.state, **changes)))
 
 
 def close_keys(
@@ -181,7 +181,7 @@ def close_shares(
         mask_key_shares=ShareTableRef(pack_positions(bundles, view.context.size), blob),
         encoding=encoding,
         deferred=pack_positions(deferred, view.context.size) if deferred else b"",
-        exclusions={**view.run.exclusions, **exclusions},
+        exclusions={**view.state.exclusions, **exclusions},
     )
     return Proposal(state, [(blob, table)])
 
@@ -189,9 +189,9 @@ def close_shares(
 def commit_checkpoint(view: StateView, checkpoint: Checkpoint) -> Proposal | None:
     """Return None if `checkpoint` is already committed, so that a retry is harmless."""
     run_view = view.run
-    if run_view is None or run_view.run.digest != checkpoint.run:
+    if run_view is None or run_view.state.digest != checkpoint.run:
         raise CheckpointRejectedError
-    checkpoints = run_view.run.checkpoints
+    checkpoints = run_view.state.checkpoints
     if any(
         item.source == checkpoint.source and item.sequence_number >= checkpoint.sequence_number
         for item in checkpoints
@@ -218,7 +218,7 @@ def release_uploads(state: ClusterState, view: RunView, left_out: Exclusions) ->
             state,
             view,
             deferred=pack_positions(left_out, view.context.size),
-            exclusions={**view.run.exclusions, **left_out},
+            exclusions={**view.state.exclusions, **left_out},
         )
     )
 
@@ -227,7 +227,7 @@ def freeze_survivors(
     state: ClusterState, view: RunView, exclusions: Exclusions, cutoff_at: float | None, now: float
 ) -> Proposal:
     statement = Statement(
-        view.run.digest,
+        view.state.digest,
         view.participant_bitmap,
         view.upload_format.encoding_digest,
         pack_flags(view.committed),
@@ -239,7 +239,7 @@ def freeze_survivors(
             phase=Phase.CONFIRM,
             phase_started_at=now,
             statement=statement,
-            exclusions={**view.run.exclusions, **exclusions},
+            exclusions={**view.state.exclusions, **exclusions},
             upload_cutoff_at=cutoff_at,
         )
     )
@@ -287,7 +287,7 @@ def start_main_run(state: ClusterState, view: RunView, scales: Scales, now: floa
 
 
 def encode_evidence(view: RunView) -> bytes:
-    run = view.run
+    run = view.state
     if run.statement is None or run.certificate is None:
         raise LookupError(f"no certificate exists in phase {run.phase}")
     return encode(
@@ -352,7 +352,7 @@ def abort_attempt(
     scales: Scales | None = None,
 ) -> Proposal:
     revealed_sets, records = state.revealed_sets, {}
-    if view.run.certificate is not None and view.context.descriptor.kind is RunKind.MAIN:
+    if view.state.certificate is not None and view.context.descriptor.kind is RunKind.MAIN:
         revealed = _pack_survivor_indexes(view)
         if revealed not in revealed_sets:
             revealed_sets = (*revealed_sets, revealed)[-MAX_REVEALED_SET_COUNT:]
@@ -370,21 +370,21 @@ def abort_attempt(
 
 def abort_for_deadline(state: ClusterState, view: RunView, now: float) -> Proposal:
     message = (
-        f"round_seconds={view.attempt.settings.round_seconds:g} passed in phase {view.run.phase}; "
-        "check that a majority of replicas is up, or raise round_seconds"
+        f"round_seconds={view.attempt.settings.round_seconds:g} passed in phase "
+        f"{view.state.phase}; check that a majority of replicas is up, or raise round_seconds"
     )
     return abort_attempt(state, view, AbortReason.DEADLINE_PASSED, message, now)
 
 
 def _create_record(view: RunView, exclusions: Exclusions, now: float) -> AttemptRecord:
     indexes_by_reason: dict[Exclusion, list[int]] = {}
-    for position, reason in sorted({**view.run.exclusions, **exclusions}.items()):
+    for position, reason in sorted({**view.state.exclusions, **exclusions}.items()):
         indexes_by_reason.setdefault(reason, []).append(view.context.sample[position])
     return AttemptRecord(
         attempt=view.attempt.number,
         base_version=view.context.descriptor.base_version,
         opened_at=view.attempt.opened_at,
-        upload_cutoff_at=view.run.upload_cutoff_at,
+        upload_cutoff_at=view.state.upload_cutoff_at,
         ended_at=now,
         sampled_count=view.context.size,
         survivor_count=int(view.committed.sum()),

@@ -48,27 +48,27 @@ class RunView:
         blobs: Blobs,
         typical_sizes: TypicalSizes,
     ) -> None:
-        self.attempt, self.run, self.context = attempt, attempt.run, context
+        self.attempt, self.state, self.context = attempt, attempt.run, context
         self.base_model = base_model
         self._blobs, self._typical_sizes = blobs, typical_sizes
 
     @property
     def step(self) -> tuple[bytes, Phase]:
         """Identifies one phase of one run."""
-        return self.run.digest, self.run.phase
+        return self.state.digest, self.state.phase
 
     @property
     def key_table(self) -> memoryview:
         """One row for each position; zeros for a site that posted no keys."""
-        return memoryview(self._blobs[self.run.key_table.digest] if self.run.key_table else b"")
+        return memoryview(self._blobs[self.state.key_table.digest] if self.state.key_table else b"")
 
     @property
     def participant_bitmap(self) -> bytes:
-        return self.run.mask_key_shares.senders if self.run.mask_key_shares else b""
+        return self.state.mask_key_shares.senders if self.state.mask_key_shares else b""
 
     @cached_property
     def key_holders(self) -> Flags:
-        return self._unpack_optional(self.run.key_holders)
+        return self._unpack_optional(self.state.key_holders)
 
     @cached_property
     def participants(self) -> Flags:
@@ -77,7 +77,7 @@ class RunView:
     @cached_property
     def committed_slots(self) -> Flags:
         committed = np.zeros(2 * self.context.size, dtype=np.bool_)
-        for checkpoint in self.run.checkpoints:
+        for checkpoint in self.state.checkpoints:
             committed |= unpack_flags(checkpoint.members, len(committed))
         return committed
 
@@ -90,7 +90,7 @@ class RunView:
     def missing_extensions(self) -> Flags:
         """By position: whether the site has an extension that no checkpoint holds."""
         size = self.context.size
-        if not self.run.encoding:
+        if not self.state.encoding:
             return np.zeros(size, dtype=np.bool_)
         part_counts = np.array([len(self.upload_format.list_slots(item)) for item in range(size)])
         has_extension: Flags = part_counts > 1
@@ -103,8 +103,8 @@ class RunView:
     @cached_property
     def undecided(self) -> Flags:
         """By position: whether the upload is deferred, and neither released nor left out yet."""
-        undecided = self._unpack_optional(self.run.deferred).copy()
-        undecided[list(self.run.exclusions)] = False
+        undecided = self._unpack_optional(self.state.deferred).copy()
+        undecided[list(self.state.exclusions)] = False
         return undecided
 
     @cached_property
@@ -118,33 +118,33 @@ class RunView:
     @cached_property
     def open_slots(self) -> Flags:
         """The parts that a node may receive. Survivors' extensions stay open until the run ends."""
-        is_upload = self.run.phase is Phase.UPLOAD
+        is_upload = self.state.phase is Phase.UPLOAD
         senders = self.participants if is_upload else self.committed
         return np.concatenate([senders & ~self.committed, senders & self.missing_extensions])
 
     @cached_property
     def addable_slots(self) -> Flags:
         """The open parts that may enter a running sum now."""
-        deferred = self._unpack_optional(self.run.deferred)
+        deferred = self._unpack_optional(self.state.deferred)
         is_ready: Flags = np.concatenate([~deferred, self.committed])
         return self.open_slots & is_ready
 
     @cached_property
     def upload_format(self) -> UploadFormat:
         """Available from the upload phase on."""
-        return UploadFormat(self.context, self.run.encoding, self.base_model)
+        return UploadFormat(self.context, self.state.encoding, self.base_model)
 
     @cached_property
     def reveal_tables(self) -> RevealTables:
         """Available once the survivor set is certified."""
-        if self.run.mask_key_shares is None:
-            raise LookupError(f"no share table exists in phase {self.run.phase}")
-        tables = [table for item in self.run.checkpoints for table in item.self_mask_shares]
+        if self.state.mask_key_shares is None:
+            raise LookupError(f"no share table exists in phase {self.state.phase}")
+        tables = [table for item in self.state.checkpoints for table in item.self_mask_shares]
         return RevealTables(
             self.context.size,
-            self._load_table(self.run.mask_key_shares),
+            self._load_table(self.state.mask_key_shares),
             [self._load_table(table) for table in tables],
-            ShareKind.SELF_MASK if self.run.phase is Phase.PUBLISH else ShareKind.TRAILER_MASK,
+            ShareKind.SELF_MASK if self.state.phase is Phase.PUBLISH else ShareKind.TRAILER_MASK,
         )
 
     def _load_table(self, table: ShareTableRef) -> ShareTable:
@@ -180,7 +180,7 @@ class StateView:
         self.next_sample = frozenset(unpack_indexes(state.next_sample or b""))
         self.run: RunView | None = None
         if (attempt := state.attempt) is not None:
-            if previous and previous.run and previous.run.run.digest == attempt.run.digest:
+            if previous and previous.run and previous.run.state.digest == attempt.run.digest:
                 context = previous.run.context
             else:
                 context = RunContext(

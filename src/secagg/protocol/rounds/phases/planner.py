@@ -52,17 +52,20 @@ class PhasePlanner:
         """An abort costs a round, so absent sites get one more liveness timeout to return."""
         if self._stalled_since is None:
             self._stalled_since = now
-        return now >= self._stalled_since + self.collection.view.attempt.settings.silence_seconds
+        return (
+            now
+            >= self._stalled_since + self.collection.view.attempt.settings.liveness_timeout_seconds
+        )
 
     def _describe_failure(self, cause: str) -> str:
         return (
-            f"phase {self.collection.view.run.phase} failed: {cause}; the round is retried. "
+            f"phase {self.collection.view.state.phase} failed: {cause}; the round is retried. "
             "`secagg status` lists the missing sites"
         )
 
     def _abort(self, view: StateView, reason: AbortReason, cause: str, now: float) -> Proposal:
         run, message = self.collection.view, self._describe_failure(cause)
-        exclusions = None if run.run.statement else self.collection.list_exclusions(now)
+        exclusions = None if run.state.statement else self.collection.list_exclusions(now)
         return transitions.abort_attempt(
             view.state, run, reason, message, now, exclusions=exclusions
         )

@@ -20,7 +20,7 @@ from secagg.protocol.wire import encode, pack_indexes, pack_positions
 _PHASE_FRACTION = 0.2
 """Of the upload window: the deadline of each of the two phases."""
 _BUSY_TIMEOUT_FACTOR = 2.0
-"""In units of `silence_seconds`: how long a phase may last while answers keep arriving."""
+"""In units of `liveness_timeout_seconds`: how long a phase may last while answers keep arriving."""
 
 
 class SetupPlanner(PhasePlanner):
@@ -41,13 +41,13 @@ class SetupPlanner(PhasePlanner):
             self._reset_stall()
             if not self._is_overdue(now):
                 return None
-        is_keys = run.run.phase is Phase.KEYS
-        if defect := self._find_defect():
+        is_keys = run.state.phase is Phase.KEYS
+        if validation_error := self._find_validation_error():
             is_window_open = now < collection.common_upload_deadline
             if is_window_open and (is_waiting or not self._has_stalled(now)):
                 return None
             reason = AbortReason.TOO_FEW_KEYS if is_keys else AbortReason.TOO_FEW_PARTICIPANTS
-            return self._abort(view, reason, defect, now)
+            return self._abort(view, reason, validation_error, now)
         exclusions = collection.list_exclusions(now)
         if is_keys:
             answers = self._select_answers(KeysAnswer)
@@ -66,11 +66,11 @@ class SetupPlanner(PhasePlanner):
             deferred=self._select_deferred_positions(view),
         )
 
-    def _find_defect(self) -> str | None:
-        run, context = self.collection.view.run, self.collection.view.context
+    def _find_validation_error(self) -> str | None:
+        run, context = self.collection.view.state, self.collection.view.context
         answered = context.unpack(pack_positions(self.collection.answers, context.size))
-        if defect := context.find_survivor_defect(answered):
-            return defect
+        if validation_error := context.find_survivor_error(answered):
+            return validation_error
         member_count, threshold = answered[context.committee].sum(), context.parameters.threshold
         if run.phase is Phase.KEYS and member_count < threshold:
             return f"{member_count} committee members posted keys, expected threshold={threshold}"
@@ -82,10 +82,10 @@ class SetupPlanner(PhasePlanner):
         phase_seconds = _PHASE_FRACTION * run.attempt.settings.upload_window_seconds
         if now < collection.started_at + phase_seconds:
             return False
-        later_phase_count = 2 if run.run.phase is Phase.KEYS else 1
+        later_phase_count = 2 if run.state.phase is Phase.KEYS else 1
         if now >= run.attempt.upload_deadline - later_phase_count * phase_seconds:
             return True
-        max_seconds = _BUSY_TIMEOUT_FACTOR * run.attempt.settings.silence_seconds
+        max_seconds = _BUSY_TIMEOUT_FACTOR * run.attempt.settings.liveness_timeout_seconds
         if now < min(self._answered_at + phase_seconds, collection.started_at + max_seconds):
             return False
         return not any(

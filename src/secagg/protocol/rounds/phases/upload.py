@@ -58,7 +58,7 @@ class UploadPlanner(PhasePlanner):
 
     def _is_due(self, position: int, now: float) -> bool:
         run = self.collection.view
-        if run.run.deferred and not run.undecided.any():
+        if run.state.deferred and not run.undecided.any():
             return True  # It is released, and the set is permitted only with it.
         return not self._is_held(position) and now < self.collection.get_upload_deadline(position)
 
@@ -67,7 +67,7 @@ class UploadPlanner(PhasePlanner):
         if run.context.descriptor.kind is not RunKind.CALIBRATION:
             return False
         if self._sufficient_since is None:
-            if run.context.find_survivor_defect(run.committed):
+            if run.context.find_survivor_error(run.committed):
                 return False
             self._sufficient_since = now
         age_seconds = self._sufficient_since - run.attempt.opened_at
@@ -76,9 +76,9 @@ class UploadPlanner(PhasePlanner):
         )
         return now >= self._sufficient_since + grace_seconds
 
-    def _find_defect(self, positions: Iterable[int]) -> str | None:
+    def _find_validation_error(self, positions: Iterable[int]) -> str | None:
         context = self.collection.view.context
-        return context.find_survivor_defect(context.unpack(pack_positions(positions, context.size)))
+        return context.find_survivor_error(context.unpack(pack_positions(positions, context.size)))
 
     def _get_indexes(self, positions: Iterable[int]) -> set[int]:
         return {self.collection.view.context.sample[position] for position in positions}
@@ -88,7 +88,7 @@ class UploadPlanner(PhasePlanner):
     ) -> set[int] | None:
         context = self.collection.view.context
         if context.descriptor.kind is RunKind.CALIBRATION:
-            return None if self._find_defect(committed) else committed
+            return None if self._find_validation_error(committed) else committed
 
         def get_positions(indexes: Set[int]) -> set[int]:
             return {context.position_by_index[index] for index in indexes}
@@ -96,7 +96,7 @@ class UploadPlanner(PhasePlanner):
         survivors = RetryRule(view).select_survivors(
             self._get_indexes(committed),
             self._get_indexes(held),
-            lambda indexes: self._find_defect(get_positions(indexes)) is None,
+            lambda indexes: self._find_validation_error(get_positions(indexes)) is None,
         )
         return None if survivors is None else get_positions(survivors)
 
@@ -110,8 +110,8 @@ class UploadPlanner(PhasePlanner):
             if position not in available
         }
         outlier_count = sum(reason in OUTLIER_EXCLUSIONS for reason in exclusions.values())
-        defect = self._find_defect(available)
-        if defect and 2 * outlier_count > run.participants.sum():
+        validation_error = self._find_validation_error(available)
+        if validation_error and 2 * outlier_count > run.participants.sum():
             reason = AbortReason.UPDATE_SCALE_CHANGED
             message = (
                 f"the results of {outlier_count} sites exceed the limits on sample count and "
@@ -120,8 +120,11 @@ class UploadPlanner(PhasePlanner):
             )
         elif now < collection.common_upload_deadline and not self._has_stalled(now):
             return None
-        elif defect:
-            reason, message = AbortReason.TOO_FEW_SURVIVORS, self._describe_failure(defect)
+        elif validation_error:
+            reason, message = (
+                AbortReason.TOO_FEW_SURVIVORS,
+                self._describe_failure(validation_error),
+            )
         else:
             reason = AbortReason.RETRY_RULE
             site_ids = RetryRule(view).list_exposed_sites(self._get_indexes(available))
@@ -133,6 +136,6 @@ class UploadPlanner(PhasePlanner):
                 "`secagg retry allow`"
             )
         state = view.state
-        if defect and outlier_count:
+        if validation_error and outlier_count:
             state = transitions.require_calibration(state)
         return transitions.abort_attempt(state, run, reason, message, now, exclusions=exclusions)
