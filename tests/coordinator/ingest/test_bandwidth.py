@@ -95,7 +95,7 @@ def test_budget_follows_the_node(worker_count, node_rate, site_rate, stated_rate
 
     utilization, peak_count = run_transfers(budget, node_rate, site_rate, stated_rate, bottleneck)
 
-    assert utilization > 0.8
+    assert utilization > (0.9 if bottleneck == "link" else 0.8)  # The budget keeps some CPU idle.
     assert peak_count <= 1.5 * max(node_rate / site_rate, 3 * worker_count)
 
 
