@@ -67,6 +67,16 @@ def change_last(event_type, **fields):
     return [*CORRECT[:index], replace(CORRECT[index], **fields), *CORRECT[index + 1 :]]
 
 
+def create_calibrated_history(main_start_time):
+    """Attempt 2 lasts from 200 to 270."""
+    return [
+        *change_last(
+            events.AttemptEnded, record=replace(create_record(2, version=2), ended_at=270)
+        ),
+        events.AttemptPlanned(2, (0, 1, 2, 3), is_feasible=True, time=main_start_time),
+    ]
+
+
 def create_fault(replicas, start, stop, index=0, is_degradation=False):
     return [
         events.FaultInjected(index, tuple(replicas), 0.5, is_degradation, time=start),
@@ -147,6 +157,8 @@ INJECTED_VIOLATIONS = {
         change_last(events.AttemptEnded, record=replace(create_record(2, version=2), ended_at=270)),
         "P4: attempt 2 ended after 70.0 s",
     ),
+    "late_calibration": (create_calibrated_history(269), "P4: attempt 2 ended after 69.0 s"),
+    "late_main_run": (create_calibrated_history(202), "P4: attempt 2 ended after 68.0 s"),
     "backward_read": (
         [*CORRECT, events.VersionRead(0, 1, get_digest(1))],
         "P5: site 0 read version 1 after version 2",
@@ -191,6 +203,7 @@ ALLOWED = {
     "minority_fault": [*CORRECT, *create_fault("a", 205, 220)],
     "degraded_majority": [*CORRECT, *create_fault("ab", 205, 220, is_degradation=True)],
     "named_outlier": NAMED_OUTLIER,
+    "calibration_has_its_own_deadline": create_calibrated_history(235),
     "outlier_costs_one_attempt": OUTLIER_ABORT,
     "outlier_and_scale_change": [
         *OUTLIER_ABORT,

@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from secagg.protocol.operations import AbortReason
+from secagg.protocol.operations import AbortReason, AttemptRecord
 from secagg.simulation.records import history as events
 from secagg.simulation.records.history import History
 from secagg.simulation.records.outlier_checks import check_outliers
@@ -154,7 +154,7 @@ def _check_outcomes(history: History, limits: Limits) -> Iterator[str]:
     for record in history.list_records():
         if record.version is None and record.attempt in audits:
             yield f"attempt {record.attempt} aborted, but its version was published"
-        seconds = record.ended_at - record.opened_at
+        seconds = _get_longest_run_seconds(history, record)
         is_disturbed = _overlaps_any((record.opened_at, record.ended_at), fault_intervals)
         if seconds > limits.max_attempt_seconds and (record.version or not is_disturbed):
             yield f"attempt {record.attempt} ended after {seconds:.1f} s, past its deadline"
@@ -218,6 +218,18 @@ def _list_excused_attempts(history: History, limits: Limits) -> set[int]:
             )
         )
     }
+
+
+def _get_longest_run_seconds(history: History, record: AttemptRecord) -> float:
+    """A calibration and the main run after it each have the whole time."""
+    plans = [
+        item
+        for item in history.list_events(events.AttemptPlanned)
+        if item.attempt == record.attempt
+    ]
+    # The main run is planned once, and last.
+    main_start_time = plans[-1].time if len(plans) > 1 else record.opened_at
+    return max(main_start_time - record.opened_at, record.ended_at - main_start_time)
 
 
 def _list_fault_intervals(
