@@ -17,8 +17,8 @@ from secagg.coordinator.ingest import cpu_meter
 def test_idle_fraction_is_that_of_the_own_cores(monkeypatch, affinity, expected_fraction):
     def get_cpu_times(percpu):
         return [
-            SimpleNamespace(idle=now / 4, iowait=0),
-            SimpleNamespace(idle=now / 2, iowait=now / 4),
+            SimpleNamespace(idle=now / 8, iowait=0, nice=now / 8),
+            SimpleNamespace(idle=now / 2, iowait=now / 4, nice=0),
         ]
 
     monkeypatch.setattr(cpu_meter.psutil, "cpu_times", get_cpu_times)

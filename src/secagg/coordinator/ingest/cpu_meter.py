@@ -8,11 +8,14 @@ from secagg.concurrency import get_monotonic_time
 
 
 def read_idle_seconds() -> float:
-    """Return the mean over the cores, since boot. Time that a hypervisor takes is not idle."""
+    """Return the mean over the cores, since boot. Time that a hypervisor takes is not idle.
+
+    That of niced programs is, because they yield to the node.
+    """
     times = psutil.cpu_times(percpu=True)
     # A container may list only its own cores, with other indexes than its affinity.
     own_times = [times[index] for index in os.sched_getaffinity(0) if index < len(times)] or times
-    return sum(item.idle + item.iowait for item in own_times) / len(own_times)
+    return sum(item.idle + item.iowait + item.nice for item in own_times) / len(own_times)
 
 
 class CpuMeter:

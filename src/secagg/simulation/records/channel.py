@@ -1,6 +1,7 @@
 """Messages between the simulation's runner and its worker processes."""
 
 import asyncio
+import os
 import socket
 import sys
 from collections.abc import AsyncIterator
@@ -151,4 +152,7 @@ async def start_worker(
             inherited_descriptors=[worker_end.fileno()],
             shares_session=shares_session,
         )
+    if shares_session:
+        # Otherwise a node takes the sites' CPU time for its own load, and admits fewer transfers.
+        os.setpriority(os.PRIO_PROCESS, process.pid, os.getpriority(os.PRIO_PROCESS, 0) + 1)
     return await Channel.open_socket(own_end), process.pid
