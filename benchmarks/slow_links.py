@@ -1,6 +1,8 @@
 """Run variations of a shaped scenario side by side, and print one table row for each.
 
 python benchmarks/slow_links.py scenarios/alliance-small.toml --output DIRECTORY [VARIANT]...
+
+With `--sites` and `--sample-size`, the full model runs in real time on about one core.
 """
 
 import argparse
@@ -28,6 +30,30 @@ def make_links_asymmetric(scenario):
     ]
 
 
+def use_slowest_cadence(scenario):
+    """Three classes below 2 Mbps, and every site trains for the longest time."""
+    slowest = scenario["links"].pop()
+    scenario["links"][1]["fraction"] -= 0.15 - slowest["fraction"]
+    scenario["links"] += [
+        {**slowest, "fraction": 0.05, "down_mbps": mbps, "up_mbps": mbps}
+        for mbps in (1.4, 1.3, 1.2)
+    ]
+    timing = scenario["timing"]
+    timing.update(back_to_back=False, train_seconds=[timing["train_seconds"][1]] * 2)
+    del scenario["faults"]
+
+
+def lengthen_training(scenario):
+    scenario["timing"]["train_seconds"][1] *= 4
+    del scenario["faults"]
+
+
+def add_two_jumps(scenario):
+    scenario.update(versions=5, faults=[])
+    scenario["model"]["scale_by_version"] = [1, 1, 12, 1, 100]
+    scenario["timing"]["train_seconds"][0] = scenario["timing"]["train_seconds"][1]
+
+
 VARIANTS = {
     "unchanged": lambda scenario: None,
     "seed-2": lambda scenario: scenario.update(seed=2),
@@ -40,11 +66,19 @@ VARIANTS = {
         model={"parameters": scenario["model"]["parameters"], "source": "forecaster"}
     ),
     "cadence": lambda scenario: scenario["timing"].update(back_to_back=False),
+    "slowest-cadence": use_slowest_cadence,
+    "long-training": lengthen_training,
+    "two-jumps": add_two_jumps,
+    "steady": lambda scenario: scenario.update(versions=24, faults=[]),
 }
 
 
-def run_variant(scenario_path, output_directory, name):
-    scenario = tomllib.loads(scenario_path.read_text())
+def run_variant(arguments, name):
+    scenario, output_directory = tomllib.loads(arguments.scenario.read_text()), arguments.output
+    if arguments.sites:
+        scenario["federation"].update(sites=arguments.sites, organizations=arguments.sites // 3)
+    if arguments.sample_size:
+        scenario["federation"]["sample_size"] = arguments.sample_size
     VARIANTS[name](scenario)
     path, report_path = output_directory / f"{name}.toml", output_directory / f"{name}.json"
     path.write_text(format_toml(scenario))
@@ -75,17 +109,14 @@ def main():
     parser.add_argument("scenario", type=Path)
     parser.add_argument("variants", nargs="*", default=list(VARIANTS))
     parser.add_argument("--output", type=Path, required=True)
+    parser.add_argument("--sites", type=int)
+    parser.add_argument("--sample-size", type=int)
     parser.add_argument("--jobs", type=int, default=3)
     arguments = parser.parse_intermixed_args()
     arguments.output.mkdir(parents=True, exist_ok=True)
     print("| Variant | Attempts | Cut off | Interval, s | Delta bits | Slow upload bits | Error |")
     with ThreadPoolExecutor(arguments.jobs) as executor:
-        results = list(
-            executor.map(
-                lambda name: run_variant(arguments.scenario, arguments.output, name),
-                arguments.variants,
-            )
-        )
+        results = list(executor.map(lambda name: run_variant(arguments, name), arguments.variants))
     sys.exit(not all(results))
 
 
