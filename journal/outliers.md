@@ -42,6 +42,7 @@ masks while it waits for the second.
   change. It now trains again only if it sent nothing on that base.
 - Limits apply only in the main run, and there is one withdrawal reason for all sizes, so a lying
   coordinator gets one bit in an attempt. The price: `status` does not say which size; the site's log does.
+  Commit 9e070b3 has one reason for each limit. It was reverted, because three outcomes are more than one bit.
 
 Not adopted: one ratio of 7,750 for the floating-point norm (a 30% fall of the norms would then let a
 10,000-fold update upload, which costs an attempt and two healthy sites); hysteresis on the limits (the

@@ -9,7 +9,7 @@ from history import decode_site_indexes, get_survivor_indexes
 ACCURACY_FLOOR = 1e-4  # relative to the weighted mean of max|update|
 RECOVERY_SECONDS = 5  # a restarted replica is still down for this long
 OBSERVATION_SECONDS = 5  # readers see a version at most this long after its publication
-BUG_REASONS = {"outlier_sample_count", "outlier_update_norm", "training_failed", "trainer_crashed"}
+BUG_REASONS = {"outlier", "training_failed", "trainer_crashed"}
 
 
 def check_immutability(history):

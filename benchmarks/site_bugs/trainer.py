@@ -104,10 +104,10 @@ def _change_process_state(_: Path) -> None:
 BUGS = {
     "overwritten_result": Bug(_overwrite_result, (COUNTED, "training_failed")),
     "nan": Bug(_replace_weight(lambda weight: weight * np.nan), ("training_failed",)),
-    "largest_float": Bug(_replace_weight(lambda weight: weight + 3.4e38), ("outlier_update_norm",)),
-    "divergence": Bug(_replace_weight(lambda weight: weight * 1e30), ("outlier_update_norm",)),
+    "largest_float": Bug(_replace_weight(lambda weight: weight + 3.4e38), ("outlier",)),
+    "divergence": Bug(_replace_weight(lambda weight: weight * 1e30), ("outlier",)),
     "time_as_count": Bug(
-        lambda result, _: replace(result, sample_count=1_800_000_000), ("outlier_sample_count",)
+        lambda result, _: replace(result, sample_count=1_800_000_000), ("outlier",)
     ),
     "held_gil": Bug(_add_side_effect(lambda _: ctypes.PyDLL(None).sleep(GIL_SECONDS)), (COUNTED,)),
     "hang": Bug(_add_side_effect(lambda _: threading.Event().wait()), ("training_timed_out",)),

@@ -6,9 +6,7 @@ from tests.support.attempt_records import create_record
 
 def test_site_that_fails_now_precedes_dropouts_and_earlier_failures():
     records = [create_record(number, {Exclusion.TRAINING_FAILED: [0, 2]}) for number in (1, 2, 3)]
-    records.append(
-        create_record(4, {Exclusion.DISCONNECTED: [1, 2], Exclusion.OUTLIER_UPDATE_NORM: [19]})
-    )
+    records.append(create_record(4, {Exclusion.DISCONNECTED: [1, 2], Exclusion.OUTLIER: [19]}))
 
     sites = count_exclusions(records, Membership(20, 3).roster)
 
@@ -21,13 +19,11 @@ def test_site_that_fails_now_precedes_dropouts_and_earlier_failures():
 
 
 def test_groups_with_a_bug_precede_dropouts():
-    record = create_record(
-        4, {Exclusion.DISCONNECTED: [1], Exclusion.OUTLIER_UPDATE_NORM: [19, 20]}
-    )
+    record = create_record(4, {Exclusion.DISCONNECTED: [1], Exclusion.OUTLIER: [19, 20]})
 
     groups = group_exclusions(record, Membership(20, 3).roster)
 
     assert [(group.reason, group.site_ids) for group in groups] == [
-        ("outlier_update_norm", ["site-19"]),
+        ("outlier", ["site-19"]),
         ("disconnected", ["site-1"]),
     ]

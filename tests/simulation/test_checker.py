@@ -92,8 +92,7 @@ NAMED_OUTLIER = [
     *change_last(
         events.AttemptEnded,
         record=replace(
-            create_record(2, version=2),
-            exclusions={Exclusion.OUTLIER_UPDATE_NORM: pack_indexes([3])},
+            create_record(2, version=2), exclusions={Exclusion.OUTLIER: pack_indexes([3])}
         ),
     ),
     events.BuggyUpdateProduced(2, 3),

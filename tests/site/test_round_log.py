@@ -15,11 +15,7 @@ from secagg.site.round_log import RoundLog
     [
         (UploadState.COMMITTED, None, "upload committed"),
         (UploadState.CLOSED, None, "cut off without"),
-        (
-            UploadState.CLOSED,
-            WithdrawalReason.OUTLIER_UPDATE_NORM,
-            "withdrew with reason=outlier_update_norm",
-        ),
+        (UploadState.CLOSED, WithdrawalReason.OUTLIER, "withdrew with reason=outlier"),
     ],
 )
 def test_round_log_states_outcome_of_main_run_once(state, reason, expected_line, caplog):

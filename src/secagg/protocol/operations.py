@@ -33,15 +33,11 @@ class Exclusion(StrEnum):
     TRAINING_FAILED = "training_failed"
     TRAINING_TIMED_OUT = "training_timed_out"
     TRAINER_CRASHED = "trainer_crashed"
-    OUTLIER_SAMPLE_COUNT = "outlier_sample_count"
-    OUTLIER_UPDATE_NORM = "outlier_update_norm"
+    OUTLIER = "outlier"
     DUPLICATE_IDENTITY = "duplicate_identity"
     RETRY_RULE = "retry_rule"
     RESTARTED = "restarted"
     REFUSED_REQUEST = "refused_request"
-
-
-OUTLIER_EXCLUSIONS = (Exclusion.OUTLIER_SAMPLE_COUNT, Exclusion.OUTLIER_UPDATE_NORM)
 
 
 class AttemptRecord(Document, frozen=True, kw_only=True):

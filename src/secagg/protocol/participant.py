@@ -176,7 +176,7 @@ class Participant:
             raise ProtocolError("a run has one upload, which follows the upload request")
         upload_format = UploadFormat(self.context, self._upload_request.encoding, base_model)
         self._has_upload = True
-        # Limits apply in one run of an attempt, so that the coordinator gets one answer to them.
+        # Limits apply in one run of an attempt, so that the coordinator learns one bit from them.
         is_main = self.context.descriptor.kind is RunKind.MAIN
         limits = self._upload_request.size_limits if is_main else NO_LIMITS
         validate_sizes(measure_sizes(base_model.tensors, update), limits, self.context.policy)

@@ -289,9 +289,7 @@ class RunHandler:
         except OutlierError as error:
             logger.error("site %s stays out of the sum as an outlier: %s", self._config.name, error)
             self._updates.discard_unsent_update()
-            if error.is_sample_count:
-                return WithdrawalReason.OUTLIER_SAMPLE_COUNT
-            return WithdrawalReason.OUTLIER_UPDATE_NORM
+            return WithdrawalReason.OUTLIER
         except (SecaggError, OSError) as error:
             logger.error("site %s refuses the upload: %s", self._config.name, error)
             if isinstance(error, UnencodableUpdateError):

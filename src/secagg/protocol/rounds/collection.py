@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from secagg.protocol.messages import Answer, Report, Withdrawal, WithdrawalReason
-from secagg.protocol.operations import OUTLIER_EXCLUSIONS, Exclusion
+from secagg.protocol.operations import Exclusion
 from secagg.protocol.rounds.pacing import (
     RATE_VARIATION,
     assume_peak_rates,
@@ -24,7 +24,7 @@ _TRAINER_EXCLUSIONS = (
     Exclusion.TRAINING_FAILED,
     Exclusion.TRAINING_TIMED_OUT,
     Exclusion.TRAINER_CRASHED,
-    *OUTLIER_EXCLUSIONS,
+    Exclusion.OUTLIER,
 )
 """Such a site cannot upload, but still serves on the committee."""
 

@@ -36,10 +36,6 @@ _RELIABLE_SITE_COUNT = 7
 class OutlierError(SecaggError):
     """The message names the size and the limit, never the site's own value."""
 
-    def __init__(self, message: str, *, is_sample_count: bool) -> None:
-        super().__init__(message)
-        self.is_sample_count = is_sample_count
-
 
 def _compute_root(value: float) -> float:
     """Return the root of `_ROOT_DEGREE`. IEEE 754 fixes every bit of `sqrt`, but not of `pow`."""
@@ -111,16 +107,12 @@ def validate_sizes(sizes: Sizes, limits: Sizes, policy: Policy) -> None:
         ("max_update_norm", math.hypot(*sizes[1:]), policy.max_update_norm),
     ):
         if limit is not None and size > limit:
-            raise OutlierError(
-                f"the result exceeds the signed limit {name}={limit:g}",
-                is_sample_count=name == "max_sample_count",
-            )
+            raise OutlierError(f"the result exceeds the signed limit {name}={limit:g}")
     for name, size, limit in zip(SIZE_NAMES, sizes, limits, strict=True):
         if size > limit:
             raise OutlierError(
                 f"its {name} exceeds the limit of {limit:.3g}, which is thousands of times that of "
-                "a typical site; check the trainer",
-                is_sample_count=name == "sample_count",
+                "a typical site; check the trainer"
             )
 
 

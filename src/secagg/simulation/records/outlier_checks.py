@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Collection, Iterator
 
-from secagg.protocol.operations import OUTLIER_EXCLUSIONS
+from secagg.protocol.operations import Exclusion
 from secagg.protocol.wire import unpack_indexes
 from secagg.simulation.records import history as events
 from secagg.simulation.records.history import History
@@ -45,10 +45,7 @@ def _check_exclusions(history: History) -> Iterator[str]:
             record
             and (bug.attempt, bug.site) not in dropped
             and bug.time < (record.upload_cutoff_at or math.inf)
-            and not any(
-                bug.site in unpack_indexes(record.exclusions.get(reason, b""))
-                for reason in OUTLIER_EXCLUSIONS
-            )
+            and bug.site not in unpack_indexes(record.exclusions.get(Exclusion.OUTLIER, b""))
         ):
             yield f"attempt {bug.attempt} does not name the buggy site {bug.site} as an outlier"
 

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Set
 
 from secagg.protocol.descriptor import RunKind
-from secagg.protocol.operations import OUTLIER_EXCLUSIONS, AbortReason, Exclusion
+from secagg.protocol.operations import AbortReason, Exclusion
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.phases.planner import PhasePlanner
 from secagg.protocol.rounds.presence import Presence
@@ -109,7 +109,7 @@ class UploadPlanner(PhasePlanner):
             for position, reason in collection.list_exclusions(now).items()
             if position not in available
         }
-        outlier_count = sum(reason in OUTLIER_EXCLUSIONS for reason in exclusions.values())
+        outlier_count = list(exclusions.values()).count(Exclusion.OUTLIER)
         validation_error = self._find_validation_error(available)
         if validation_error and 2 * outlier_count > run.participants.sum():
             reason = AbortReason.UPDATE_SCALE_CHANGED
