@@ -25,6 +25,9 @@ Every simulated node looked idle, so the excuse for load had never run there. Th
 - **A leader that sent a new version to its peers looked idle**, because only servers counted.
 - **A copy had a total timeout of 30 s plus 1 s for each MB**, and started again from its first byte. It now applies only to copies that no commit awaits.
 
+On the three 2-core machines, one false verdict remained after these changes: a late checkpoint of a leader that moved 70 MB/s, as its peers did, whose probes mostly passed.
+A busy node's failure now counts only if one of its own probes is an outlier too, which keeps the verdict on a node that reaches no peer. Only unit tests cover that.
+
 Two faults remain. If every link is below the probe's limit (24 kB/s against 35), the verdict still moves between the nodes. And bytes count when they
 enter a socket's buffer, which delayed one verdict on an 8 MB model from about 8 to 14 s.
 

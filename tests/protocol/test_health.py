@@ -253,7 +253,7 @@ def test_a_majority_of_the_replicas_always_remains(names, seed):
     [
         pytest.param(5, 500, "", id="saturated_like_its_peers"),
         pytest.param(5, 100, "a", id="completes_far_less"),
-        pytest.param(100, 500, "a", id="peers_have_spare_capacity"),
+        pytest.param(100, 100, "a", id="peers_have_spare_capacity"),
     ],
 )
 def test_sites_leave_a_busy_node_only_for_peers_with_spare_capacity(
@@ -263,6 +263,21 @@ def test_sites_leave_a_busy_node_only_for_peers_with_spare_capacity(
     load["total"] = dict.fromkeys(names, 800) | {"a": total_mbps}
 
     assert JudgeRun(names).run_for(60, **load, **fault) == set(expected)
+
+
+@pytest.mark.parametrize(
+    ("faults", "expected"),
+    [
+        pytest.param({"failure": {"a": "late"}}, "", id="late_checkpoint"),
+        pytest.param({"failure": {"a": "late"}, **throttle(a=0)}, "a", id="and_reaches_no_peer"),
+        pytest.param({"failure": {"a": "late"}, "disk_seconds": {"a": 9}}, "a", id="and_slow_disk"),
+        pytest.param({"worker_count": {"a": 3}}, "a", id="missing_worker"),
+    ],
+)
+def test_node_as_busy_as_peers_whose_probes_pass(faults, expected):
+    total = dict.fromkeys(THREE, 560)
+
+    assert JudgeRun().run_for(60, total=total, **faults) == set(expected)
 
 
 def test_one_replica_cannot_degrade_a_node():

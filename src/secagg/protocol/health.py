@@ -163,7 +163,7 @@ def _measure_tasks(
     disk_description = f"an fsync takes {core.disk_seconds:.1f} s or more"
     store_description = f"its etcd member answers no read within {PROBE_SECONDS:g} s"
     return [
-        ("failure", _Task(math.inf if failure else 0.0, math.inf, failure)),
+        ("failure", _Task(math.inf if failure else 0.0, disk_limit, failure)),
         ("cpu", cpu_task),
         ("disk", _Task(core.disk_seconds / PROBE_SECONDS, disk_limit, disk_description)),
         # One resource for both directions: a node receives slowly while its peers send slowly.
@@ -224,9 +224,14 @@ class PeerComparison:
             self._references[resource].add_value(reference, now, workload.confirmation_seconds)
         causes: Degradations = {}
         for name, tasks in tasks_by_name.items():
-            for resource, task in tasks:
-                is_outlier = task.slowness > _MIN_PEER_RATIO * self._references[resource].value
-                if is_outlier and min(task.slowness, task.load_limit) > 1:
+            outliers = [
+                (resource, task)
+                for resource, task in tasks
+                if task.slowness > max(1, _MIN_PEER_RATIO * self._references[resource].value)
+            ]
+            for resource, task in outliers:
+                # A busy node's checkpoint may be late, unless a probe shows why it will stay so.
+                if task.load_limit > 1 or (resource == "failure" and len(outliers) > 1):
                     causes.setdefault(name, task.description)
         return causes
 
