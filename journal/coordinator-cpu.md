@@ -182,3 +182,4 @@ Two sets of three alternating runs of `alliance-unshaped.toml` on an idle machin
 The two sets overlap, so the change to the pacing shows no certain gain. One of the nine versions of 373b84e had an error of 9.5e-5 instead of
 at most 1e-5, probably because an overloaded site measured its link as slow. None of the nine of 3203f4f did, but nothing rules it out.
 Not profiled: the verification of served and staged bytes, and pacing while a site with a wrong rate still transfers.
+`round-cost.md` has the later profile, and the causes.

@@ -60,6 +60,20 @@ a run, a node verifies each upload in a pass of its own, so sites cannot make it
 
 **The parser bypass stays.** On the alliance's slow links, with the file write, aiohttp's parser cost 5.7, 6.2 and 6.5 s for each GB, and the bypass 2.2, 2.4 and 3.6.
 
+## Result
+
+`alliance-unshaped.toml` on an idle machine with 32 processors, three alternating runs. Cells are version 2: the median, then the worst.
+7d5d8ea also has a new bandwidth budget, which leaves 8% of the CPU idle. Dirty pages now peak at 9 to 11 GB.
+
+| Commit | Round, s | Coordinator CPU, s | Publish time, s |
+| --- | --- | --- | --- |
+| 6529021 | 39.5, 40.9 | 209, 226 | 2.09, 2.11 |
+| 3203f4f, in an earlier set of runs | 53.9, 70.3 | 332, 362 | 2.32, 2.42 |
+| 7d5d8ea | 45.5, 46.0 | 248, 278 | 2.25, 2.48 |
+
+The regression is smaller, but not gone. In half-size rounds, 6529021 took 107 to 113 core-seconds; with fewer thread switches, 131 to 136; and with
+all changes, 117 and 118 in the two runs that the host did not disturb. What remains is mostly the copy of each verified byte.
+
 ## Tried or considered, and not kept
 
 | Option | Result |
