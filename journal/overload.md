@@ -37,9 +37,42 @@ While all replicas were down, 2,400 sites made 37,000 connection attempts in 10 
 | Iterations of a site process took 10 s in the keys phase, and 1,830 sampled sites lost their lease | uvloop drains each socket, and autotuned buffers held megabytes for each of 300 downloads. Each site also parsed the sample, 5 ms, in the same iteration. | Buffers of one proxy tick; sites share that check. |
 | After a leader kill, 600 of 8,000 sites reconnected in 30 s | One connection started in each iteration, which took a second. | Connections get up to half of the loop's time, sampled sites first. |
 | A third of a sample missed the shares phase | One protocol step ran in four iterations. | Steps get as much time as the other work. |
+| Expected, not run: every transfer budget at its minimum | A node lowers its budget while the machine has no idle CPU, and the sites use all of it. | Niced time counts as idle, and a large fleet is niced. |
 | 38 GB of rosters on disk | Each site stores 1.6 MB. | Hard links. |
 
 A wrong guess: that full garbage collections stalled the site processes, and that freezing the heap would help. They ran none; the pauses were young collections of the parsed samples.
 
 With these changes, 3,000 sites on 1.5 to 4 threads lost no live site to a leader kill. At 0.4 threads for all site processes, whose loops then
 stalled for 10 s, the connected sites fell to 2,000 and returned to 3,000 without a restart.
+
+## The full run
+
+One run at 7d5d8ea, alone on the 32 threads, published four versions in four attempts and cut off no live site. The changes above were not measured one by one at this size.
+
+| Round without a fault | Core-seconds | |
+| --- | --- | --- |
+| Sites | 3,002 | A quarter is masks and a quarter X25519 |
+| Coordinator | 1,148 | 10.6 times the 108 of 600 sites |
+| Proxies and director | 654 | No deployment has them |
+| Sum, divided by 32 | 150 s | The round took 184 s, against a target of 150 s |
+
+The machine is saturated for about 135 s. The last 30 s of the upload phase leave most of it idle, while the slowest links finish. Those sites start late, because a site process
+derives its sites' masks in order of arrival, which takes a minute. Running the slowest links' steps first, and the committee's key agreements last, should recover much of that time. It was not tried.
+With 600 sites the round takes 100 s, the time in which a 2 Mbps site downloads, trains and uploads.
+
+While the reveal began, the loops of workers stalled for up to 4.1 s and that of a core for 3.2 s. Sites kept their sessions, but a leader that stalls for 2.5 s can be replaced, as happened once in a loaded
+run. The cause was not isolated. Every worker loads about 750 MB of share tables at that moment.
+
+## etcd's heartbeat
+
+Three bare members, idle, and then 30 kills of their leader, on the loaded machine. The election timeout is 500 ms.
+
+| Heartbeat | GOMAXPROCS | Cores | Mean and longest election, s |
+| --- | --- | --- | --- |
+| **50 ms** | **2** | 0.053 | 0.65, 1.00 |
+| 100 ms | 2 | 0.039 | 0.59, 1.16 |
+| 50 ms | 1 | 0.041 | 0.67, 0.94 |
+| 100 ms | 1 | 0.027 | 0.61, 0.95 |
+
+Neither change slows an election, but both together save 0.03 of the 0.1 cores by which idle replicas miss their target. The first halves the heartbeats in a timeout. With the second, one page fault
+on a slow disk would stop a member's heartbeats. Both stay as they were.

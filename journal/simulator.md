@@ -46,7 +46,7 @@ The first relay relied on the close of a socket to unregister it. Another task c
 
 ## 24,000 sites on shaped links
 
-`alliance-6000.toml` has not passed. Four starts of its first two rounds each had about 20 of the cores, and none opened an attempt. Each row adds to those above it.
+`alliance-6000.toml` passed only after the changes in `overload.md`. Four earlier starts of its first two rounds each had about 20 of the cores, and none opened an attempt. Each row adds to those above it.
 
 | Change | Result |
 | --- | --- |
@@ -56,7 +56,7 @@ The first relay relied on the close of a socket to unregister it. Another task c
 | A site process starts one connection in each iteration of its loop, the newest first | 23,900 sites were connected after 90 s. A minute later, 4,800 were. |
 
 The third row is a fault of the product: a first-in, first-out queue that is longer than the clients' timeout does no useful work. The others are the simulator's. The
-remaining collapse is unexplained. In the third run, the first sample's link probes were under way during it. These contribute:
+remaining collapse was unexplained then. In the third run, the first sample's link probes were under way during it. These contribute:
 
 - A site that misses replies for 3 s opens up to three connections every 5 s, and waits longer only if nodes refuse it promptly. A longer timeout after all nodes were silent is the next thing to measure.
 - With autogroup scheduling, Linux gives each session the same CPU share, so each of the 64 site and proxy processes weighed as much as a whole replica. They now share one
