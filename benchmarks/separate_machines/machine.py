@@ -44,6 +44,7 @@ from secagg.storage.blobs import BlobStore
 SAMPLE_SECONDS = 0.2
 POLL_SECONDS = 4.0
 """Each status costs the leader about 10 ms with 2,400 sites."""
+LOG_POLL_SECONDS = 0.05
 SITE_EXIT_DELAY_SECONDS = 2.0
 NODE_EXIT_DELAY_SECONDS = 3 * POLL_SECONDS
 RESTART_DELAY_SECONDS = 120.0
@@ -102,6 +103,8 @@ class Machine:
             tasks = [asyncio.create_task(self.sample_usage(cluster.measure_usage))]
             if self.options.kill_in_attempt:
                 tasks.append(asyncio.create_task(self.kill_during_upload(cluster)))
+            if self.options.kill_in_reveal:
+                tasks.append(asyncio.create_task(self.kill_during_reveal(cluster)))
             if self.options.control:
                 await self.control_training()
             else:
@@ -132,6 +135,18 @@ class Machine:
         if options.kill_only_leader:
             await asyncio.sleep(RESTART_DELAY_SECONDS)
             await asyncio.to_thread(cluster.start_nodes, name)
+
+    async def kill_during_reveal(self, cluster):
+        """Only the leader logs a phase. Polling its status this often would load it."""
+        [name] = self.options.nodes
+        line = f"attempt {self.options.kill_in_reveal}: main run is in phase reveal"
+        [log_path] = self.federation.path.glob("*.log")
+        while line not in log_path.read_text():
+            await asyncio.sleep(LOG_POLL_SECONDS)
+        cluster.kill_nodes(name)
+        self.history.append_event(events.FaultInjected(len(self.scenario.faults), (name,), 1.0))
+        await asyncio.sleep(POLL_SECONDS)
+        await asyncio.to_thread(cluster.start_nodes, name)
 
     async def control_training(self):
         """Resume training once all nodes and sites are connected, and record its outcome."""
@@ -266,6 +281,7 @@ def main():
     parser.add_argument("--kill-in-attempt", type=int, help="kill this machine's node mid-upload")
     parser.add_argument("--kill-progress", type=float, default=0.5, metavar="COMMITTED_FRACTION")
     parser.add_argument("--kill-only-leader", action="store_true", help="and restart it in 120 s")
+    parser.add_argument("--kill-in-reveal", type=int, metavar="ATTEMPT", help="kill its leader")
     parser.add_argument("--device", default="eth0", help="the interface to the other machines")
     parser.add_argument("--shape", action="store_true", help="one process and link for each site")
     parser.add_argument("--link", type=int, help="run only sites of this entry of `links`")

@@ -6,6 +6,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from secagg.concurrency import get_monotonic_time
+from secagg.coordinator.path_latencies import PathLatencies
 from secagg.protocol.health import HealthReport
 from secagg.transport.traffic import TrafficCounter, client_traffic, server_traffic
 
@@ -13,6 +14,7 @@ from secagg.transport.traffic import TrafficCounter, client_traffic, server_traf
 class HealthReporter:
     def __init__(self) -> None:
         self.report = HealthReport()
+        self.latencies = PathLatencies()
         self.probe_traffic = TrafficCounter()
         """Probes are no evidence that a node is busy with the round."""
         self._failed_at = self._sampled_at = get_monotonic_time()

@@ -170,6 +170,7 @@ class Probes:
             for node in (*config.replicas, *linked_nodes)
             if node.name != config.name
         }
+        self._health.latencies.keep_paths({node.name for node in self._paths})
 
         async def probe_path(name: str, path: PathProbe) -> None:
             rate = await path.measure_rate(required_rate)
@@ -185,18 +186,21 @@ class Probes:
     async def _download(self, node: NodeAddress, size: int) -> float:
         """Return the rate in bytes a second. The download ends after `PROBE_SECONDS`."""
         peers, byte_count, started_at = self._services.peers, 0, get_monotonic_time()
+        latency_seconds = PROBE_SECONDS
 
         async def receive_bytes() -> None:
-            nonlocal byte_count
+            nonlocal byte_count, latency_seconds
             endpoint = peers.get_worker_endpoint(node)
             async with peers.client.open_response(
                 endpoint, "GET", _PROBE_PATH, params={"size": size}, timeout_seconds=None
             ) as response:
+                latency_seconds = get_monotonic_time() - started_at
                 async for chunk in response.content.iter_any():
                     byte_count += len(chunk)
                     self._health.probe_traffic.received_bytes += len(chunk)
 
         with contextlib.suppress(SecaggError):
             await run_until_first_returns(receive_bytes(), sleep_excluding_stalls(PROBE_SECONDS))
+        self._health.latencies.record_latency(node.name, latency_seconds)
         seconds = get_monotonic_time() - started_at if byte_count == size else PROBE_SECONDS
         return byte_count / min(seconds, PROBE_SECONDS) if seconds else math.inf

@@ -110,3 +110,15 @@ def test_cpu_that_another_program_fills_leaves_the_lowest_budget():
     utilization, _ = run_transfers(create_budget(2), 250e6, 2.5e6, 2_500_000, "other_program")
 
     assert utilization * 250e6 == pytest.approx(2 * 14e6, rel=0.1)
+
+
+def test_each_burst_starts_with_at_most_the_first_budget():
+    budget = create_budget(2)
+    first_rate = budget.rate
+    run_transfers(budget, 1250e6, 12.5e6, 12_500_000, "link")
+    assert budget.rate > 10 * first_rate
+
+    for now in (300.0, 302.0):
+        budget.adjust_rate(now, 1.0, is_link_full=False)
+
+    assert budget.rate == first_rate

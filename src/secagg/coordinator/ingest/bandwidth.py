@@ -4,7 +4,7 @@ More transfers than a node can carry finish no sooner. They fill its queues, whi
 heartbeats and checkpoints, and makes every site measure a slow link. The budget therefore bounds
 the demand: the sum of the rates that the transfers would have on an idle node.
 
-The budget rises while the node has idle CPU and its link has room for the traffic between nodes,
+The budget rises while the node has idle CPU and its link has no queue,
 and falls when either runs out.
 """
 
@@ -102,9 +102,11 @@ class BandwidthBudget:
             for key, transfer in self._transfers.items()
             if now - transfer.sampled_at < 2 * ADJUSTMENT_SECONDS
         }
-        if not self._has_refused:
-            return
         transfers, rate = self._list_counted_transfers(), self.rate
+        if not self._has_refused:
+            # The next burst has other sites, and could start all of them before the first sample.
+            self._max_transfer_demand = min(self._max_transfer_demand, _FAST_RATE)
+            return
         throughput = sum(item.rate for item in transfers)
         if is_link_full:
             rate = min(rate, throughput)

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import itertools
 import logging
-import math
 from collections.abc import Hashable
 from typing import NoReturn
 
@@ -93,8 +92,7 @@ class IngestOwner:
         while True:
             await asyncio.sleep(ADJUSTMENT_SECONDS)
             idle_fraction = meter.measure_idle_fraction()
-            probe_rate = max(self._services.health.report.probe_rates.values(), default=math.inf)
-            is_link_full = probe_rate < self._follower.workload.flow_rate
+            is_link_full = self._services.health.latencies.is_link_full
             for budget in (self._upload_budget, self._download_budget):
                 budget.adjust_rate(get_monotonic_time(), idle_fraction, is_link_full=is_link_full)
             self._download_queue.start_transfers()

@@ -1,0 +1,25 @@
+"""Whether this node's link has a queue, from the latencies of its probes of other nodes."""
+
+from collections import deque
+from collections.abc import Collection
+
+_MAX_QUEUE_SECONDS = 0.05
+_SAMPLE_COUNT = 300
+"""Minutes of probes: more than a burst of transfers lasts. A longer route then becomes normal."""
+
+
+class PathLatencies:
+    def __init__(self) -> None:
+        self._samples: dict[str, deque[float]] = {}
+
+    def record_latency(self, name: str, seconds: float) -> None:
+        self._samples.setdefault(name, deque(maxlen=_SAMPLE_COUNT)).append(seconds)
+
+    def keep_paths(self, names: Collection[str]) -> None:
+        self._samples = {name: item for name, item in self._samples.items() if name in names}
+
+    @property
+    def is_link_full(self) -> bool:
+        """A delay on only some paths is due to those peers."""
+        delays = (samples[-1] - min(samples) for samples in self._samples.values())
+        return min(delays, default=0.0) > _MAX_QUEUE_SECONDS

@@ -1,0 +1,34 @@
+import pytest
+
+from secagg.coordinator.path_latencies import PathLatencies
+
+
+def create_latencies(samples_by_name):
+    latencies = PathLatencies()
+    for name, samples in samples_by_name.items():
+        for seconds in samples:
+            latencies.record_latency(name, seconds)
+    return latencies
+
+
+@pytest.mark.parametrize(
+    ("samples_by_name", "is_link_full"),
+    [
+        pytest.param({}, False, id="no_peers"),
+        pytest.param({"a": [0.2, 0.21], "b": [0.3, 0.3]}, False, id="distant_peers"),
+        pytest.param({"a": [0.002, 0.1], "b": [0.2, 0.3]}, True, id="queue_on_every_path"),
+        pytest.param({"a": [0.002, 1.0], "b": [0.002, 0.004]}, False, id="one_peer_is_down"),
+        pytest.param({"a": [0.002, 0.1, 0.003]}, False, id="queue_has_drained"),
+        pytest.param({"a": [0.002] + [0.1] * 300}, False, id="longer_route"),
+    ],
+)
+def test_link_is_full_while_every_path_is_delayed(samples_by_name, is_link_full):
+    assert create_latencies(samples_by_name).is_link_full == is_link_full
+
+
+def test_removed_node_hides_no_queue():
+    latencies = create_latencies({"removed": [0.002], "a": [0.002, 0.1]})
+
+    latencies.keep_paths({"a"})
+
+    assert latencies.is_link_full
