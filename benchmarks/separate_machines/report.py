@@ -35,10 +35,15 @@ def merge_histories(directories, machines):
     for directory in directories:
         for event in decoder.decode_lines((directory / "history.jsonl").read_bytes()):
             history.append_event(event)
-    for encoded in {event.descriptor for event in history.list_events(events.RunStarted)}:
+    start_times = {}
+    for event in sorted(history.list_events(events.RunStarted), key=lambda item: item.time):
+        start_times.setdefault(event.descriptor, event.time)
+    for encoded, time in start_times.items():
         descriptor = decode(encoded, Descriptor)
         sample = tuple(unpack_indexes(descriptor.sample))
-        history.append_event(events.AttemptPlanned(descriptor.attempt, sample, is_feasible=True))
+        history.append_event(
+            events.AttemptPlanned(descriptor.attempt, sample, is_feasible=True, time=time)
+        )
     bounds = [machine["samples"][index][TIME] for machine in machines for index in (0, -1)]
     times = np.arange(min(bounds), max(bounds), 0.1)
     nodes = [machine for machine in machines if machine["nodes"]]
