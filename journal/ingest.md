@@ -74,6 +74,8 @@ At first it lasted until the slow transfer's predicted end, so one rate that was
 The first rule for urgency was the definition of a slow link, a third of the time left. A 2 Mbps site's delta is below that, so the round's
 critical path could have waited behind faster downloads. It is now a ninth, and a download counts with the size of the model.
 
+The pacing, the ninth and the budget's signal were [replaced later](separate-machines.md#admission-on-saturated-replicas).
+
 ## CPU
 
 **The parser bypass stays.** Server core-seconds for each GB, without the file write, in three alternating runs:

@@ -122,3 +122,49 @@ hypervisor took about half of each replica's CPU. One run each, both stopped ear
 
 Pacing showed no gain here. Not tried: ranking heartbeats and probes above downloads within a node, and spreading the
 downloads that begin when an attempt opens.
+
+## Admission on saturated replicas
+
+The same scenario on 14 or 15 machines, with a monitor of each replica's CPU, packet drops and round trip. Every variant ran once,
+and main changed between them (the health verdicts were fixed separately), so only the large effects are attributable.
+
+A 2-core replica moved 100 to 150 MB/s. The tunnel, the guest's network agent and stolen time took about 1.3 of its cores at that rate, and our
+processes 0.5. The cost follows the packets: 80 downloads at 2 Mbps, 17 MB/s, already took a whole core. A round needs about 33 GB for each node, so
+these replicas are busy for two thirds of it at best. The guess that priorities would help was not pursued: the packets were dropped in one FIFO
+behind the kernel's scheduler, and in the upload phase nothing was dropped at all.
+
+### What failed at 3d1cebe
+
+- **Downloads.** The replicas dropped up to 2,000 packets a second. The keys phase took 62 s and the shares phase 23 s.
+- **Uploads.** Nearly all uploads ran at once. A checkpoint was one flow among 200 at its peer, and nothing was committed in the first 85 s.
+
+A transfer counted by its measured rate, and under saturation those rates sum to the capacity however many run. Transfers also became urgent at a
+ninth of the time left, which the whole 20 Mbps class reached together. The pacing asked for 150 MB/s, more than the node had, so it did nothing.
+
+A native, blocking `py-spy` then paused the workers for seconds. That cost a verdict, and 1,300 sites needed 40 s to reconnect. The rest of that run
+is no evidence for the product, except that it never recovered: late checkpoints caused further verdicts. The profile was flat, with socket reads and `pwrite` on top.
+
+### Signals
+
+In every variant a transfer counts by the rate that its site states, so saturation admits no more, and only slow transfers bypass the queue.
+
+| The budget falls when | 3 x 2 cores | 3 x 8 cores |
+| --- | --- | --- |
+| The throughput is under 89% of the stated rates | No drops, and 570 of 570 sites, but in 765 s. One low sample at the burst put the budget under the slow transfers, and a node idled at 20 MB/s for minutes. | |
+| The same, smoothed, with slow transfers exempt and a learned baseline | The budget decayed to 14 MB/s beside 30% idle CPU | Followed the link, with 100 to 5,000 drops a second |
+| The CPU is busy, or the probes of the peers miss their rate | No drops. 570 of 570 in 499 s, and in 457 s with the leader killed. | The budget reached 2,091 MB/s on a 300 MB/s link. With 1,800 sites, up to 8,700 drops a second, and the leader lost etcd twice. |
+| **The CPU is busy, or the probes of all peers wait 50 ms longer than their minimum** | Hardly any drops | 700 to 2,700 drops a second, with 600 sites |
+
+Both efficiency rules passed a fluid model, at over 90% of the link and at most 1.5 times the minimum of transfers. They failed on real sites, whose probes
+overstate a rate by up to twice. The queue is sorted by that rate, so the overstated sites run together and look like a saturated node. A rule that
+falls fast and rises slowly then decays. Idle CPU and queueing delay measure the cause directly, and need no baseline.
+
+The third variant overshot because a download counts the bytes that it writes to its socket. Each new one reports megabytes at once, which justifies the
+next. The budget also kept its highest value from the previous round's 1 Gbps sites; it now returns to the first value when nothing waits.
+
+### What remains
+
+- A link that limits a node still drops about 5% of its packets during the downloads. The lowest budget, 14 MB/s for each worker, is near what that link carried.
+- A program that fills the machine's CPU holds the node at the lowest budget.
+- A node without peers has no latency signal. Three times its throughput bounds it, but not for sites that state no rate.
+- Sites stay in the queue of their home node. One replica whose host was half as fast set the pace while the others had idle CPU.
