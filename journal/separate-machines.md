@@ -166,5 +166,6 @@ next. The budget also kept its highest value from the previous round's 1 Gbps si
 
 - A link that limits a node still drops about 5% of its packets during the downloads. The lowest budget, 14 MB/s for each worker, is near what that link carried.
 - A program that fills the machine's CPU holds the node at the lowest budget.
-- A node without peers has no latency signal. Three times its throughput bounds it, but not for sites that state no rate.
+- A node without peers has no latency signal. Three times its throughput bounds its budget. Sites that state no rate still reached 2,000 transfers
+  in the fluid model, so the budget also falls once 40% more of those move no more bytes. The rule was added after the runs above.
 - Sites stay in the queue of their home node. One replica whose host was half as fast set the pace while the others had idle CPU.

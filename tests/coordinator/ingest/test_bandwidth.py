@@ -89,21 +89,15 @@ def run_transfers(budget, node_rate, site_rate, stated_rate, bottleneck, seconds
         pytest.param(2, 250e6, 2.5e6, 4_000_000, id="sites_slower_than_stated"),
     ],
 )
-@pytest.mark.parametrize("bottleneck", ["cpu", "link"])
+@pytest.mark.parametrize("bottleneck", ["cpu", "link", None])
 def test_budget_follows_the_node(worker_count, node_rate, site_rate, stated_rate, bottleneck):
     budget = create_budget(worker_count)
 
     utilization, peak_count = run_transfers(budget, node_rate, site_rate, stated_rate, bottleneck)
 
-    assert utilization > (0.9 if bottleneck == "link" else 0.8)  # The budget keeps some CPU idle.
-    assert peak_count <= 1.5 * max(node_rate / site_rate, 3 * worker_count)
-
-
-def test_throughput_bounds_the_budget_of_a_node_without_peers():
-    utilization, peak_count = run_transfers(create_budget(2), 250e6, 2.5e6, 2_500_000, None)
-
-    assert utilization > 0.9
-    assert peak_count <= 5 * 100
+    assert utilization > (0.8 if bottleneck == "cpu" else 0.9)  # The budget keeps some CPU idle.
+    min_count = max(node_rate / site_rate, 3 * worker_count)
+    assert peak_count <= (1.5 if bottleneck else 5) * min_count
 
 
 def test_cpu_that_another_program_fills_leaves_the_lowest_budget():

@@ -26,6 +26,8 @@ _MAX_OVERSUBSCRIPTION = 3
 """Of the throughput. Sites overstate their rates, so only a large shortfall shows a full link."""
 _MAX_SLOWDOWN_FACTOR = 2 * _MAX_OVERSUBSCRIPTION
 """A transfer demands at most this multiple of its rate, so a stalled one delays no other."""
+_MAX_COUNT_GROWTH = 1.4
+"""Of the transfers without a stated rate, since the throughput last rose."""
 _FAST_TRANSFERS_PER_WORKER = 3
 """The first budget is that of this many fast transfers, and any budget admits as many."""
 _FAST_RATE = 14e6
@@ -38,6 +40,7 @@ class _Transfer:
     rate: float
     sampled_at: float
     is_exempt: bool = False
+    is_unmeasured: bool = True
     byte_count: int = 0
 
     @property
@@ -62,6 +65,7 @@ class BandwidthBudget:
         self._max_transfer_demand = _FAST_RATE
         self._transfers: dict[Hashable, _Transfer] = {}
         self._has_refused = False
+        self._peak_throughput, self._count_at_peak = 0.0, 0
 
     @property
     def _max_fast_count(self) -> int:
@@ -80,7 +84,9 @@ class BandwidthBudget:
         An exempt transfer uses no budget, because waiting for it to end would take too long.
         """
         stated_rate = min(rate, _FAST_RATE)
-        self._transfers[key] = _Transfer(stated_rate, stated_rate or _FAST_RATE, now, is_exempt)
+        self._transfers[key] = _Transfer(
+            stated_rate, stated_rate or _FAST_RATE, now, is_exempt, is_unmeasured=not rate
+        )
 
     def record_progress(self, key: Hashable, byte_count: int, now: float) -> None:
         self._transfers.setdefault(key, _Transfer(0.0, 0.0, now)).add_bytes(byte_count, now)
@@ -106,9 +112,18 @@ class BandwidthBudget:
         if not self._has_refused:
             # The next burst has other sites, and could start all of them before the first sample.
             self._max_transfer_demand = min(self._max_transfer_demand, _FAST_RATE)
+            self._peak_throughput = 0.0
             return
         throughput = sum(item.rate for item in transfers)
-        if is_link_full:
+        if throughput > _ADJUSTMENT_FACTOR * self._peak_throughput:
+            self._peak_throughput = throughput
+            self._count_at_peak = max(len(transfers), self._max_fast_count)
+        # Sites that state no rate demand only what they get, so their number must show a full link.
+        unmeasured_count = sum(item.is_unmeasured for item in transfers)
+        has_excess = unmeasured_count > _MAX_COUNT_GROWTH * self._count_at_peak
+        if has_excess and throughput > self._peak_throughput / 2:
+            rate = min(rate, throughput / _ADJUSTMENT_FACTOR)
+        elif is_link_full:
             rate = min(rate, throughput)
         elif idle_fraction < _MIN_IDLE_FRACTION:
             # Running transfers end slowly, so repeated steps from `rate` would overshoot.
