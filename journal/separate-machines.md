@@ -169,3 +169,17 @@ next. The budget also kept its highest value from the previous round's 1 Gbps si
 - A node without peers has no latency signal. Three times its throughput bounds its budget. Sites that state no rate still reached 2,000 transfers
   in the fluid model, so the budget also falls once 40% more of those move no more bytes. The rule was added after the runs above.
 - Sites stay in the queue of their home node. One replica whose host was half as fast set the pace while the others had idle CPU.
+
+### Result
+
+One run of each, with every version compared with the oracle. No live site was cut off in any version.
+
+| Replicas, sample | Source | Cold start | Without a fault | With the leader killed |
+| --- | --- | --- | --- | --- |
+| 3 x 2 cores, 600 | 572eaaa with the change of e1cb7b1 | 523 s | 414 s | 420 s, at half of the uploads, and absent for 120 s |
+| 3 x 8 cores, 600 | 3728bf9 with the same change | 461 s | 417 s | 395 s, during reveal |
+| 3 x 8 cores, 1,800 | 44a664a with the third variant | 635 s | 488 s | |
+
+The slow links set the round, so the small replicas are as fast as the large ones. They were 13 to 16% idle over the round without a fault, and dropped no packet.
+A leader failure at the start of a round, when they are busiest, was not tried. The run with the third variant on 2 cores was stopped before its
+comparison with the oracle, and had one election and one false verdict, which 572eaaa addresses.
