@@ -30,4 +30,7 @@ The site withdraws, instead of the leader dropping its answers. It then does not
 the leader's phases need no new rule. Keeping the older process would count the site, but nobody can tell which
 one holds the right data, and after a move to a new machine it is the wrong one.
 
+The verdict lasts only while both are connected. A copy that could not reach its home node tried to move there after each
+version, just as the next attempt opened, and the site was then named `restarted`. A duplicated site now stays on its node.
+
 The key check remains for the two heartbeats before the verdict, and for a snapshot of a running process, which has the same ID.

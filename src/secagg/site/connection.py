@@ -309,7 +309,8 @@ class Connection:
         )
         self._nodes.confirm_announced_nodes(get_monotonic_time())
         is_between_rounds = previous is not None and status.head_version > previous.head_version
-        if status.run is None or is_between_rounds:
+        # While a duplicated site moves, its other process would pass for the only one.
+        if (status.run is None or is_between_rounds) and not status.is_duplicated:
             self._rebalance()
         if status != previous:
             self.changed.notify()
