@@ -16,6 +16,9 @@ LONGEST_TESTS = (
     "test_each_bug_costs_at_most_one_attempt",
     "test_shaped_alliance",
     "test_200_rounds_with_random_delays",
+    "test_faults_reach_every_phase",
+    "test_quorum_loss_with_an_old_disk_keeps_files_and_needs_consent",
+    "test_killed_override_has_full_effect_or_none",
 )
 
 
@@ -23,7 +26,7 @@ def pytest_collection_modifyitems(config, items):
     """Start the longest tests early. Each worker begins with one contiguous range of `items`."""
     worker_count = getattr(config, "workerinput", {}).get("workercount", 1)
     range_length = len(items) // worker_count
-    longest_items = [item for item in items if item.name in LONGEST_TESTS]
-    items[:] = [item for item in items if item.name not in LONGEST_TESTS]
+    longest_items = [item for item in items if item.originalname in LONGEST_TESTS]
+    items[:] = [item for item in items if item.originalname not in LONGEST_TESTS]
     for index, item in enumerate(longest_items):
         items.insert(index % worker_count * range_length, item)
