@@ -72,7 +72,23 @@ a run, a node verifies each upload in a pass of its own, so sites cannot make it
 | 7d5d8ea | 45.5, 46.0 | 248, 278 | 2.25, 2.48 |
 
 The regression is smaller, but not gone. In half-size rounds, 6529021 took 107 to 113 core-seconds; with fewer thread switches, 131 to 136; and with
-all changes, 117 and 118 in the two runs that the host did not disturb. What remains is mostly the copy of each verified byte.
+all changes, 117 and 118 in the two runs that the host did not disturb. What remains is probably the copy of each verified byte.
+
+On shaped links: `alliance.toml` with its 2,400 sites and its faults, and with parameters and times divided by 8. The same machine and method.
+The work for each site and message does not shrink with the model, so these CPU times cannot be scaled to the full size.
+The comparison includes every change between the two commits.
+
+| Version | Commit | Interval, s | Coordinator CPU, s | Publish time, s | GB into the replicas; out of them |
+| --- | --- | --- | --- | --- | --- |
+| 2, no fault | 6529021 | 70.2, 71.4 | 174, 189 | 0.88, 1.45 | Not reported |
+| | cd0b6e7 | 52.3, 52.5 | 127, 134 | 1.20, 1.27 | 7.00, 7.04; 6.20, 6.29 |
+| 3, leader killed at 97% of the upload | 6529021 | 62.3, 66.5 | 188, 236 | 0.91, 1.36 | |
+| | cd0b6e7 | 54.1, 54.2 | 140, 141 | 1.26, 1.34 | 7.58, 7.69; 5.83, 5.97 |
+| 4, leader killed during reveal | 6529021 | 62.0, 63.5 | 159, 190 | 1.87, 2.37 | |
+| | cd0b6e7 | 52.1, 53.0 | 124, 124 | 1.90, 2.04 | 6.72, 6.75; 4.68, 4.73 |
+
+No live site was cut off in these versions. In version 1, 6529021 cut off 51 to 70, and cd0b6e7 none. The host delayed the first pair of runs.
+The full size was not measured after these changes. Their separate gains add up to about 100 core-seconds, so the target of 230 is still missed.
 
 ## Tried or considered, and not kept
 
