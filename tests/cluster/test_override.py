@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from secagg.cluster.admission import DiskCondition, GuardState, Report
+from secagg.cluster.etcd_binary import require_etcd
 from secagg.cluster.etcd_wal import read_log_position
 from secagg.cluster.guarded_disk import GuardedDisk, accept_local_state, prepare_first_boot
 from secagg.cluster.override import check_override, find_override_delay, list_rejected_generations
@@ -97,13 +98,18 @@ def test_override_supersedes_a_serving_majority_only_once_that_is_stopped(replic
     restored.wait_for_reason("are a serving majority")
     assert running.read_value("after") == b"1"
     kill_replicas(*replicas)
-    restored.start()
+    log_offsets = {replica: replica.log_path.stat().st_size for replica in (restored, running)}
+    slow_etcd_path = restored.path.with_name("etcd")  # Its `--version` outlasts the peer's start.
+    slow_etcd_path.write_text(
+        f'#!/bin/sh\n[ "$1" = --version ] && sleep 2\nexec {require_etcd()} "$@"\n'
+    )
+    slow_etcd_path.chmod(0o755)
+    restored.start(environment={"SECAGG_ETCD": str(slow_etcd_path)})
     running.start()
     running.wait_for_reason("replica-1 is unreachable")
-    try:
-        assert_no_member_starts(restored, running)
-    except AssertionError:
-        pytest.xfail("LOSS-39: a process starts after a rejected override and a power loss")
+    assert_no_member_starts(restored, running)
+    for replica, offset in log_offsets.items():
+        assert b"catching up with the quorum" not in replica.log_path.read_bytes()[offset:]
     restored.kill()
     with pytest.raises(ConfigurationError, match="replica-2 has a more recent disk"):
         asyncio.run(check_override(restored.directory, None))

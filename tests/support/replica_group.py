@@ -62,6 +62,7 @@ class Replica:
         self.path = path
         self.process = None
         self.log_path = path.with_suffix(".log")
+        self._log_offset = 0
         self._copy_path = path.with_suffix(".copy")
 
     @property
@@ -70,12 +71,20 @@ class Replica:
 
     def start(self, *, preamble="", command_prefix=(), environment=None):
         with self.log_path.open("ab") as log_file:
+            self._log_offset = log_file.tell()
             self.process = subprocess.Popen(
                 [*command_prefix, sys.executable, "-c", preamble + SUPERVISOR_PROGRAM, self.path],
                 stderr=log_file,
                 start_new_session=True,
                 env={**os.environ, **(environment or {})},
             )
+
+    def wait_for_supervisor(self):
+        """Return once the last start has passed `etcd --version`, which precedes any admission."""
+        wait_until(
+            lambda: b"supervisor is starting" in self.log_path.read_bytes()[self._log_offset :],
+            f"the supervisor of {self.path.name} starts",
+        )
 
     def send_signal(self, signal_number):
         with contextlib.suppress(ProcessLookupError):
@@ -232,6 +241,8 @@ def wait_until_removed(absent, *witnesses):
 
 
 def assert_no_member_starts(*replicas):
+    for replica in replicas:
+        replica.wait_for_supervisor()
     deadline = time.monotonic() + OBSERVATION_SECONDS
     while time.monotonic() < deadline:
         assert not any(replica.list_descendants() for replica in replicas)
