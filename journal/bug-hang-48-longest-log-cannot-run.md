@@ -4,9 +4,13 @@
 
 **How it showed.** After a power loss, A had one entry more than B and C, and its etcd could not run. No leader was elected, and no reason named a step.
 
-**Cause.** The rule forces the wait. The reports are the same if A and B acknowledged that entry and B's disk was then rolled back.
-A majority of the disks is intact in that history too, and a quorum of B and C would lose the write. Resuming safely needs a
-transfer of A's log without its etcd, which was not attempted.
+**Cause.** Two histories give the same three reports, and each has a majority of intact disks:
+
+1. A appended entry n + 1, and the power failed before B or C had it.
+2. A and B acknowledged entry n + 1, and B's disk was rolled back to n during the power loss.
+
+A quorum of B and C on their own logs loses a write in the second, so no admission rule can start them in the first. Resuming
+safely needs a transfer of A's log without its etcd, which was not attempted.
 
 **Change.** The reason says to repair that machine or to start its successor.
 

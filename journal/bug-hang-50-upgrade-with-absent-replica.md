@@ -4,9 +4,13 @@
 
 **How it showed.** With C down on 0.2.0, A and B waited for it after their upgrade.
 
-**Cause.** 0.2.0 never removes an absent member, so C is still a voter when A restarts, and the rule forces the wait. A and C may have
-committed without B, and A's disk may have been rolled back since. The `active_names` of 0.2.0 do not exclude that, because etcd
-does not enforce them ([disk-guard-rule.md](disk-guard-rule.md)).
+**Cause.** 0.2.0 never removes an absent member, so C is still a voter when A restarts. A and B cannot distinguish these histories:
+
+1. C is down, and A restarts on its current disk.
+2. C returned while B was cut off, and committed a write with A. C then went down, and A restarts on a snapshot from before C's return.
+
+B and C are intact in the second, where a quorum of A and B loses the write. The `active_names` of 0.2.0 are the same in both, because
+etcd does not enforce them. So A must wait in the first too. Only a removal of C before A stops would differ, and 0.2.0 runs until then.
 
 **Change.** docs/upgrade.md no longer says that any upgraded majority resumes. The reason already names the step: start C or its successor.
 

@@ -1,10 +1,17 @@
-# HANG-52: A replica stops while a revocation restarts another (open)
+# HANG-52: a replica stopped while a revocation restarted another
 
-- **Found by:** `test_replica_replacement`, in one of three runs of the whole suite.
-- **Symptom:** No leader for 90 s after the second of three replacements.
-- **Cause:** Each etcd member restarts once after a revocation. One stopped for that just as the test killed another. The
-  disk guard then saw no running quorum and an absent member, so it waited. This is a regression of the guard's new rule.
-- **Fix:** None was tried. A supervisor that stops a verified member itself could remember the log's position in memory, and
-  start it again if the log is unchanged. That needs a place in the guard's proof.
-- **Test:** The unchanged `test_replica_replacement` is expected to fail with `UnavailableError`, not strictly, since the
-  trigger is a race.
+**Found by.** `test_replica_replacement`, in one of three runs of the whole suite.
+
+**How it showed.** No leader for 90 s after the second of three replacements.
+
+**Cause.** Each etcd member restarts after a revocation. It first predicted that it would be admitted again, and then gave up its
+admission. A peer that failed in between left no running quorum and an absent member, so it waited.
+
+**Fix.** The member applies a write just before the stop. If its log then has that entry, it starts again without admission, as
+after a pause. The return to a short election timeout had the same race, and uses the same path.
+[disk-guard-rule.md](disk-guard-rule.md#planned-restarts) has the options.
+
+**Tests.** `test_revocation_restart_completes_although_a_peer_fails_during_it`,
+`test_revocation_restart_on_a_truncated_log_needs_admission` and the unchanged `test_replica_replacement`.
+
+**Cost.** One write for each restart. Without a quorum, etcd gets the new revocation list only once the quorum returns.

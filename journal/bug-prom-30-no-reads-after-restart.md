@@ -12,6 +12,10 @@ either.
 must catch up before it answers. A new reader would take an old head for the newest. `coordinator recover` makes the disk
 readable, once a majority has joined it.
 
+With B and C absent, A cannot distinguish a restart on its current disk, which ends at version n, from a restart on a snapshot of
+that state after it had served version n + 1. An answer in the second history goes backward, and a backup would silently lack a
+published version. Reads of an explicitly named version would be safe in both, but need that second copy, which was not built.
+
 **Test.** `test_survivor_answers_local_reads_after_a_restart_without_a_quorum` is an expected failure.
 
 **Cost.** Nothing is lost.

@@ -53,11 +53,25 @@ the voters of an older log.
 It does not model terms, uncommitted entries, overrides, or the announcement that orders two simultaneous starts. Tests on real
 processes cover the last two.
 
+## Planned restarts
+
+etcd reads its revocation list at each TLS handshake (`checkCRL` in `client/pkg/transport/listener_tls.go`), and never checks an
+open connection again.
+
+| Option | Result |
+| --- | --- |
+| Rewrite the list, and do not restart | Refuses new connections. A stolen key keeps full access through an open one. Not built. |
+| Restart if the rule would admit the member again | The prediction races with failures and removals (HANG-52 and 53). |
+| Apply a write, stop, check that the log has it, and start | Chosen. The peers see a pause, so the rule and the search are unchanged. |
+
+A log that was truncated or replaced earlier lacks that write. A disk that loses only later entries, during the restart itself, is not
+noticed. Admission has such an interval too, between reading the log and starting etcd.
+
 ## Wrong guesses
 
 - **Exit code 0 counted as corruption.** The search stopped at a member that had acknowledged its own removal and held the only intact
   copy. In production it would have exited twice and counted as a lost disk. A removed member's log now still counts.
 - **Cached reports seemed good enough to plan a restart.** A replica restarted for a revocation on the strength of the revoked
-  replica's last report, and then waited for it for ever. `test_revoked_member_is_removed_once_and_a_new_key_rejoins` found that. It now polls first.
+  replica's last report, and then waited for it for ever. `test_revoked_member_is_removed_once_and_a_new_key_rejoins` found that. Polling first still left a race.
 - **Only a log with the newest barrier was taken to know of a removal.** A revoked placeholder votes until its peers have restarted, so
   one of the three others missed a barrier and then waited for both revoked replicas. Any barrier with the same members now suffices.

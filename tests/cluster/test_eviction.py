@@ -2,11 +2,14 @@
 
 import asyncio
 import base64
+import contextlib
+import os
 import random
 import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+import psutil
 import pytest
 
 from secagg.administration.authority import Authority
@@ -33,11 +36,24 @@ from tests.support.replica_group import (
     start_replicas,
     wait_until,
     wait_until_removed,
+    wait_until_serving,
 )
 
 NO_PROMOTION_PREAMBLE = """
 import asyncio, secagg.cluster.membership as module
 module.promote_learner = lambda *_: asyncio.sleep(900)
+"""
+SUSPENDED_RESTART_PREAMBLE = """
+import asyncio, contextlib, pathlib, secagg.cluster.member as member
+start_etcd, marker_path = member.start_etcd, pathlib.Path({path!r})
+@contextlib.asynccontextmanager
+async def start_and_suspend_after_stop(*arguments):
+    async with start_etcd(*arguments) as process:
+        yield process
+    marker_path.touch()
+    while marker_path.exists():
+        await asyncio.sleep(0.02)
+member.start_etcd = start_and_suspend_after_stop
 """
 
 
@@ -64,9 +80,56 @@ def revoke_replicas(authority, revoked_replicas, informed_replicas):
 
 def wait_for_revocation_restarts(replicas):
     def has_restarted(replica):
-        return "is serving" in replica.log_path.read_text().partition("a node was revoked")[2]
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process = replica.find_process("etcd")
+            return process and "--peer-crl-file" in " ".join(process.cmdline())
 
     wait_until(lambda: all(map(has_restarted, replicas)), "etcd runs with the revocation list")
+    for replica in replicas:
+        replica.read_value("key")
+    wait_until_serving(*replicas)
+
+
+def revoke_aggregator(authority, replica):
+    entry = sign_revocation(authority.signing_key, Revocation("node", "other", bytes(32), ("1",)))
+    store_revocations(replica.directory.revocation_directory, [entry])
+
+
+@contextlib.contextmanager
+def suspend_revocation_restart(path, replicas):
+    """Start `replicas`. The body runs after the first has stopped its etcd for a revocation."""
+    authority, marker_path = trust_authority(path, replicas), path / "stopped"
+    replicas[0].start(preamble=SUSPENDED_RESTART_PREAMBLE.format(path=str(marker_path)))
+    start_replicas(*replicas[1:])
+    wait_until_serving(replicas[0])
+    replicas[0].write_value("key", b"acknowledged")
+    revoke_aggregator(authority, replicas[0])
+    wait_until(marker_path.exists, "etcd stops")
+    yield
+    marker_path.unlink()
+
+
+def test_revocation_restart_completes_although_a_peer_fails_during_it(tmp_path):
+    with create_replicas(tmp_path) as replicas:
+        restarted, _, failed = replicas
+        with suspend_revocation_restart(tmp_path, replicas):
+            failed.kill()
+
+        wait_for_revocation_restarts([restarted])
+        restarted.write_value("later", b"1")
+        assert restarted.read_value("key") == b"acknowledged"
+
+
+def test_revocation_restart_on_a_truncated_log_needs_admission(tmp_path):
+    with create_replicas(tmp_path) as replicas:
+        restarted, _, failed = replicas
+        with suspend_revocation_restart(tmp_path, replicas):
+            failed.kill()
+            (log_path,) = GuardedDisk(restarted.directory).etcd_directory.glob("member/wal/*.wal")
+            os.truncate(log_path, log_path.read_bytes().index(b"acknowledged"))
+
+        restarted.wait_for_reason("replica-2 is unreachable")
+        assert not restarted.find_process("etcd")
 
 
 def test_revoked_member_is_removed_once_and_a_new_key_rejoins(tmp_path):
@@ -132,10 +195,7 @@ def test_two_revoked_members_of_five_lose_their_votes_and_the_quorum_stays_three
         revoke_replicas(authority, revoked, survivors)
 
         for replica in revoked:
-            try:
-                wait_until_removed(replica, *survivors)
-            except AssertionError:
-                pytest.xfail("HANG-53: the removal of a revoked member is not recorded")
+            wait_until_removed(replica, *survivors)
         wait_for_revocation_restarts(survivors)
         survivors[0].write_value("key", b"written after the revocation")
         assert count_voters(survivors[0]) == 4

@@ -13,7 +13,7 @@ from secagg.administration.backup_verification import verify_backup
 from secagg.administration.ports import allocate_ports
 from secagg.administration.restore import advance_counters
 from secagg.configuration import NodeDirectory, encode_config
-from secagg.errors import ConfigurationError, UnavailableError
+from secagg.errors import ConfigurationError
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.settings import Settings
@@ -51,9 +51,6 @@ def resume_training(deployment):
     run_command("resume", deployment.path)
 
 
-@pytest.mark.xfail(
-    raises=UnavailableError, reason="HANG-52: a replica stops while a revocation restarts another"
-)
 def test_replica_replacement(create_deployment):
     deployment = create_deployment(replica_count=3, max_versions=2)
     deployment.start_training()

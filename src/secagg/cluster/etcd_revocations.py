@@ -2,7 +2,8 @@
 
 etcd compares the serial number of each incoming connection's certificate with the file, and
 verifies neither the file's signature nor its dates. So a node builds its own from the revocations
-that the authority signed. etcd keeps open connections, so a new list needs a restart.
+that the authority signed. etcd reads the file at each handshake, but never checks an open
+connection again, so only a restart disconnects a revoked key.
 """
 
 import asyncio

@@ -1,7 +1,8 @@
 """The life cycle of a replica's etcd member: admission, start, verification and restart.
 
 Every start of etcd passes the admission rule, because a disk can lose data under a running
-supervisor too. The children outlive a restart unless there is evidence against the disk.
+supervisor too. A planned restart on a log that has lost nothing equals a pause, so the member
+stays admitted. The children outlive a restart unless there is evidence against the disk.
 """
 
 import asyncio
@@ -25,6 +26,7 @@ from secagg.cluster.etcd_process import (
     probe_etcd,
     start_etcd,
 )
+from secagg.cluster.etcd_wal import LogPosition, read_log_position
 from secagg.cluster.eviction import EVICTION_POLL_SECONDS, Eviction
 from secagg.cluster.guarded_disk import GuardedDisk
 from secagg.cluster.launch import PEER_POLL_SECONDS, START_POLL_SECONDS, Launch, LaunchPlanner
@@ -158,7 +160,7 @@ class ReplicaMember:
         return BarrierReply(len(voters), requester_name in voter_names)
 
     async def _run_etcd(self, launch: Launch) -> Restart | EtcdProcess:
-        """Run etcd once. Return why it was stopped, or the process if it exited by itself."""
+        """Run etcd until it needs admission again. Return why, or the process if it exited."""
         command = build_etcd_command(
             self._directory,
             self._disk.etcd_directory,
@@ -170,12 +172,23 @@ class ReplicaMember:
             outcome: int | Restart = await run_until_first_returns(
                 process.wait_for_exit(), self._restart_causes.wait_for_any(bool(launch.learner_id))
             )
-            self._exchange.is_verified = False
+            if not (isinstance(outcome, Restart) and outcome.min_log_position):
+                self._exchange.is_verified = False
         if outcome is LOST_ANNOUNCEMENT:  # A learner has acknowledged nothing.
             return await self._run_etcd(Launch(launch.flags))
         if time.monotonic() - start_time > STABLE_RUN_SECONDS:
             self._exchange.failure_count = 0
-        return outcome if isinstance(outcome, Restart) else process
+        if not isinstance(outcome, Restart):
+            return process
+        if outcome.min_log_position and await self._has_complete_log(outcome.min_log_position):
+            logger.warning("restarting etcd: %s", outcome.reason)
+            return await self._run_etcd(Launch())
+        return outcome
+
+    async def _has_complete_log(self, min_position: LogPosition) -> bool:
+        position = await asyncio.to_thread(read_log_position, self._disk.etcd_directory)
+        (term, index), (min_term, min_index) = position or (0, 0), min_position
+        return term >= min_term and index >= min_index and await self._disk.is_unchanged()
 
     async def _classify_exit(self, process: EtcdProcess) -> str:
         """An exit counts against the data only if etcd then runs on an empty directory."""

@@ -14,6 +14,7 @@ from secagg.cluster import membership
 from secagg.cluster.admission import Report, can_restart, get_quorum_size
 from secagg.cluster.election_timeout import ElectionTimeout
 from secagg.cluster.etcd_revocations import EtcdRevocationList
+from secagg.cluster.etcd_wal import LogPosition
 from secagg.cluster.guarded_disk import GuardedDisk
 from secagg.cluster.heartbeats import HEARTBEAT_SECONDS, HangDetector
 from secagg.cluster.reports import ReportExchange
@@ -35,6 +36,8 @@ _PROBE_KEY = b"cluster/probe"
 class Restart:
     reason: str
     delay_seconds: float = 0.0
+    min_log_position: LogPosition | None = None
+    """Of a write just before the stop. A log that reaches it needs no new admission."""
 
 
 LOST_ANNOUNCEMENT = Restart("its announcement was lost")
@@ -88,19 +91,26 @@ class RestartCauses:
 
     async def _wait_for_new_timeout(self) -> Restart:
         reason = await self.election_timeout.wait_for_change()
-        while not await self._can_restart():
+        while not (position := await self._append_log_entry()) and not await self._can_restart():
             await asyncio.sleep(_RESIGNATION_POLL_SECONDS)
-        return Restart(reason)
+        return Restart(reason, min_log_position=position)
 
     async def _wait_for_revocation(self) -> Restart:
-        # A delay that is staggered only from the start of the wait would not separate the members.
-        while True:
-            could_restart = await self._can_restart()
-            await self.revocation_list.wait_for_change()
-            if could_restart and await self._can_restart():
-                return Restart("a node was revoked")
-            while not await self._can_restart():
-                await asyncio.sleep(_RESIGNATION_POLL_SECONDS)
+        await self.revocation_list.wait_for_change()
+        while not (position := await self._append_log_entry()):
+            await asyncio.sleep(_RESIGNATION_POLL_SECONDS)
+        return Restart("a node was revoked", min_log_position=position)
+
+    async def _append_log_entry(self) -> LogPosition | None:
+        """Apply a write, and return a lower bound of its term and index. None without a quorum.
+
+        A log file that was truncated or replaced under the running etcd does not get that entry.
+        """
+        with contextlib.suppress(UnavailableError):
+            if self._exchange.is_verified and (status := await self._gateway.get_status()).leader:
+                await self._gateway.call_with_resend("kv/put", {"key": _PROBE_KEY})
+                return status.raft_term, (await self._gateway.get_status()).raft_applied_index
+        return None
 
     async def _can_restart(self) -> bool:
         """The last reports may include a replica that has been revoked since."""
