@@ -226,20 +226,41 @@ def test_sites_honor_the_waiver_of_the_authority():
         assert world.checker.survivor_sets[-1] == {1, 2, 3}
 
 
-@pytest.mark.xfail(strict=True, reason="SEC-11: models are compared by digest and by origin")
-def test_nearly_equal_replacement_counts_the_sums_on_its_original():
+@pytest.mark.parametrize("repeated_count", [0, 1])
+def test_nearly_equal_replacement_counts_the_sums_on_its_original(repeated_count):
     with open_world(0, LAYOUT) as world:
-        world.wait_for_version(2, 200)
+        world.wait_for_version(2 + repeated_count, 200 + 100 * repeated_count)
         path = world.federation.path / "downloaded.safetensors"
         call_client(world, lambda client: client.download_model(path, 1))
         save_file({"weight": np.nextafter(load_file(path)["weight"], np.float32(0))}, path)
         world.checker.is_exclusion_allowed = True
-        world.sites[0].crash()
+        if repeated_count:
+            set_base(world, path)
+            world.wait_for_version(4, 200)
+            world.sites[0].crash()
+        else:
+            world.sites[0].crash()
+            set_base(world, path)
 
-        set_base(world, path)
-        world.wait_for_version(3, 200)
+        world.wait_for_version(3 + 2 * repeated_count, 200)
 
         assert len(world.checker.survivor_sets[-1]) == 5
+
+
+def test_reported_sum_outlasts_the_records_of_the_sites(monkeypatch):
+    with open_world(0, LAYOUT) as world:
+        world.wait_for_version(1, 100)
+        world.checker.is_exclusion_allowed = True
+        lost_set = pack_indexes(range(5))
+        with monkeypatch.context() as patch:
+            patch.setattr(
+                "secagg.site.base_records.find_known_sums", lambda *_: KnownSums((lost_set,))
+            )
+            world.wait_for_version(2, 100)
+
+        set_base(world, 1)
+
+        assert world.run_for(100, lambda: lost_set in world.checker.state.revealed_sets)
 
 
 @pytest.mark.xfail(strict=True, reason="SEC-12: a site compares its results only under one head")

@@ -5,18 +5,21 @@ import pytest
 from secagg.protocol.messages import KeysAnswer
 from secagg.protocol.rounds.known_sums import KnownSums
 from secagg.protocol.rounds.reported_sums import select_reported_sums
+from secagg.protocol.rounds.retry_rule import RetryRule
 from secagg.protocol.wire import pack_indexes
 from tests.protocol.membership_fixtures import get_membership
 
 SURVIVORS = pack_indexes([0, 1, 2])
 
 
-def select_sums(reports, *, includes_forks=False):
+def select_sums(reports, *, includes_forks=False, revealed_sets=()):
     answers = {
         position: KeysAnswer(b"", b"", b"", b"", *report) for position, report in enumerate(reports)
     }
     context = get_membership(4, 3).create_context()
-    sums = select_reported_sums(context, answers, includes_forks=includes_forks)
+    sums = select_reported_sums(
+        context, answers, KnownSums(revealed_sets), includes_forks=includes_forks
+    )
     return KnownSums().merge_sums(sums)
 
 
@@ -45,3 +48,21 @@ def test_sums_on_a_lost_version_count_only_if_the_head_repeats_it(includes_forks
     reports = [[KnownSums(), KnownSums((SURVIVORS,))]] * 4
 
     assert bool(select_sums(reports, includes_forks=includes_forks)) == includes_forks
+
+
+def test_sums_on_a_similar_model_always_count():
+    reports = [[KnownSums(), KnownSums(), KnownSums((SURVIVORS,))]] * 4
+
+    assert select_sums(reports) == KnownSums((SURVIVORS,))
+
+
+@pytest.mark.parametrize("field_index", [1, 2], ids=["forked_sums", "similar_sums"])
+def test_set_from_another_model_does_not_permit_an_exposing_sum(field_index):
+    reports = [[*[KnownSums()] * field_index, KnownSums((SURVIVORS,))]] * 4
+    revealed_sets = (pack_indexes(range(4)),)
+
+    sums = select_sums(reports, includes_forks=True, revealed_sets=revealed_sets)
+
+    context = get_membership(4, 3).create_context()
+    rule = RetryRule(context, KnownSums(revealed_sets).merge_sums(sums))
+    assert rule.is_permitted({0, 1, 2, 3}) and not rule.is_permitted({0, 1, 2})

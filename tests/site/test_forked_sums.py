@@ -1,11 +1,20 @@
-"""A site reports the sums of lost versions whose numbers a revert has shifted."""
+"""A site reports the sums of lost versions, and of models that nearly equal the base."""
 
-from types import SimpleNamespace
-
+import ml_dtypes
+import numpy as np
 import pytest
+from msgspec.structs import replace
+from safetensors.numpy import save
 
 from secagg.protocol.rounds.known_sums import BaseId, KnownSums
-from secagg.site.base_records import BaseRecord, find_forked_sums, find_known_sums, insert_record
+from secagg.protocol.vector.model import Model
+from secagg.site.base_records import (
+    BaseRecord,
+    create_sketched_record,
+    find_forked_sums,
+    find_similar_sums,
+    insert_record,
+)
 
 LOST_BASES = [BaseId(version, b"old", b"old-%d" % version) for version in range(5)]
 NEW_BASES = [BaseId(version, b"new", b"new-%d" % version) for version in range(8)]
@@ -36,12 +45,78 @@ def test_reports_end_after_the_last_lost_version(version):
     assert list_reported_models(earlier_bases, NEW_BASES[version]) == ()
 
 
-@pytest.mark.xfail(strict=True, reason="SEC-32: a signed base inherits lost sums only by digest")
-def test_revert_to_the_repetition_of_a_lost_version_counts_its_sums():
-    records = [
-        BaseRecord(LOST_BASES[2], KnownSums((b"lost",))),
-        BaseRecord(LOST_BASES[1], KnownSums((b"both",))),
-    ]
-    context = SimpleNamespace(descriptor=SimpleNamespace(signed_base=b"revert to new version 2"))
+def create_values(step_count, noise=0.0, seed=0):
+    initial, step, error = np.random.default_rng(seed).normal(size=(3, 5000))
+    return (initial + 0.02 * step_count * step + noise * error).astype(np.float32)
 
-    assert b"lost" in find_known_sums(records, context, NEW_BASES[2]).revealed_sets
+
+def add_record(records, base, values, *, is_signed=False):
+    model = Model(save({"weight": values}))
+    record = create_sketched_record(records, base, model, is_signed=is_signed)
+    return insert_record(records, replace(record, sums=KnownSums((base.model_digest,))))
+
+
+def create_lost_records(seed=0):
+    records = ()
+    for base in LOST_BASES:
+        records = add_record(records, base, create_values(base.version, seed=seed))
+    return records
+
+
+def list_similar_models(records, base, values, *, is_signed=True):
+    records = add_record(records, base, values, is_signed=is_signed)
+    return sorted(find_similar_sums(records, base, is_signed=is_signed).revealed_sets)
+
+
+@pytest.mark.parametrize(
+    ("digest", "noise"), [(b"new-2", 1e-6), (b"old-2", 0.0)], ids=["revert", "lost_bytes"]
+)
+def test_lost_version_and_its_repetition_share_their_sums(digest, noise):
+    records = add_record(create_lost_records(), NEW_BASES[2], create_values(2, 1e-6))
+
+    models = list_similar_models(records, BaseId(3, b"new", digest), create_values(2, noise))
+
+    assert models == [b"new-2", b"old-2"]
+
+
+def test_revert_to_the_repetition_of_a_lost_version_counts_its_sums():
+    base = BaseId(2, b"new", b"new-2")
+
+    assert list_similar_models(create_lost_records(), base, create_values(2, 1e-6)) == [b"old-2"]
+
+
+def test_recovered_head_counts_the_sums_of_a_lost_revert_to_it():
+    lost_revert = BaseRecord(BaseId(5, b"old", b"old-1"), KnownSums((b"lost",)))
+    records = insert_record(create_lost_records(), lost_revert)
+
+    assert find_similar_sums(records, LOST_BASES[1], is_signed=False) == lost_revert.sums
+
+
+@pytest.mark.parametrize("seed", range(20))
+@pytest.mark.parametrize("version", [0, 3])
+def test_rounded_copy_is_similar_only_to_its_original(seed, version):
+    records, base = create_lost_records(seed), BaseId(5, b"old", b"copy")
+    rounded = create_values(version, seed=seed).astype(ml_dtypes.bfloat16)
+
+    assert list_similar_models(records, base, rounded) == [b"old-%d" % version]
+    assert list_similar_models(records, base, create_values(version, 0.02, seed)) == []
+
+
+def test_copy_of_the_only_recorded_base_is_similar():
+    records, base = add_record((), LOST_BASES[0], create_values(0)), BaseId(1, b"old", b"copy")
+
+    assert list_similar_models(records, base, create_values(0, 1e-6)) == [b"old-0"]
+    assert list_similar_models(records, base, create_values(1)) == []
+
+
+def test_sums_follow_the_versions_after_a_similar_replacement():
+    base = BaseId(5, b"old", b"copy")
+    records = add_record(create_lost_records(), base, create_values(1, 1e-6), is_signed=True)
+
+    assert find_forked_sums(records, NEW_BASES[7]).revealed_sets == (b"old-3",)
+
+
+def test_converged_training_has_no_similar_models():
+    records, values = create_lost_records(), create_values(4, 1e-6)
+
+    assert list_similar_models(records, NEW_BASES[5], values, is_signed=False) == []

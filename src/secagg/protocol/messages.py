@@ -183,6 +183,8 @@ class KeysAnswer(Message, frozen=True):
     """The sums on this base that the site has helped to open."""
     forked_sums: KnownSums = KnownSums()
     """The same for lost versions with the number of the base version."""
+    similar_sums: KnownSums = KnownSums()
+    """The same for other bases with nearly the values of this one."""
 
 
 class SharesAnswer(Message, frozen=True):

@@ -69,6 +69,10 @@ class _Run:
     def is_main(self) -> bool:
         return self.participant.context.descriptor.kind is RunKind.MAIN
 
+    @property
+    def has_signed_base(self) -> bool:
+        return self.participant.context.descriptor.signed_base is not None
+
     def has_ended(self, status: Status) -> bool:
         descriptor = self.participant.context.descriptor
         return (
@@ -210,6 +214,9 @@ class RunHandler:
                     participant.answer_keys(),
                     known_sums=base_records.find_known_sums(records, participant.context, run.base),
                     forked_sums=base_records.find_forked_sums(records, run.base),
+                    similar_sums=base_records.find_similar_sums(
+                        records, run.base, is_signed=run.has_signed_base
+                    ),
                 )
             case SharesRequest():
                 answer = await run_in_executor(self._executor, participant.answer_shares, request)
@@ -271,15 +278,22 @@ class RunHandler:
     async def _store_result(
         self, run: _Run, request: UploadRequest, result: tuple[Model, Update]
     ) -> bool:
-        """Return False, and store nothing, if the site may send only its earlier result."""
-        secret = self._identity_key.private_bytes_raw()
-        fingerprint = base_records.compute_update_fingerprint(secret, *result)
+        """Return False, and store nothing, if the site may send only its earlier result.
+
+        A calibration follows each signed base, so its sketch is ready for the main run's keys.
+        """
         async with self._record_lock:
-            record = base_records.get_record(self._guard.state.base_records, run.base)
-            has_changed = record.update_fingerprint not in (None, fingerprint)
-            if has_changed and request.requires_same_result:
-                return False
-            await self._guard.store_base_record(replace(record, update_fingerprint=fingerprint))
+            record = base_records.create_sketched_record(
+                self._guard.state.base_records, run.base, result[0], is_signed=run.has_signed_base
+            )
+            if run.is_main:
+                secret = self._identity_key.private_bytes_raw()
+                fingerprint = base_records.compute_update_fingerprint(secret, *result)
+                has_changed = record.update_fingerprint not in (None, fingerprint)
+                if has_changed and request.requires_same_result:
+                    return False
+                record = replace(record, update_fingerprint=fingerprint)
+            await self._guard.store_base_record(record)
         return True
 
     async def _join_run(self, request: KeysRequest) -> _Run | None:
@@ -335,7 +349,7 @@ class RunHandler:
             return result
         try:
             upload = run.participant.create_upload(*result)
-            if run.is_main and not await self._store_result(run, request, result):
+            if not await self._store_result(run, request, result):
                 logger.error(
                     "site %s stays out of the sum: an earlier sum on this base holds another "
                     "result of its trainer, and the two sums would show the difference",

@@ -6,26 +6,52 @@ from collections.abc import Mapping
 from secagg.protocol.descriptor import RunContext
 from secagg.protocol.messages import KeysAnswer
 from secagg.protocol.rounds.known_sums import KnownSums
+from secagg.protocol.rounds.retry_rule import RetryRule
 from secagg.protocol.wire import unpack_indexes
 
 
 def select_reported_sums(
-    context: RunContext, answers: Mapping[int, KeysAnswer], *, includes_forks: bool
+    context: RunContext,
+    answers: Mapping[int, KeysAnswer],
+    known_sums: KnownSums,
+    *,
+    includes_forks: bool,
 ) -> KnownSums:
-    """Return the credible sets. `answers` are by position.
+    """Return the sets to add to `known_sums`. `answers` are by position.
+
+    The rule permits a set that equals a revealed one. A set from another model therefore counts
+    only as a trailer if it is too close to a revealed one, whose sites it would then expose.
+    """
+    sums = _select_credible_sums(context, {key: item.known_sums for key, item in answers.items()})
+    other_sums = _select_credible_sums(
+        context,
+        {
+            key: item.similar_sums.merge_sums(item.forked_sums if includes_forks else KnownSums())
+            for key, item in answers.items()
+        },
+    )
+    for item in other_sums.revealed_sets:
+        rule = RetryRule(context, KnownSums(known_sums.merge_sums(sums).revealed_sets))
+        indexes = set(unpack_indexes(item))
+        if not any(rule.compute_shortfall(limit, indexes) for limit in rule.required_differences):
+            sums = sums.merge_sums(KnownSums((item,)))
+    return sums.merge_sums(KnownSums((), other_sums.trailer_sets))
+
+
+def _select_credible_sums(context: RunContext, reports: Mapping[int, KnownSums]) -> KnownSums:
+    """`reports` are by position. The result's `trailer_sets` include its `revealed_sets`.
 
     One faulty site must not stop training, so a set needs two reporters, of two organizations if
     the policy has them. Members whose refusal would abort the run anyway are believed alone.
     """
     revealers: dict[bytes, set[int]] = defaultdict(set)
     reporters: dict[bytes, set[int]] = defaultdict(set)
-    for position, answer in sorted(answers.items()):
-        sums = answer.known_sums.merge_sums(answer.forked_sums if includes_forks else KnownSums())
+    for position, sums in sorted(reports.items()):
         for item in sums.revealed_sets:
             revealers[item].add(position)
         for item in sums.revealed_sets + sums.trailer_sets:
             reporters[item].add(position)
-    members = answers.keys() & set(context.committee)
+    members = reports.keys() & set(context.committee)
 
     def is_credible(item: bytes, positions: set[int]) -> bool:
         if not item or len(item) % 4 or not _is_in_roster(context, unpack_indexes(item)):

@@ -1,5 +1,6 @@
 """The keys phase and the shares phase."""
 
+import dataclasses
 import random
 
 from secagg.protocol.descriptor import RunKind
@@ -11,7 +12,7 @@ from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.reported_sums import select_reported_sums
 from secagg.protocol.rounds.retry_rule import MIN_DIFFERENT_SITES, RetryRule
 from secagg.protocol.rounds.scheduling import draw_sample
-from secagg.protocol.rounds.state import ClusterState, Phase
+from secagg.protocol.rounds.state import ClusterState, Phase, create_known_sum_records
 from secagg.protocol.rounds.survivor_search import select_deferred_sites
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import RunView, StateView
@@ -56,7 +57,12 @@ class SetupPlanner(PhasePlanner):
             answers = self._select_answers(KeysAnswer)
             next_sample = self._announce_next_sample(view, now)
             state = self._adopt_reported_sums(view, answers)
-            return transitions.close_keys(state, run, answers, exclusions, next_sample, now)
+            reported_sums = state.known_sums.subtract_sums(view.state.known_sums)
+            return dataclasses.replace(
+                transitions.close_keys(state, run, answers, exclusions, next_sample, now),
+                # A revert to this base may come after the sites have evicted their records.
+                records=create_known_sum_records(state, reported_sums),
+            )
         bundles = {
             item: answer.bundle for item, answer in self._select_answers(SharesAnswer).items()
         }
@@ -108,7 +114,9 @@ class SetupPlanner(PhasePlanner):
     def _adopt_reported_sums(self, view: StateView, answers: dict[int, KeysAnswer]) -> ClusterState:
         state, context = view.state, self.collection.view.context
         includes_forks = state.is_head_repeated and state.signed_base is None
-        sums = select_reported_sums(context, answers, includes_forks=includes_forks)
+        sums = select_reported_sums(
+            context, answers, state.known_sums, includes_forks=includes_forks
+        )
         sums = remove_waived_sums(sums, state.signed_waivers, view.authority_key, state.base_id)
         return state.replace_known_sums(state.known_sums.merge_sums(sums))
 
