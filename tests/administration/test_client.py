@@ -1,4 +1,5 @@
 import asyncio
+import os
 import random
 
 import pytest
@@ -83,6 +84,18 @@ def test_paused_and_dead_replicas_are_bypassed(federation, replicas, tmp_path):
     run_operation(federation, [replicas[0], replicas[2]], download_and_send)
     assert (tmp_path / "model").read_bytes() == MODEL
     assert [replica.commands for replica in replicas] == [[], [], [AllowRetry(b"")]]
+
+
+def test_download_writes_through_a_symbolic_link(federation, replicas, tmp_path):
+    (link := tmp_path / "link").symlink_to("model")
+    run_operation(federation, replicas, lambda client: client.download_model(link))
+    assert link.is_symlink() and (tmp_path / "model").read_bytes() == MODEL
+
+
+def test_download_does_not_replace_a_special_file(federation, replicas, tmp_path):
+    os.mkfifo(path := tmp_path / "fifo")
+    with pytest.raises(ConfigurationError, match="expected a file"):
+        run_operation(federation, replicas, lambda client: client.download_model(path))
 
 
 def test_download_resumes_on_another_replica(federation, replicas, tmp_path):

@@ -1,4 +1,5 @@
 import asyncio
+import os
 
 import pytest
 
@@ -95,3 +96,18 @@ def test_cancelled_write_leaves_memory_and_file_equal(tmp_path):
     with open_guard(tmp_path) as guard:
         asyncio.run(cancel_write(guard))
         assert guard.state.version == read_guard_state(tmp_path).version == 1
+
+
+@pytest.mark.skipif(os.geteuid() != 0 and os.environ.get("CI") != "true", reason="needs root")
+@pytest.mark.parametrize("accepts_loss", [False, True])
+def test_command_of_root_leaves_the_files_to_the_owner_of_the_site(tmp_path, accepts_loss):
+    site = create_small_federation(tmp_path).get_site_directory("site-1")
+    for path in (site.path, *site.path.rglob("*")):
+        os.chown(path, 12345, 12345)
+
+    if accepts_loss:
+        asyncio.run(accept_lost_versions(site, 4, bytes(32)))
+    else:
+        Watermark(site).record_version(4)
+
+    assert {path.stat().st_uid for path in site.path.rglob("*")} == {12345}

@@ -348,7 +348,10 @@ class ClusterClient:
         report_progress: ProgressCallback = ignore_progress,
     ) -> Manifest:
         """Replace `output_path` atomically with the verified model of `version` or of the head."""
-        if output_path.is_dir() or not output_path.parent.is_dir():
+        if output_path.is_symlink():
+            output_path = Path(os.path.realpath(output_path))
+        is_special = output_path.exists() and not output_path.is_file()
+        if is_special or not output_path.parent.is_dir():
             raise ConfigurationError(
                 f"output={output_path} is invalid: expected a file in an existing directory"
             )

@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import os
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -19,6 +20,21 @@ class _Record(wire.Document, frozen=True):
     """May exceed the pinned version, because a status report has no digest."""
     pin: tuple[int, bytes] | None = None
     """The version and the digest of the newest manifest seen."""
+
+
+@contextlib.contextmanager
+def _preserve_owner(data_directory: Path) -> Iterator[None]:
+    """Give what root creates to the owner of its parent, who could otherwise not open it."""
+    try:
+        yield
+    finally:
+        if os.geteuid() == 0:
+            for path in (data_directory, *data_directory.glob("*")):
+                with contextlib.suppress(FileNotFoundError, PermissionError):
+                    parent, status = path.parent.stat(), path.lstat()
+                    is_hard_link = path.is_file() and status.st_nlink > 1
+                    if status.st_uid == 0 != parent.st_uid and not is_hard_link:
+                        os.lchown(path, parent.st_uid, parent.st_gid)
 
 
 @dataclass(frozen=True)
@@ -51,7 +67,10 @@ class Watermark:
     @contextlib.contextmanager
     def _lock_record(self) -> Iterator[None]:
         self.path.parent.mkdir(mode=0o700, exist_ok=True)
-        with self.path.with_suffix(".lock").open("a") as lock_file:
+        with (
+            _preserve_owner(self.path.parent),
+            self.path.with_suffix(".lock").open("a") as lock_file,
+        ):
             fcntl.flock(lock_file, fcntl.LOCK_EX)
             yield
 
@@ -78,7 +97,7 @@ async def accept_lost_versions(directory: ClientDirectory, version: int, digest:
     directory is pinned to the old chain or to the new one, so an interrupted call can be repeated.
     """
     watermark = Watermark(directory)
-    with open_guard(directory.data_directory) as guard:
+    with _preserve_owner(directory.data_directory), open_guard(directory.data_directory) as guard:
         previous_version = watermark.read_version()
         kept_directory = directory.data_directory / "lost-versions"
         for file in list_model_files(directory.data_directory / "model"):
