@@ -543,3 +543,31 @@ def test_further_rank_discards_a_call_that_failed_in_rank_0(tmp_path, monkeypatc
     monkeypatch.setattr("secagg.site.processes.ranks._is_further_rank", True)
     train = start_trainer(create_counter(), tmp_path, increment_bias)
     assert [train().metrics["loss"] for _ in range(3)] == [2, 2, 2]
+
+
+@pytest.mark.parametrize("container_type", [nn.ParameterDict, nn.ParameterList])
+def test_container_lists_its_added_parameters_after_a_restart(container_type, tmp_path):
+    def create_module():
+        initial = nn.Parameter(torch.zeros(1))
+        is_list = container_type is nn.ParameterList
+        return create_network(container_type([initial] if is_list else {"initial": initial}))
+
+    def fit(module, context):
+        parameters = [nn.Parameter(torch.randn(1)) for _ in range(12)]
+        if container_type is nn.ParameterList:
+            module["local"].extend(parameters)
+        else:
+            module["local"].update([(f"key{index}", item) for index, item in enumerate(parameters)])
+            del module["local"]["initial"]
+        return 1
+
+    def list_items(module):
+        local = module["local"]
+        items = enumerate(local) if container_type is nn.ParameterList else local.items()
+        return [describe_state(item) for item in items]
+
+    start_trainer(trained := create_module(), tmp_path, fit)()
+
+    for _ in range(2):
+        start_trainer(restarted := create_module(), tmp_path)()
+        assert list_items(restarted) == list_items(trained)

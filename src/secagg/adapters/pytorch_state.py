@@ -148,7 +148,10 @@ class ExcludedState:
                     self._dynamic_tensors[name] = None, name
                     dynamic_names.add(name)
         tensors = self._module.state_dict(keep_vars=True)
-        for name in sorted(dynamic_names - entries.federated.keys()):
+        dynamic_names -= entries.federated.keys()
+        # A ParameterDict iterates in the order of insertion, which is that of `saved`.
+        saved_names = [name for name in saved if name in dynamic_names]
+        for name in sorted(dynamic_names - saved.keys()) + saved_names:
             owner = owners.get(name.rpartition(".")[0])
             if owner is not None and not name.endswith("_extra_state"):
                 self._restore_layout(owner, name, saved.get(name), tensors)
@@ -188,7 +191,9 @@ class ExcludedState:
             return
         requires_grad, first_name = self._dynamic_tensors.get(name, (None, name))
         if saved is None:
-            if getattr(owner, attribute, None) is not None:
+            if isinstance(owner, torch.nn.ParameterDict) and attribute in owner:
+                del owner[attribute]
+            elif getattr(owner, attribute, None) is not None:
                 setattr(owner, attribute, None)
         elif current is None or getattr(owner, attribute, None) is None:
             if first_name not in tensors:
@@ -205,12 +210,23 @@ class ExcludedState:
                 )
             vars(owner).pop(attribute, None)
             if isinstance(tensor := tensors[first_name], torch.nn.Parameter):
-                owner.register_parameter(attribute, tensor)
+                _add_parameter(owner, attribute, tensor)
             else:
                 owner.register_buffer(attribute, tensor)
         elif _get_layout(current) != _get_layout(saved):
             # The tensor keeps its identity, to which an optimizer or a tied name may refer.
             current.data, current.grad = saved.to(current.device, copy=True), None
+
+
+def _add_parameter(owner: torch.nn.Module, attribute: str, parameter: torch.nn.Parameter) -> None:
+    """`register_parameter` alone does not add to a container's keys or length."""
+    if isinstance(owner, torch.nn.ParameterDict):
+        owner[attribute] = parameter
+    elif isinstance(owner, torch.nn.ParameterList) and attribute.isdecimal():
+        owner.extend([None] * (int(attribute) + 1 - len(owner)))
+        owner[int(attribute)] = parameter
+    else:
+        owner.register_parameter(attribute, parameter)
 
 
 def _save_bytes(value: Any) -> bytes:
