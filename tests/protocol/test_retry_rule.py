@@ -227,3 +227,11 @@ def test_large_site_always_has_a_large_cover():
 
     for seed in range(40):
         assert len(large_sites - choose_survivors(rule, random.Random(seed), live, live, 27)) > 1
+
+
+def test_equal_set_is_refused_if_another_revealed_set_differs_by_one_site():
+    survivors = set(range(5))
+
+    assert create_rule("abcde", [survivors]).is_permitted(survivors)
+    rule = create_rule("abcde", [survivors, survivors - {1}])
+    assert rule.list_exposed_sites(survivors) == ["site-1"]

@@ -120,3 +120,9 @@ def test_converged_training_has_no_similar_models():
     records, values = create_lost_records(), create_values(4, 1e-6)
 
     assert list_similar_models(records, NEW_BASES[5], values, is_signed=False) == []
+
+
+def test_second_revert_ends_the_shift_of_the_first():
+    reverts = [BaseId(4, b"old", b"old-0"), BaseId(5, b"new", b"old-2")]
+
+    assert list_reported_models([*LOST_BASES, *reverts], NEW_BASES[6]) == (b"old-3",)

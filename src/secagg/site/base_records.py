@@ -137,21 +137,21 @@ def find_similar_sums(records: Sequence[BaseRecord], base: BaseId, *, is_signed:
 
 
 def _find_shifted_bases(records: Sequence[BaseRecord], base: BaseId) -> set[BaseId]:
-    """Return the bases that `base` repeats if every version since a revert was a repetition.
+    """Return the bases that `base` repeats if each version since the last revert repeated one.
 
     A revert shows as two bases with equal or similar models, whose versions differ by the shift.
     """
     records = [item for item in records if item.base != base]
     bases = [item.base for item in records]
     digest_counts = Counter(item.model_digest for item in bases)
-    shifted = set[BaseId]()
     for index, reverted in enumerate(records):
         distance, digest = base.version - reverted.base.version, reverted.base.model_digest
         if distance > 0 and (digest_counts[digest] > 1 or reverted.similar_digests):
             older, digests = bases[index + 1 :], {digest, *reverted.similar_digests}
             versions = {item.version + distance for item in older if item.model_digest in digests}
-            shifted.update(item for item in older if item.version in versions)
-    return shifted
+            if versions:
+                return {item for item in older if item.version in versions}
+    return set()
 
 
 def find_forked_sums(records: Sequence[BaseRecord], base: BaseId) -> KnownSums:

@@ -120,11 +120,14 @@ class RetryRule:
         return not self._find_exposed_sites(survivors)
 
     def _find_exposed_sites(self, survivors: Set[int]) -> Set[int]:
-        if survivors in self.revealed_sets:
-            return set()
+        # A revealed set may be inferred from another base, so an equal one can give a new sum.
+        is_revealed = survivors in self.revealed_sets
         for minimum in self.required_differences:
-            if self.compute_shortfall(minimum, survivors):
+            applies = not is_revealed or minimum.known_set in self.revealed_sets
+            if applies and self.compute_shortfall(minimum, survivors):
                 return minimum.known_set ^ survivors
+        if is_revealed:
+            return set()
         sites_by_organization: dict[str, set[int]] = defaultdict(set)
         if self.min_organizations > 1:
             for index in set(survivors).union(*self.known_sets):
