@@ -248,3 +248,20 @@ def test_state_may_cache_records_with_missing_values():
     train = adapter.create_trainer(create_app(create_reply))
     for _ in range(2):
         assert train({"parameter_0000": np.ones(1)}, CONTEXT).sample_count == 2
+
+
+@pytest.mark.xfail(strict=True, reason="PROM-39: NaN in a new array is saved")
+def test_nan_in_a_new_array_does_not_fail_every_later_call():
+    initial_values = [1.0, np.nan]
+
+    def create_reply(content, context):
+        arrays = context.state.get("head", content["arrays"])
+        if "head" not in context.state:
+            context.state["head"] = flower.ArrayRecord([np.array([initial_values.pop()])])
+        (array,) = arrays.to_numpy_ndarrays()
+        reply = flower.ArrayRecord({key: flower.Array(array) for key in content["arrays"]})
+        return create_content(reply, {"num-examples": 2})
+
+    train = adapter.create_trainer(create_app(create_reply))
+    results = [train({"parameter_0000": np.ones(1)}, CONTEXT) for _ in range(4)]
+    assert np.isfinite(results[-1].model["parameter_0000"]).all()

@@ -1,0 +1,104 @@
+"""Backups of a mock cluster that serves the history of release 0.1.0."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from secagg.administration.authority import Authority
+from secagg.administration.backup import Backup
+from secagg.administration.backup_update import update_backup
+from secagg.administration.failover import MissingFileError
+from secagg.protocol.signed_base import sign_base
+from secagg.protocol.wire import BlobRef
+from tests.support.commands import run_command
+from tests.upgrade.released import BACKUP_VERSION, extract_archive
+
+
+class MockClient:
+    def __init__(self, path):
+        self.directory = extract_archive(path, 1).operator_directory
+        self.source = Backup(path / "backup")
+        index = self.source.read_index()
+        self.items, self.has_roster = self.source.read_manifests(index), True
+        self.status = SimpleNamespace(
+            roster_digest=index.rosters[-1].digest,
+            renewals_digest=None,
+            signed_policy=index.signed_policy,
+            settings=index.settings,
+            signed_base=None,
+        )
+
+    async def get_status(self):
+        return self.status
+
+    async def list_manifests(self):
+        return self.items
+
+    async def list_audit_records(self, start):
+        return []
+
+    async def get_signed_roster(self, digest):
+        if not self.has_roster:
+            raise MissingFileError("no replica has the roster")
+        return self.source.read_blob(BlobRef(0, digest, 0))
+
+    async def iterate_evidence(self, items):
+        for item in items:
+            yield item, self.source.read_blob(item.manifest.evidence)
+
+    async def download_blob(self, version, kind, blob, file):
+        file.write(self.source.read_blob(blob))
+
+
+@pytest.fixture
+def client(tmp_path):
+    return MockClient(tmp_path)
+
+
+@pytest.fixture
+def backup(tmp_path):
+    return Backup(tmp_path / "new-backup")
+
+
+@pytest.mark.xfail(strict=True, reason="LOSS-42: a lost roster fails the backup")
+def test_certificates_of_a_lost_roster_are_copied_and_verified_later(client, backup):
+    client.has_roster = False
+    for _ in range(2):
+        assert BACKUP_VERSION in asyncio.run(update_backup(client, backup.path)).incomplete_versions
+    assert all(backup.read_blob(item.manifest.evidence) for item in client.items[1:])
+
+    client.has_roster = True
+
+    assert asyncio.run(update_backup(client, backup.path)).incomplete_versions == []
+
+
+@pytest.mark.xfail(strict=True, reason="LOSS-41: the backup omits the pending base")
+def test_base_is_kept_if_its_version_is_published_during_the_backup(client, backup, monkeypatch):
+    head = client.items[-1]
+    model = client.source.blobs.write_blob(0, client.source.read_blob(head.manifest.model))
+    signing_key = Authority.load(client.directory.path.parent / "authority").signing_key
+    client.status.signed_base = expected = sign_base(signing_key, head.digest, model, None)
+
+    async def list_manifests_and_publish():
+        client.status = SimpleNamespace(**vars(client.status) | {"signed_base": None})
+        return client.items
+
+    monkeypatch.setattr(client, "list_manifests", list_manifests_and_publish)
+
+    asyncio.run(update_backup(client, backup.path))
+
+    assert backup.read_index().signed_base == expected
+
+
+@pytest.mark.parametrize("pattern", ["backup.json", "backup.bin", "*-parity/*"])
+@pytest.mark.xfail(strict=True, reason="WRONG-33: damage to redundant files is not reported")
+def test_dry_run_names_a_lost_index_copy_or_parity_file(client, backup, pattern):
+    asyncio.run(update_backup(client, backup.path))
+    (path := min(backup.path.glob(pattern))).unlink()
+
+    result = run_command("restore", backup.path, "--dry-run", expected_exit_code=1)
+
+    assert str(path) in result.stderr
+    asyncio.run(update_backup(client, backup.path, is_full=True))
+    run_command("restore", backup.path, "--dry-run")
