@@ -350,3 +350,41 @@ def test_late_rank_and_launched_site_wait_for_no_agent(create_deployment, tmp_pa
     command = [sys.executable, "main.py", deployment.get_site_directory(SITE_D).path]
 
     assert deployment.start_site_command(SITE_D, command, tmp_path).wait(120) == 0
+
+
+BROKEN_GROUP_TRAINER = """
+import os, subprocess, sys
+sys.path.append({repository_path!r})
+from tests.integration import base_case
+from tests.support.replica_group import wait_until
+
+rank_process, is_group_broken = None, False
+
+def train(model, context):
+    global rank_process, is_group_broken
+    marker_path = f"rank-1-version-{{context.version}}"
+    if "LOCAL_RANK" in os.environ:
+        open(marker_path, "w").close()
+    elif rank_process is None:
+        command = [sys.executable, *sys.orig_argv[1:]]
+        rank_process = subprocess.Popen(command, env=os.environ | dict(LOCAL_RANK="1"))
+    wait_until(lambda: os.path.exists(marker_path), "rank 1 has received the call")
+    is_group_broken |= context.version == 1
+    if is_group_broken:
+        raise RuntimeError("the collective operation failed")
+    return base_case.train(model, context)
+"""
+
+
+def test_broken_process_group_costs_one_version(create_deployment, tmp_path):
+    deployment = create_deployment(max_versions=3)
+    source = BROKEN_GROUP_TRAINER.format(repository_path=str(REPOSITORY_PATH))
+    (tmp_path / "broken_group.py").write_text(source)
+    path = deployment.get_site_directory(SITE_D).path
+    command = [*COMMAND, "site", "run", path, "--trainer=broken_group:train"]
+    deployment.start_site_command(SITE_D, command, tmp_path)
+    deployment.start_training()
+
+    assert_version(deployment, 3, ALL_SITES)
+    assert list_exclusions(deployment) == [{}, {SITE_D: Exclusion.TRAINING_FAILED}, {}]
+    assert "the collective operation failed" in take_log(deployment)

@@ -148,6 +148,8 @@ class RankServer:
         self._sent_counts: dict[int, int] = {}
         """The value of `_call_count` for the last call that each rank got."""
         self._has_rank_exited = False
+        self.has_raised_with_ranks = False
+        """Whether rank 0 raised in the last call while a further rank was connected."""
         self._changed = Notifier()
 
     @property
@@ -177,7 +179,7 @@ class RankServer:
         receive_answer: Callable[[], Awaitable[Packet]],
     ) -> Packet:
         """Send `call` to every rank. `channel` and `receive_answer` are those of rank 0."""
-        self._answer_deadline = None
+        self._answer_deadline, self.has_raised_with_ranks = None, False
         self._call = (call, map_file(descriptor))
         self._call_count += 1
         self._changed.notify()
@@ -192,6 +194,7 @@ class RankServer:
             self._call = None
         if isinstance(packet.message, Failed):
             self._answer_deadline = get_monotonic_time() + STOP_TIMEOUT_SECONDS
+            self.has_raised_with_ranks = bool(packet.message.traceback and self._sent_counts)
         return packet
 
     async def serve_ranks(self, trainer_process_id: int) -> NoReturn:

@@ -134,6 +134,10 @@ class TrainerChild:
         elif self._is_idle and self._ranks.has_failed_after_exit:
             logger.error("a further rank has exited, and the last call failed")
             self._is_idle = False
+        elif self._is_idle and self._ranks.has_raised_with_ranks:
+            # A failed collective operation closes the connections between the ranks permanently.
+            logger.error("rank 0 raised an exception, so its process group may be unusable")
+            self._is_idle = False
         if process is None or process.has_exited or not self._is_idle:
             logger.warning("starting a new process for the trainer")
             process = await self._start_process()
