@@ -11,7 +11,7 @@ from secagg.administration.client import ClusterClient
 from secagg.protocol.operations import ChangeBase
 from secagg.protocol.signed_base import SignedBase
 from secagg.protocol.wire import create_blob_ref
-from secagg.storage.blobs import BlobStore
+from secagg.storage.blobs import PUBLISHED_SUFFIX, BlobStore
 from secagg.transport.errors import RequestError
 from tests.integration.base_case import SITE_A
 from tests.integration.deployment import REPOSITORY_PATH
@@ -160,4 +160,6 @@ def test_invalid_base_is_refused_and_changes_nothing(create_deployment, tmp_path
         deployment.call_client(lambda client: client.send_command(command))
 
     assert deployment.get_status().signed_base is None
-    assert set(node.blob_directory.rglob("*")) == blob_paths
+    # The node marks the files of version 0 in the background.
+    marker_paths = {blob_path.with_suffix(PUBLISHED_SUFFIX) for blob_path in blob_paths}
+    assert blob_paths <= set(node.blob_directory.rglob("*")) <= blob_paths | marker_paths
