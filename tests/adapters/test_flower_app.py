@@ -1,3 +1,4 @@
+import contextlib
 import random
 import re
 from unittest import mock
@@ -250,7 +251,6 @@ def test_state_may_cache_records_with_missing_values():
         assert train({"parameter_0000": np.ones(1)}, CONTEXT).sample_count == 2
 
 
-@pytest.mark.xfail(strict=True, reason="PROM-39: NaN in a new array is saved")
 def test_nan_in_a_new_array_does_not_fail_every_later_call():
     initial_values = [1.0, np.nan]
 
@@ -263,5 +263,33 @@ def test_nan_in_a_new_array_does_not_fail_every_later_call():
         return create_content(reply, {"num-examples": 2})
 
     train = adapter.create_trainer(create_app(create_reply))
-    results = [train({"parameter_0000": np.ones(1)}, CONTEXT) for _ in range(4)]
+    train({"parameter_0000": np.ones(1)}, CONTEXT)
+    with pytest.raises(SecaggError, match="NaN"):
+        train({"parameter_0000": np.ones(1)}, CONTEXT)
+    results = [train({"parameter_0000": np.ones(1)}, CONTEXT) for _ in range(2)]
     assert np.isfinite(results[-1].model["parameter_0000"]).all()
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf])
+@pytest.mark.parametrize(("failed_index", "expected"), [(2, [0, 1, 1, 2]), (3, [0, 1, 2, 3])])
+def test_first_non_finite_values_are_undone_only_if_the_next_call_diverges(
+    value, failed_index, expected
+):
+    seen_counts, call_indexes = [], iter(range(5))
+
+    def create_reply(content, context):
+        assert set(context.state) <= {"calls", "sales"}
+        if (index := next(call_indexes)) == failed_index:
+            arrays = {key: flower.Array(np.array([np.nan])) for key in content["arrays"]}
+            return create_content(flower.ArrayRecord(arrays), {"num-examples": 2})
+        seen_counts.append(context.state.get("calls", {"count": 0})["count"])
+        context.state["calls"] = flower.ConfigRecord({"count": seen_counts[-1] + 1})
+        if index >= 1:
+            context.state["sales"] = flower.ArrayRecord([np.full(index, value)])
+        return create_content(content["arrays"], {"num-examples": 2})
+
+    train = adapter.create_trainer(create_app(create_reply))
+    for _ in range(5):
+        with contextlib.suppress(SecaggError):
+            train({"parameter_0000": np.ones(1)}, CONTEXT)
+    assert seen_counts == expected

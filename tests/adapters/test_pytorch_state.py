@@ -8,6 +8,7 @@ from collections import OrderedDict
 from pathlib import Path
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from secagg import TrainContext
@@ -22,6 +23,7 @@ adapter = import_extra("secagg.adapters.pytorch")
 nn = torch.nn
 pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning", "ignore::UserWarning")
 EXCLUDE = ["local.*"]
+NUMPY_GLOBALS = [np.ndarray, np.dtype, np.dtypes.Float64DType, np.ones(1).__reduce__()[0]]
 
 
 class ExtraState(nn.Module):
@@ -407,6 +409,37 @@ def test_layout_change_of_a_failed_call_is_undone(kind, tmp_path):
     assert describe_state(module.state_dict()) == expected
 
 
+@pytest.mark.parametrize("kind", ["assigned_buffer", "new_buffer", "new_parameter"])
+def test_tensor_that_a_failed_call_added_stays_in_memory_and_is_not_saved(kind, tmp_path):
+    def fit(module, context):
+        LAYOUT_CHANGES[kind](module["local"])
+        raise OSError
+
+    train = start_trainer(module := create_changeable_network(), tmp_path, fit)
+    expected = describe_state(module.state_dict())
+    for _ in range(2):
+        with pytest.raises(OSError):
+            train()
+    assert describe_state(module.state_dict()) != expected
+    start_trainer(restarted := create_changeable_network(), tmp_path)()
+    assert describe_state(restarted.state_dict()) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=SecaggError, reason="PROM-40: the added tensor retains NaN")
+def test_nan_in_an_added_tensor_fails_only_one_call(tmp_path):
+    initial_values = [1.0, torch.nan]
+
+    def fit(module, context):
+        if module["local"].unset is None:
+            module["local"].unset = torch.tensor([initial_values.pop()])
+        return 1
+
+    train = start_trainer(create_changeable_network(), tmp_path, fit)
+    with pytest.raises(SecaggError, match="NaN"):
+        train()
+    assert train().sample_count == 1
+
+
 def test_state_file_of_release_0_2_is_restored(tmp_path):
     """Its `fit` set the bias to 7, and assigned a buffer that was None."""
     fixture_path = Path(__file__).with_name("format-2-pytorch-state.bin")
@@ -523,6 +556,7 @@ def test_script_module_is_restored(tmp_path):
     [
         (torch.tensor([0, torch.nan]), torch.full([2], torch.nan)),
         (2.0, torch.inf),
+        (np.ones(2), np.array([1, np.nan])),
         (SimpleNamespace(scale=torch.ones(1)), SimpleNamespace(scale=torch.tensor([torch.nan]))),
     ],
 )
@@ -532,7 +566,7 @@ def test_further_non_finite_value_is_not_saved(before, after, tmp_path):
         return 1
 
     with (
-        torch.serialization.safe_globals([SimpleNamespace]),
+        torch.serialization.safe_globals([SimpleNamespace, *NUMPY_GLOBALS]),
         pytest.raises(SecaggError, match="NaN or infinity into 'local"),
     ):
         start_trainer(create_network(ExtraState(before)), tmp_path, fit)()

@@ -6,9 +6,8 @@ The app receives the message that Flower's `FedAvg` sends, so its mods and its l
 import hashlib
 import time
 from collections.abc import Callable, Mapping
-from typing import Any
+from typing import Any, cast
 
-import numpy as np
 from flwr.app import Array, ArrayRecord, ConfigRecord, Context, Message, Metadata, RecordDict
 from flwr.client import ClientApp
 from flwr.common import serde
@@ -27,6 +26,7 @@ from secagg.adapters.flower_values import (
 from secagg.adapters.local_state import (
     StateFile,
     ValueCounts,
+    count_array_values,
     require_finite_model,
     require_no_divergence,
 )
@@ -39,6 +39,8 @@ _RUN_ID = 1
 _SERVER_NODE_ID = 1
 _MESSAGE_TTL_SECONDS = 365 * 86400  # The site enforces the deadline.
 _SAMPLE_COUNT_KEY = "num-examples"
+_FALLBACK_KEY = "secagg.fallback"
+"""In the file only: the state before the last call, if that call added NaN or infinity."""
 
 
 def create_app_trainer(
@@ -65,6 +67,8 @@ def create_app_trainer(
             state=serde.recorddict_from_proto(recorddict_pb2.RecordDict.FromString(saved_state)),
             run_config={**run_config, **context.config},
         )
+        fallback = app_context.state.config_records.pop(_FALLBACK_KEY, None)
+        initial_state = saved_state if fallback is None else _serialize_state(app_context.state)
         value_counts = _count_values(app_context.state)
         content = _create_content(base, config, context, uses_client_fn)
         reply = app(_create_message(content, app_context.node_id, context), app_context)
@@ -80,20 +84,37 @@ def create_app_trainer(
             trained = convert_trained_arrays(
                 {key: array.numpy() for key, array in record.items()}, base
             )
-        state = serde.recorddict_to_proto(app_context.state).SerializeToString()
-        if state != saved_state:
-            require_finite_model(trained)
-            # A new or resized array may be cached records, with NaN for missing values.
+        if (state := _serialize_state(app_context.state)) != saved_state:
+            try:
+                require_finite_model(trained)
+            except InvalidResultError:
+                if fallback is not None:
+                    state_file.write_state(context.data_directory, cast(bytes, fallback["state"]))
+                raise
+            new_counts = _count_values(app_context.state)
             overwritten_counts = {
                 name: counts
-                for name, counts in _count_values(app_context.state).items()
+                for name, counts in new_counts.items()
                 if counts.size == value_counts.get(name, ValueCounts()).size
             }
             require_no_divergence(value_counts, overwritten_counts)
+            # A new or resized array may be a diverged layer, or cached records with NaN for missing
+            # values. The result of the next call tells them apart.
+            if _list_non_finite_names(new_counts) - _list_non_finite_names(value_counts):
+                app_context.state[_FALLBACK_KEY] = ConfigRecord({"state": initial_state})
+                state = _serialize_state(app_context.state)
             state_file.write_state(context.data_directory, state)
         return TrainResult(trained, sample_count, convert_metrics(metrics))
 
     return train
+
+
+def _serialize_state(state: RecordDict) -> bytes:
+    return bytes(serde.recorddict_to_proto(state).SerializeToString())
+
+
+def _list_non_finite_names(value_counts: Mapping[str, ValueCounts]) -> set[str]:
+    return {name for name, item in value_counts.items() if item.nan_count or item.infinity_count}
 
 
 def _count_values(state: RecordDict) -> dict[str, ValueCounts]:
@@ -101,9 +122,7 @@ def _count_values(state: RecordDict) -> dict[str, ValueCounts]:
     for record_key, record in state.array_records.items():
         for key, array in record.items():
             if array.stype == "numpy.ndarray" and (values := array.numpy()).dtype.kind in "fc":
-                counts[f"{record_key}.{key}"] = ValueCounts(
-                    values.size, int(np.isnan(values).sum()), int(np.isinf(values).sum())
-                )
+                counts[f"{record_key}.{key}"] = count_array_values(values)
     return counts
 
 

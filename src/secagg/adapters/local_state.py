@@ -70,6 +70,10 @@ class ValueCounts(NamedTuple):
     infinity_count: int = 0
 
 
+def count_array_values(array: NDArray[Any]) -> ValueCounts:
+    return ValueCounts(array.size, int(np.isnan(array).sum()), int(np.isinf(array).sum()))
+
+
 def require_no_divergence(
     before: Mapping[str, ValueCounts], after: Mapping[str, ValueCounts]
 ) -> None:

@@ -6,15 +6,20 @@ The state is a dictionary of the entries by name. Its empty key, if present, nam
 
 import io
 import logging
-import math
 from collections import OrderedDict
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 
-from secagg.adapters.local_state import StateFile, ValueCounts, require_no_divergence
+from secagg.adapters.local_state import (
+    StateFile,
+    ValueCounts,
+    count_array_values,
+    require_no_divergence,
+)
 from secagg.adapters.pytorch_entries import ModuleEntries, is_dense_tensor
 from secagg.adapters.pytorch_loading import (
     copy_entry,
@@ -56,8 +61,9 @@ def _count_values(
     if is_dense_tensor(value):
         value = widen_tensor(value)
         yield name, ValueCounts(value.numel(), int(value.isnan().sum()), int(value.isinf().sum()))
-    elif isinstance(value, float):
-        yield name, ValueCounts(1, math.isnan(value), math.isinf(value))
+    elif isinstance(value, float | np.ndarray | np.inexact):
+        if (array := np.asarray(value)).dtype.kind in "fc":
+            yield name, count_array_values(array)
     elif isinstance(value, torch.Tensor) and "sparse" in str(value.layout):
         yield from _count_values(name, value.to_sparse().coalesce().values())
     elif id(value) not in parent_ids:
