@@ -15,6 +15,7 @@ from pathlib import Path
 import msgspec
 import psutil
 
+from secagg.cluster.status import get_service_user_id
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
 from secagg.storage.files import read_state_file, sync_directory, write_state_file
@@ -33,6 +34,11 @@ class _Plan(msgspec.Struct, frozen=True):
 @contextlib.contextmanager
 def stage_replacement(node: NodeDirectory) -> Iterator[NodeDirectory]:
     """Yield a directory whose `data` takes the new entries. The caller must lock `node`."""
+    if os.geteuid() == 0 and (user_id := get_service_user_id(node)) != 0:
+        raise ConfigurationError(
+            f"{node.path} belongs to uid={user_id}, which could not open files that root creates, "
+            f"and nothing was changed; repeat the command as that user: sudo -u '#{user_id}' ..."
+        )
     staged = NodeDirectory(node.data_directory / _PARTIAL_NAME)
     node.data_directory.mkdir(mode=0o700, exist_ok=True)
     sync_directory(node.path)

@@ -32,6 +32,12 @@ def _get_status_path(directory: NodeDirectory) -> Path:
     return directory.data_directory / "supervisor.json"
 
 
+def get_service_user_id(directory: NodeDirectory) -> int:
+    """Return the user that last ran the supervisor, or else the owner of `directory`."""
+    path = _get_status_path(directory)
+    return (path if path.exists() else directory.path).stat().st_uid
+
+
 def read_supervisor_status(directory: NodeDirectory) -> SupervisorStatus | None:
     """Return None if no supervisor has run here, and state STOPPED if its process has ended."""
     try:

@@ -1,5 +1,6 @@
 """The meaning of `listen_host`, which all of a node's ports and its own clients must share."""
 
+import functools
 import ipaddress
 import socket
 
@@ -12,6 +13,12 @@ def resolve_listen_host(host: str) -> str:
     """Return one IP address. A name with several yields its lowest, and IPv4 before IPv6."""
     if host == "::" and not socket.has_dualstack_ipv6():
         return "0.0.0.0"  # All addresses of a kernel without IPv6.
+    return _resolve_host_once(host)
+
+
+@functools.cache
+def _resolve_host_once(host: str) -> str:
+    """A restarted etcd must get the address of the supervisor's clients, also in a DNS outage."""
     try:
         return str(min(socket.getaddrinfo(host, None, type=socket.SOCK_STREAM))[4][0])
     except (socket.gaierror, UnicodeError):
