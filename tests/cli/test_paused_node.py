@@ -4,7 +4,6 @@ import time
 from pathlib import Path
 
 import psutil
-import pytest
 
 from secagg.administration.directories import FederationDirectory
 from secagg.cluster.status import read_supervisor_status
@@ -15,7 +14,6 @@ from tests.support.replica_group import has_exited
 PAUSE_SECONDS = 3
 
 
-@pytest.mark.xfail(strict=False, reason="HANG-54: the launcher kills a node that it sees paused")
 def test_node_of_cluster_up_survives_a_pause(start_command):
     run_command(*INIT, "--sites", 3, "--replicas", 1)
     start_command("cluster", "up", "federation")

@@ -75,7 +75,10 @@ async def _run_node(node: NodeDirectory) -> None:
         str(node.path.absolute()),
     ]
     # In its own session a node gets no SIGINT from the terminal, only this process's SIGTERM.
-    async with start_process(command, NODE_STOP_TIMEOUT_SECONDS, start_new_session=True) as process:
+    # Nothing restarts a node, so a paused one is not killed.
+    async with start_process(
+        command, NODE_STOP_TIMEOUT_SECONDS, kills_if_stopped=False, start_new_session=True
+    ) as process:
         address = node.config.address
         logger.info(
             "started %s (pid %d) on %s:%d",

@@ -45,7 +45,11 @@ class RestartBackoff:
 
 @contextlib.asynccontextmanager
 async def start_process(
-    command: Sequence[str], stop_timeout_seconds: float, **options: Any
+    command: Sequence[str],
+    stop_timeout_seconds: float,
+    *,
+    kills_if_stopped: bool = True,
+    **options: Any,
 ) -> AsyncIterator[asyncio.subprocess.Process]:
     """Start `command` in this process group. On exit send SIGTERM, then SIGKILL, and reap it."""
     prctl = ctypes.CDLL(None).prctl
@@ -65,11 +69,12 @@ async def start_process(
         )
     except (FileNotFoundError, PermissionError) as error:
         raise ConfigurationError(f"cannot execute {command[0]}: {error.strerror}") from None
-    watcher = asyncio.create_task(_kill_if_stopped(process))
+    watcher = asyncio.create_task(_kill_if_stopped(process)) if kills_if_stopped else None
     try:
         yield process
     finally:
-        watcher.cancel()
+        if watcher is not None:
+            watcher.cancel()
         try:
             with contextlib.suppress(ProcessLookupError, TimeoutError):
                 process.terminate()
