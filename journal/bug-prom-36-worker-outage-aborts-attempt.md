@@ -1,8 +1,9 @@
-# PROM-36: Worker outage aborts attempt
+# PROM-36: An outage of all workers aborted an attempt before its deadline
 
-- **Found by:** an independent test of the nodes under faults, run by a model.
-- **Symptom:** An outage of all of the leader's workers can abort an attempt before its deadline.
-- **Cause:** In the leader's handling of unavailable workers. Shown in simulation.
-- **Fix:** None yet; the bug is open.
-- **Test:** None yet.
-- **Cost:** None.
+- **Found by:** A model developer's reading of the code and fault runs.
+- **Symptom:** With one replica whose worker was killed repeatedly for 25 s, a round of 200 s aborted with `survivor_count=0`.
+- **Cause:** The leader runs in the core. It gave the sites one failover to reconnect, although no worker could accept them.
+- **Fix:** During a run, the sites' leases are suspended while no worker has a link to the leader, as they are without a majority.
+  The attempt's deadline still applies.
+- **Test:** `tests/deterministic/test_worker_outage.py`. The case above passes on real processes, and aborts without the fix.
+- **Cost:** A site that dies during such an outage is awaited for one failover after it, at most 17 s.

@@ -26,7 +26,8 @@ def test_sites_stay_awaited_while_the_node_refuses_them(
     for index, departure in ((LIVE_SITE, Departure.LOST), (STOPPED_SITE, Departure.STOPPED)):
         presence.connect_site("link", index, 0.0)
         presence.disconnect_site("link", index, departure, 0.0)
-    monkeypatch.setattr(driver_module, "Leader", lambda *_: SimpleNamespace(presence=presence))
+    leader = SimpleNamespace(presence=presence, view=SimpleNamespace(run=None))
+    monkeypatch.setattr(driver_module, "Leader", lambda *_: leader)
     services = MagicMock(**{"follower.reaches_majority": reaches_majority})
     clock = services.follower.clock
     driver = driver_module.Driver(

@@ -10,7 +10,6 @@ OUTAGE_SECONDS = 15
 
 @pytest.mark.parametrize("replica_count", [1, 3])
 @pytest.mark.parametrize("phase", ["keys", "upload", "reveal"])
-@pytest.mark.xfail(strict=True, reason="PROM-36: the attempt aborts before its deadline")
 def test_attempt_resumes_after_an_outage_of_all_workers(phase, replica_count):
     layout = Layout(replica_count=replica_count, round_seconds=40)
     with open_world(0, layout) as world:

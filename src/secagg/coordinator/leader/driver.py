@@ -169,7 +169,10 @@ class Driver:
                 presence.suspend_link(link.name, link.last_received_at)
         while hub.closed_links:
             self.leader.disconnect_link(hub.closed_links.pop().name, now)
-        if not self._services.follower.reaches_majority:  # The workers then refuse all sites.
+        has_worker = any(link.hello.is_worker for link in hub.links)
+        is_interrupted = self.leader.view.run is not None and not has_worker
+        # Without a majority, the workers refuse all sites.
+        if is_interrupted or not self._services.follower.reaches_majority:
             presence.suspend_all_links(now)
 
     async def _apply_next_change(self) -> bool:
