@@ -57,6 +57,26 @@ def test_abandoned_uploads_release_their_reservations():
     assert state.reserve_upload(2, SLOW_RATE, 40.0)
 
 
+@pytest.mark.parametrize(
+    ("budget_fraction", "expected_slots"),
+    [
+        pytest.param(2.5, [], id="fits_already"),
+        pytest.param(2.15, [0], id="smallest_suffices"),
+        pytest.param(1.95, [1], id="one_larger_suffices"),
+        pytest.param(1.05, [0, 1, 2], id="all_needed"),
+        pytest.param(0.9, [], id="deletion_cannot_help"),
+    ],
+)
+def test_eviction_deletes_only_the_prefixes_that_an_upload_needs(budget_fraction, expected_slots):
+    state = create_state(free_size=0)
+    for slot, fraction in enumerate((0.1, 0.3, 0.8)):
+        state.record_file_size(slot, int(fraction * SIZE), 0.0)
+    state.set_free_size(int((budget_fraction / 0.7 - 1.2) * SIZE))
+
+    assert sorted(state.evict_prefixes(3, SLOW_RATE)) == expected_slots
+    assert state.reserve_upload(3, SLOW_RATE, 0.0) == (budget_fraction > 1)
+
+
 def test_mirrors_leave_disk_space_for_uploads():
     state = create_state(free_size=10 * SIZE)
     assert state.has_mirror_space(SIZE)

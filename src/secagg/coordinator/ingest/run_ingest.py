@@ -108,14 +108,12 @@ class RunIngest:
         )
 
     def _publish_check(self, upload: Upload) -> None:
-        if upload.is_verified:
-            self._corruptions.record_intact_upload()
-        else:
-            self._corruptions.record_corrupt_upload(
-                self.state.run.context.sample[upload.slot],
-                self._get_time(),
-                self._settings.round_seconds,
-            )
+        self._corruptions.record_check(
+            self.state.run.context.sample[upload.slot],
+            self._get_time(),
+            self._settings.round_seconds,
+            is_intact=upload.is_verified,
+        )
         self._report_upload(upload)
         self._end_check(upload.slot)
 
@@ -204,7 +202,7 @@ class RunIngest:
             if not self.queue.is_waiting_for_disk:
                 raise
             if self._is_open(slot):
-                self._schedule_deletion(self.state.evict_prefixes(slot))
+                self._schedule_deletion(self.state.evict_prefixes(slot, request.rate))
                 message = f"the staging directory has no space for {request.size} more bytes"
                 raise RequestError(ErrorCode.NO_SPACE, message) from None
 

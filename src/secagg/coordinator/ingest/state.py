@@ -124,9 +124,7 @@ class IngestState:
         upload = self.get_upload(slot)
         upload.link.add_lower_bound(rate, now)
         if upload.stage is Stage.IDLE:
-            missing_size = upload.size - upload.staged_size
-            seconds = get_transfer_seconds((missing_size, rate)) if rate else math.inf
-            if self._predict_disk_usage(seconds + self._checkpoint_seconds, missing_size) > 1:
+            if self._predict_spare_size(upload, rate) < 0:
                 return False
             self._set_stage(upload, Stage.RESERVED, now)
         return True
@@ -140,25 +138,36 @@ class IngestState:
         ]
         return held if 2 * sum(upload.size for upload in held) > self._disk_budget else []
 
-    def evict_prefixes(self, waiting_slot: int) -> list[int]:
-        """Return the idle slots to delete so that `waiting_slot` fits, smallest prefix first."""
-        waiting, slots = self.get_upload(waiting_slot), []
-        missing_size = waiting.size - waiting.staged_size
-        for upload in sorted(self.iterate_uploads(Stage.IDLE), key=lambda item: item.staged_size):
-            if missing_size > 0 and upload.staged_size and upload is not waiting:
-                missing_size -= upload.staged_size
+    def evict_prefixes(self, waiting_slot: int, rate: int) -> list[int]:
+        """Return the idle slots to delete so that `waiting_slot` fits, or none if it cannot."""
+        waiting = self.get_upload(waiting_slot)
+        prefixes = [item for item in self.iterate_uploads(Stage.IDLE) if item is not waiting]
+        spare_size = self._predict_spare_size(waiting, rate)
+        spare_size += sum(upload.staged_size for upload in prefixes)
+        if spare_size < 0:
+            return []
+        slots = []
+        for upload in sorted(prefixes, key=lambda item: -item.staged_size):
+            if upload.staged_size <= spare_size:
+                spare_size -= upload.staged_size
+            else:
                 upload.staged_size = 0
                 slots.append(upload.slot)
         return slots
 
     def has_mirror_space(self, byte_count: int) -> bool:
         """Mirrors are optional, so they leave half of the budget to the sites that come later."""
-        return self._predict_disk_usage(math.inf, byte_count) <= 1 / 2
+        return self._predict_disk_usage(math.inf, byte_count) <= self._disk_budget / 2
+
+    def _predict_spare_size(self, upload: Upload, rate: int) -> float:
+        """Return the budget that would remain at the checkpoint of the idle `upload`."""
+        missing_size = upload.size - upload.staged_size
+        seconds = get_transfer_seconds((missing_size, rate)) if rate else math.inf
+        size = self._predict_disk_usage(seconds + self._checkpoint_seconds, missing_size)
+        return self._disk_budget - size
 
     def _predict_disk_usage(self, seconds: float, extra_size: int) -> float:
-        """Return a fraction of the budget."""
-        size = extra_size + sum(upload.predict_size(seconds) for upload in self.uploads.values())
-        return size / max(self._disk_budget, 1)
+        return extra_size + sum(upload.predict_size(seconds) for upload in self.uploads.values())
 
     def _list_uncommitted_times(self) -> list[float]:
         """Return since when each upload that calls for a checkpoint has waited, oldest first."""
