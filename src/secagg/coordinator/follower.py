@@ -234,6 +234,8 @@ class Follower:
                     await self._use_link(_Link(replica, websocket))
             except (UnavailableError, RequestError) as error:
                 logger.debug("link failed: %s", error)
+            if replica.name != self._peers.config.name:
+                self._peers.unreachable_names.add(replica.name)
             failure_count += 1
             await asyncio.sleep(_RECONNECT_SECONDS * (1 if failure_count < 50 else 5))
 
@@ -273,6 +275,7 @@ class Follower:
 
     def _apply_update(self, link: _Link, update: LeaderUpdate) -> None:
         link.should_send.set()
+        self._peers.unreachable_names.discard(link.replica.name)
         if link.replica.name != self._peers.config.name:
             self._followed_epochs[link.replica.name] = update.followed_epoch
         if update.verdicts is not None:

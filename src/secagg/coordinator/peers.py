@@ -18,11 +18,15 @@ class Peers:
         self.linked_nodes: Sequence[NodeAddress] = ()
         """Replicas and aggregators that follow the leader, in name order."""
         self.degradations: Degradations = {}
+        self.unreachable_names: set[str] = set()
+        """The other replicas to which this process's link has failed. A new leader still lists
+        such a replica until its own timeout."""
 
     @property
     def connected_nodes(self) -> list[NodeAddress]:
-        """The linked nodes that are not degraded."""
-        return [node for node in self.linked_nodes if node.name not in self.degradations]
+        """The linked nodes that are neither degraded nor unreachable."""
+        excluded_names = self.unreachable_names.union(self.degradations)
+        return [node for node in self.linked_nodes if node.name not in excluded_names]
 
     def get_worker_endpoint(self, node: NodeAddress) -> Endpoint:
         return Endpoint(node.name, node.host, node.ports.peer)
@@ -41,7 +45,7 @@ class Peers:
         return resolve_local_host(self.config.listen_host)
 
     def list_replicas(self) -> list[NodeAddress]:
-        """In this order: this node, the leader, connected ones, the rest, degraded ones."""
+        """In this order: this node, the leader, connected, other, degraded, unreachable ones."""
         connected_names = {node.name for node in self.connected_nodes}
         replicas = self.config.replicas
         # Each node starts after itself, so that the nodes prefer different peers.
@@ -49,6 +53,7 @@ class Peers:
         return sorted(
             ordered,
             key=lambda node: (
+                node.name in self.unreachable_names,
                 node.name in self.degradations,
                 node.name != self.config.name,
                 node.name != self.leader_name,
