@@ -133,7 +133,8 @@ def test_busy_node_that_cannot_fetch_the_tables_loses_its_sites(firewall, monkey
 
 
 @pytest.mark.parametrize("mode", ["drop_new", "drop_large", "drop_body"])
-@pytest.mark.parametrize(("phase", "parameter_count"), [("upload", 4000), ("idle", 100_000)])
+@pytest.mark.parametrize("parameter_count", [4000, 100_000])
+@pytest.mark.parametrize("phase", ["idle", "upload"])
 def test_sites_leave_a_node_on_which_their_requests_time_out(
     firewall, mode, parameter_count, phase
 ):
