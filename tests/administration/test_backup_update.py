@@ -61,7 +61,6 @@ def backup(tmp_path):
     return Backup(tmp_path / "new-backup")
 
 
-@pytest.mark.xfail(strict=True, reason="LOSS-42: a lost roster fails the backup")
 def test_certificates_of_a_lost_roster_are_copied_and_verified_later(client, backup):
     client.has_roster = False
     for _ in range(2):
@@ -73,7 +72,6 @@ def test_certificates_of_a_lost_roster_are_copied_and_verified_later(client, bac
     assert asyncio.run(update_backup(client, backup.path)).incomplete_versions == []
 
 
-@pytest.mark.xfail(strict=True, reason="LOSS-41: the backup omits the pending base")
 def test_base_is_kept_if_its_version_is_published_during_the_backup(client, backup, monkeypatch):
     head = client.items[-1]
     model = client.source.blobs.write_blob(0, client.source.read_blob(head.manifest.model))
@@ -92,7 +90,6 @@ def test_base_is_kept_if_its_version_is_published_during_the_backup(client, back
 
 
 @pytest.mark.parametrize("pattern", ["backup.json", "backup.bin", "*-parity/*"])
-@pytest.mark.xfail(strict=True, reason="WRONG-33: damage to redundant files is not reported")
 def test_dry_run_names_a_lost_index_copy_or_parity_file(client, backup, pattern):
     asyncio.run(update_backup(client, backup.path))
     (path := min(backup.path.glob(pattern))).unlink()

@@ -11,8 +11,11 @@ import pytest
 from msgspec.structs import replace
 
 from secagg.administration import restore
+from secagg.administration.authority import read_authority_state
 from secagg.administration.backup import Backup
 from secagg.administration.backup_verification import verify_backup
+from secagg.administration.directories import FederationDirectory
+from secagg.administration.operators import create_operator
 from secagg.cluster.data_replacement import finish_replacement
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.storage.blobs import BlobStore
@@ -129,14 +132,26 @@ def test_genesis_supplies_a_lost_first_roster(backup, node, items):
     assert read_intact_blob(BlobStore(node.blob_directory), backup.read_index().rosters[0])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ProtocolError, reason="LOSS-37: a version needs its roster to be restored"
-)
 def test_version_is_restorable_without_any_copy_of_its_roster(backup, items):
     """Without a fallback, the first roster stands for a later one, which no genesis holds."""
     get_part_path(backup, items[0], "roster").write_bytes(b"")
 
-    assert verify_backup(backup, backup.read_index(), BACKUP_VERSION).items == items
+    verified = verify_backup(backup, backup.read_index(), BACKUP_VERSION)
+
+    assert verified.items == items
+    assert verified.damage[-1].endswith(f"the roster of version(s) 1 to {BACKUP_VERSION}.")
+    assert all(item.manifest.evidence in verified.blobs for item in items[1:])
+
+
+def test_restore_keeps_the_certificates_that_were_issued_after_the_backup(backup, node):
+    federation, store = FederationDirectory(node.path.parents[1]), BlobStore(node.blob_directory)
+    for name in ("alice", "bob"):
+        create_operator(federation, name)
+        blob = store.write_blob(0, read_authority_state(federation.authority_path).signed_renewals)
+
+    run_restore(backup, node)
+
+    assert read_intact_blob(store, blob)
 
 
 def corrupt_on_eviction(monkeypatch, path):
@@ -186,6 +201,19 @@ def test_copy_supplies_missing_files_and_destroys_none(backup, node, items):
     assert "Copied 2 file(s)" in result.stdout and lost.digest.hex() in result.stderr
     assert all(read_intact_blob(store, blob) for blob in (intact, missing, corrupt))
     assert not store.get_path(lost.attempt, lost.digest).exists()
+
+
+def test_copy_from_a_replica_omits_masked_sums_and_shares(node, items, tmp_path):
+    source = BlobStore(tmp_path / "source/data/blobs")
+    shutil.move(node.blob_directory, source.directory)
+    manifest = items[-1].manifest
+    transient_blobs = [source.write_blob(manifest.model.attempt + n, bytes(500)) for n in (0, 99)]
+
+    run_command("coordinator", "copy-files", tmp_path / "source", node.path)
+
+    target = BlobStore(node.blob_directory)
+    assert all(map(target.has_blob, (*manifest.blobs, *items[0].manifest.blobs)))
+    assert not any(map(target.has_blob, transient_blobs))
 
 
 def test_staging_directory_stays_in_place(backup, node):

@@ -157,6 +157,18 @@ def test_connected_node_without_a_recorded_key_is_not_confirmed_as_revoked(scena
         scenario.commit_change(lambda _, state: Decision(state, keyless_names=[("node", "node")]))
 
 
+@pytest.mark.parametrize("field_name", ["signed_roster", "signed_renewals"])
+def test_sync_resends_an_installed_document_whose_file_is_lost(scenario, monkeypatch, field_name):
+    expected = getattr(scenario.synchronize_cluster(), field_name)
+    scenario.replica.commands.clear()
+    error = MissingFileError("no replica has it")
+    monkeypatch.setattr(ClusterClient, f"get_{field_name}", AsyncMock(side_effect=error))
+
+    scenario.synchronize_cluster()
+
+    assert [getattr(command, field_name) for command in scenario.replica.commands] == [expected]
+
+
 @pytest.mark.parametrize("offline_site_ids", [[], ["site-3"]])
 def test_sync_withdraws_no_renewal(scenario, offline_site_ids):
     authority, site = scenario.authority, scenario.federation.get_site_directory("site-1")

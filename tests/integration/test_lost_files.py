@@ -4,11 +4,14 @@ import pytest
 
 from secagg.administration.authority import read_authority_state
 from secagg.protocol.operations import AbortReason
+from secagg.protocol.wire import BlobRef
 from secagg.storage.blobs import BlobStore
+from secagg.storage.history import read_intact_blob
 from tests.integration.base_case import ALL_SITES, assert_version
 from tests.integration.steps import Gate
 from tests.integration.test_corrupt_files import MODEL
-from tests.support.commands import read_error_output, run_command
+from tests.integration.test_operations import resume_training
+from tests.support.commands import read_error_output, read_json_output, run_command
 from tests.support.replica_group import wait_until
 
 
@@ -83,3 +86,62 @@ def test_replace_refuses_to_give_up_the_only_copy(create_deployment, tmp_path):
     assert not read_authority_state(deployment.federation.authority_path).revocations
     run_command(*arguments, "--allow-loss", expected_exit_code=None)
     assert read_authority_state(deployment.federation.authority_path).revocations
+
+
+def publish_under_second_roster(create_deployment):
+    """Return the deployment, its only replica and the path of the roster of version 1."""
+    deployment = create_deployment()
+    run_command("authority", "add", deployment.path, "extra", "--organization", "extra")
+    run_command("authority", "revoke", deployment.path, "extra")
+    deployment.start_training()
+    deployment.wait_for_version(1)
+    [node] = deployment.cluster.nodes.values()
+    digest = deployment.get_status().roster_digest
+    return deployment, node, BlobStore(node.blob_directory).get_path(0, digest)
+
+
+@pytest.mark.parametrize(
+    "command", [("authority", "sync", "{}"), ("config", "set", "{}", "a=1")], ids=["sync", "config"]
+)
+def test_backup_and_authority_tolerate_a_lost_roster(create_deployment, tmp_path, command):
+    deployment, _, roster_path = publish_under_second_roster(create_deployment)
+    expected, backup_path = roster_path.read_bytes(), tmp_path / "backup"
+    roster_path.write_bytes(b"")
+
+    output = read_error_output("backup", deployment.path, backup_path, "--timeout", 5)
+    assert "lacks files of version(s) 1 to 2," in output
+    assert "can restore version 1" in read_error_output("restore", backup_path, "--dry-run")
+    run_command(*(item.format(deployment.path) for item in command), "--timeout", 5)
+
+    assert roster_path.read_bytes() == expected
+    run_command("backup", deployment.path, backup_path)
+    run_command("restore", backup_path, "--dry-run")
+
+
+def test_restore_and_sync_recover_a_roster_that_only_the_authority_has(create_deployment, tmp_path):
+    deployment, node, roster_path = publish_under_second_roster(create_deployment)
+    run_command("backup", deployment.path, backup_path := tmp_path / "backup")
+    deployment.cluster.stop_nodes(node.config.name)
+    for path in (roster_path, *backup_path.rglob(f"*{roster_path.name}")):
+        path.unlink()
+
+    output = run_command("restore", backup_path, node.path, "--yes").stdout
+    deployment.cluster.start_all_nodes()
+    resume_training(deployment)
+    deployment.change_settings(max_versions=2)
+
+    assert "is at version 1" in output
+    assert_version(deployment, 2, ALL_SITES)
+    assert read_json_output("model", "verify", deployment.path)["model_count"] == 3
+
+
+def test_sync_resends_lost_renewals(create_deployment):
+    deployment = create_deployment()
+    run_command("authority", "renew", deployment.path, "--all", "--timeout", 90)
+    [node] = deployment.cluster.nodes.values()
+    store = BlobStore(node.blob_directory)
+    store.delete_blob(blob := BlobRef(0, deployment.get_status().renewals_digest, 0))
+
+    run_command("authority", "sync", deployment.path, "--timeout", 5)
+
+    assert read_intact_blob(store, blob)

@@ -5,6 +5,8 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
+import msgspec
+
 from secagg.administration.client import EncodedManifest
 from secagg.configuration import Config, encode_config, read_config
 from secagg.errors import ConfigurationError, ProtocolError
@@ -25,7 +27,7 @@ from secagg.storage.files import (
     write_state_file,
 )
 from secagg.storage.history import assemble_model, is_snapshot, list_stored_blobs, read_intact_blob
-from secagg.storage.parity import correct_blob
+from secagg.storage.parity import correct_blob, get_parity_path, has_intact_parity
 
 REPAIR_REMEDY = "Repair the backup with `secagg backup --full`, or use another copy of it"
 
@@ -49,6 +51,10 @@ class BackupIndex(Config, frozen=True, kw_only=True):
     signed_renewals: bytes | None = None
     signed_base: SignedBase | None = None
     """The pending base of the round after `head_version`."""
+    unverified_versions: frozenset[int] = frozenset()
+    """The versions whose certificates are stored without a roster. Each run requests it again."""
+    has_redundancy: bool = False
+    """Whether the run wrote `backup.bin` and parity files. Releases 0.1.0 and 0.2.0 did not."""
 
     def list_blobs(self, manifest: Manifest) -> list[BlobRef]:
         is_whole = self.whole_versions is None or manifest.version in self.whole_versions
@@ -69,6 +75,7 @@ class Backup:
         self.corrected_paths: set[Path] = set()
         """The damaged files whose content a read has recovered."""
         self.lost_paths: set[Path] = set()
+        self._should_verify_parity = False
 
     def has_index(self) -> bool:
         return self.checked_index_path.exists() or self.index_path.exists()
@@ -86,6 +93,20 @@ class Backup:
                 self.corrected_paths.add(self.checked_index_path)
         return read_config(self.index_path, BackupIndex)
 
+    def verify_redundancy(self, index: BackupIndex) -> None:
+        """Check the index's copy now, and the parity file of each file that is read later."""
+        if not index.has_redundancy:
+            return
+        self._should_verify_parity = True
+        if not self.checked_index_path.exists():
+            self.corrected_paths.add(self.checked_index_path)
+        # JSON does not preserve the types of the values in `audit_records`.
+        expected = msgspec.json.decode(encode_config(index), type=BackupIndex)
+        with contextlib.suppress(ConfigurationError):
+            if read_config(self.index_path, BackupIndex) == expected:
+                return
+        self.corrected_paths.add(self.index_path)
+
     def write_index(self, index: BackupIndex) -> None:
         write_state_file(self.checked_index_path, wire.encode(index))
         write_durably(self.index_path, encode_config(index))
@@ -98,6 +119,8 @@ class Backup:
             data = correct_blob(store, blob)
             paths = self.lost_paths if data is None else self.corrected_paths
             paths.add(store.get_path(blob.attempt, blob.digest))
+        elif self._should_verify_parity and not has_intact_parity(store, blob, data):
+            self.corrected_paths.add(get_parity_path(store, blob))
         return data
 
     def read_model(self, manifests: Sequence[Manifest]) -> BytesLike | None:

@@ -41,7 +41,7 @@ class BackupReport:
     downloaded_blob_count: int
     has_current_settings: bool
     incomplete_versions: list[int]
-    """Those with a model, a base or a certificate that neither the cluster nor the backup has."""
+    """Those with a model, base, certificate or roster that both the cluster and the backup lack."""
 
 
 async def update_backup(
@@ -72,12 +72,27 @@ class _BackupRun:
         self._policies: set[bytes] = set()
         self._omitted_deltas: set[int] = set()
         self._incomplete_versions: set[int] = set()
+        self._unverified_versions = set(
+            self._previous.unverified_versions if self._previous else ()
+        )
         self._downloaded_count = 0
 
     async def run(self, report_progress: ProgressCallback) -> BackupReport:
         client, previous, config = self._client, self._previous, self._config
         if previous and previous.federation_id != config.federation_id:
             raise ConfigurationError(f"{self._backup.path} is a backup of another federation")
+        started_at = time.time()
+        settings, status = previous.settings if previous else None, None
+        audit_records = list(previous.audit_records if previous else ())
+        with contextlib.suppress(UnavailableError):  # The versions can be read without a quorum.
+            status = await client.get_status()
+            start = audit_records[-1].sequence_number + 1 if audit_records else 0
+            audit_records += await client.list_audit_records(0 if self._is_full else start)
+        signed_renewals = previous.signed_renewals if previous else None
+        if status is not None and status.renewals_digest is not None:
+            with contextlib.suppress(MissingFileError):
+                signed_renewals = await client.get_signed_renewals(status.renewals_digest)
+        # After the status: a confirmed base is then pending in `status`, or in one of `items`.
         items = await client.list_manifests()
         if (head := self._find_stored_head()) and not any(item.digest == head[1] for item in items):
             raise ConfigurationError(
@@ -92,21 +107,14 @@ class _BackupRun:
         await self._copy_missing_evidence(items)
         policies += self._policies
         whole_versions = await self._copy_versions(items, report_progress)
-        settings, status = previous.settings if previous else None, None
-        audit_records = list(previous.audit_records if previous else ())
-        with contextlib.suppress(UnavailableError):  # The versions can be read without a quorum.
-            status = await client.get_status()
-            start = audit_records[-1].sequence_number + 1 if audit_records else 0
-            audit_records += await client.list_audit_records(0 if self._is_full else start)
         revocations = previous.signed_revocations if previous else ()
         # The directory has stored those of every status, also if none has arrived in this run.
         revocations += tuple(load_revocations(client.directory).entries)
-        signed_renewals = previous.signed_renewals if previous else None
         if status is not None:
-            if status.renewals_digest is not None:
-                with contextlib.suppress(MissingFileError):
-                    signed_renewals = await client.get_signed_renewals(status.renewals_digest)
-            await self._copy_roster(status.roster_digest)
+            try:
+                await self._copy_roster(status.roster_digest)
+            except MissingFileError:
+                self._incomplete_versions.add(len(items))
             policies, settings = [*policies, status.signed_policy], status.settings
         base = status.signed_base if status else previous.signed_base if previous else None
         if base and base.head_digest == items[-1].digest:
@@ -118,7 +126,7 @@ class _BackupRun:
         index = BackupIndex(
             federation_id=config.federation_id,
             authority_key=config.authority_key,
-            created_at=time.time(),
+            created_at=started_at,
             head_version=len(items) - 1,
             head_digest=items[-1].digest,
             signed_base=base,
@@ -134,6 +142,8 @@ class _BackupRun:
             omitted_deltas=frozenset(self._omitted_deltas),
             signed_revocations=tuple(dict.fromkeys(revocations)),
             signed_renewals=signed_renewals,
+            unverified_versions=frozenset(self._unverified_versions),
+            has_redundancy=True,
         )
         self._backup.write_index(index)
         return BackupReport(
@@ -141,7 +151,7 @@ class _BackupRun:
             index.head_digest.hex(),
             self._downloaded_count,
             status is not None,
-            sorted(self._incomplete_versions),
+            sorted(self._incomplete_versions | self._unverified_versions),
         )
 
     def _find_stored_head(self) -> tuple[int, bytes] | None:
@@ -175,9 +185,11 @@ class _BackupRun:
         known_count = self._previous.head_version + 1 if self._previous else 1
 
         def is_needed(item: EncodedManifest) -> bool:
-            blob = item.manifest.evidence
-            return item.manifest.version >= known_count or (
-                blob is not None and not self._has_blob(self._backup.blobs, blob)
+            blob, version = item.manifest.evidence, item.manifest.version
+            return (
+                version >= known_count
+                or version in self._unverified_versions
+                or (blob is not None and not self._has_blob(self._backup.blobs, blob))
             )
 
         for should_copy, group in itertools.groupby(items, is_needed):
@@ -189,12 +201,18 @@ class _BackupRun:
         copied_count, roster, roster_digest = 0, None, b""
         try:
             async for item, data in self._client.iterate_evidence(items):
-                if roster is None or roster_digest != chain.get_roster_digest(data):
-                    roster = await self._copy_roster(roster_digest := chain.get_roster_digest(data))
-                evidence = chain.verify_evidence(
-                    item.manifest, data, roster, self._config.authority_key
-                )
-                self._policies.add(evidence.signed_policy)
+                if roster_digest != chain.get_roster_digest(data):
+                    roster, roster_digest = None, chain.get_roster_digest(data)
+                    with contextlib.suppress(MissingFileError):
+                        roster = await self._copy_roster(roster_digest)
+                if roster is None:
+                    self._unverified_versions.add(item.manifest.version)
+                else:
+                    evidence = chain.verify_evidence(
+                        item.manifest, data, roster, self._config.authority_key
+                    )
+                    self._policies.add(evidence.signed_policy)
+                    self._unverified_versions.discard(item.manifest.version)
                 blob = item.manifest.evidence
                 if blob and not self._has_blob(self._backup.blobs, blob):
                     _write_protected(self._backup.blobs, blob, data)

@@ -47,7 +47,7 @@ def verify_backup(
         if (data := backup.read_blob(blob)) is not None:
             rosters[blob.digest] = verify_roster(index.authority_key, data)
             blobs.append(blob)
-    lost_models, lost_certificates = set[int](), set[int]()
+    lost_models, lost_certificates, unverified_versions = set[int](), set[int](), set[int]()
     for manifest in manifests:
         contents: dict[BlobRef | None, bytes] = {}
         for blob in index.list_blobs(manifest):
@@ -67,6 +67,8 @@ def verify_backup(
         evidence = contents.get(manifest.evidence)
         if evidence and (roster := rosters.get(chain.get_roster_digest(evidence))):
             chain.verify_evidence(manifest, evidence, roster, index.authority_key)
+        elif evidence:  # The digests in the index and the manifests still cover this version.
+            unverified_versions.add(manifest.version)
         elif manifest.version:
             lost_certificates.add(manifest.version)
         report_progress(manifest.version + 1, len(manifests))
@@ -74,7 +76,7 @@ def verify_backup(
     verify_base(index.authority_key, base, index.head_digest)
     if base and backup.read_blob(base.model) is not None:
         blobs.append(base.model)
-    damage = _describe_damage(backup, lost_models, lost_certificates)
+    damage = _describe_damage(backup, lost_models, lost_certificates | unverified_versions)
     if base and base.model not in blobs:
         damage.append(f"The backup lacks the pending {base.description}; repeat that command.")
         base = None

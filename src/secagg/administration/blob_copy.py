@@ -3,10 +3,12 @@
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from secagg.administration.backup import Backup
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
 from secagg.protocol.wire import BlobRef
+from secagg.storage.abandoned import list_version_digests
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import read_intact_blob
 from secagg.storage.parity import correct_blob
@@ -30,11 +32,13 @@ def copy_missing_blobs(
         )
     source, target, report = BlobStore(directory), BlobStore(node.blob_directory), CopyReport()
     node.data_directory.mkdir(mode=0o700, exist_ok=True)
-    blobs = [
-        BlobRef(attempt, digest, 0)
-        for attempt in source.list_attempts()
-        for digest in source.list_digests(attempt)
-    ]
+    is_backup = Backup(source_path).has_index()
+    blobs: list[BlobRef] = []
+    for attempt in source.list_attempts():
+        digests = set(source.list_digests(attempt))
+        if attempt and not is_backup:  # The target would keep masked sums and shares for ever.
+            digests.intersection_update(list_version_digests(source, attempt))
+        blobs += (BlobRef(attempt, digest, 0) for digest in sorted(digests))
     for count, blob in enumerate(blobs, 1):
         if target.verify_on_disk(blob.attempt, blob.digest) is None:
             if data := read_intact_blob(source, blob) or correct_blob(source, blob):

@@ -5,15 +5,20 @@ each certificate of a node or an operator under a name with the serial number, f
 restored authority learns the keys that it issued after its backup.
 """
 
+import contextlib
 from collections.abc import Iterable
 
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
+from secagg.errors import ProtocolError
 from secagg.identity.certificates import parse_subject
 from secagg.identity.renewal import rank_certificate, sign_renewal, verify_renewal
-from secagg.protocol.credentials import Renewals, format_holder
+from secagg.protocol.credentials import Renewals, format_holder, verify_renewals
 from secagg.protocol.membership import Roster
+from secagg.protocol.wire import BlobRef
+from secagg.storage.blobs import BlobStore
+from secagg.storage.history import read_intact_blob
 
 
 def register_certificates(
@@ -37,6 +42,22 @@ def list_node_and_operator_certificates(
         for name, signed_renewal in renewals.items()
         if not name.startswith(site_prefix)
     ]
+
+
+def select_latest_renewals(
+    authority_key: bytes, signed_renewals: bytes | None, store: BlobStore
+) -> bytes | None:
+    """Return `signed_renewals`, or a list in `store` that records more certificates.
+
+    No name ever leaves the list, so the longest list has every key that the others have.
+    """
+    latest_count = len(verify_renewals(authority_key, signed_renewals)) if signed_renewals else 0
+    for digest in store.list_digests(0):
+        if data := read_intact_blob(store, BlobRef(0, digest, 0)):
+            with contextlib.suppress(ProtocolError):  # Attempt 0 also holds rosters and models.
+                if (count := len(verify_renewals(authority_key, data))) > latest_count:
+                    signed_renewals, latest_count = data, count
+    return signed_renewals
 
 
 def merge_renewals(

@@ -21,6 +21,7 @@ from secagg.administration.client import EncodedManifest
 from secagg.administration.launcher import validate_node
 from secagg.administration.offline_store import copy_store, list_store_paths, open_staged_store
 from secagg.administration.progress import ProgressCallback, ignore_progress
+from secagg.administration.renewals import select_latest_renewals
 from secagg.cluster.data_replacement import (
     commit_replacement,
     finish_replacement,
@@ -315,7 +316,10 @@ async def restore_backup(
         state = _create_state(items, version, backup.read_blob, membership, settings)
         if verified.signed_base:  # Earlier rounds may have revealed sums on that model.
             state = replace(state, signed_base=verified.signed_base, needs_known_sums=True)
-        renewals = wire.create_blob_ref(0, index.signed_renewals) if index.signed_renewals else None
+        signed_renewals = select_latest_renewals(
+            config.authority_key, index.signed_renewals, BlobStore(node.blob_directory)
+        )
+        renewals = wire.create_blob_ref(0, signed_renewals) if signed_renewals else None
         state = _add_node_revocations(
             replace(state, signed_revocations=index.signed_revocations, renewals=renewals), node
         )
@@ -337,8 +341,8 @@ async def restore_backup(
                 await _write_records(store, records | {STATE_KEY: wire.encode(state)}, ())
             staged_blobs = BlobStore(staged.blob_directory)
             staged_blobs.write_blob(0, genesis.signed_roster)
-            if index.signed_renewals:
-                staged_blobs.write_blob(0, index.signed_renewals)
+            if signed_renewals:
+                staged_blobs.write_blob(0, signed_renewals)
             staged_blobs.write_known_blob(head.model, verified.model)
             for count, blob in enumerate(blobs, 1):
                 if (data := backup.read_blob(blob)) is None:

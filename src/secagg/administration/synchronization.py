@@ -145,6 +145,22 @@ async def synchronize_cluster(
         return Synchronization(state, notes, status)
 
 
+async def _resend_lost_documents(
+    client: ClusterClient, status: ClusterStatus, state: AuthorityState
+) -> None:
+    """Runs before any change, because the authority keeps only its newest documents."""
+    if status.roster_digest == compute_digest(state.signed_roster):
+        try:
+            await client.get_signed_roster(status.roster_digest)
+        except MissingFileError:
+            await client.send_command(ChangeMembership(state.signed_roster, None))
+    if state.signed_renewals and status.renewals_digest == compute_digest(state.signed_renewals):
+        try:
+            await client.get_signed_renewals(status.renewals_digest)
+        except MissingFileError:
+            await client.send_command(ChangeCredentials((), state.signed_renewals))
+
+
 async def _adopt_later_documents(
     client: ClusterClient,
     status: ClusterStatus,
@@ -153,9 +169,13 @@ async def _adopt_later_documents(
     notes: list[str],
 ) -> AuthorityState:
     """Catch up after the authority directory was restored from a backup."""
+    await _resend_lost_documents(client, status, state)
     state = adopt_revocations(state, status.signed_revocations)
     state = await _adopt_membership(client, status, state, notes)
     if min(state.roster.serial, state.policy.serial) < status.min_serial:
+        if status.roster_digest != compute_digest(state.signed_roster):
+            # Restored versions can name this digest, which a new serial number would change.
+            await client.send_command(ChangeMembership(state.signed_roster, state.signed_policy))
         state = _skip_lost_serials(state, status.min_serial, load_authority, notes)
     state = await _adopt_renewals(client, status.renewals_digest, state, load_authority)
     return adopt_certificates(state, load_authority, notes)
@@ -209,7 +229,9 @@ async def _adopt_membership(
     if _has_membership(state, status):
         return state
     authority_key = state.operator_config.authority_key
-    signed_roster = await client.get_signed_roster(status.roster_digest)
+    signed_roster = state.signed_roster  # It supersedes each ancestor, whose file may be lost.
+    if status.roster_digest not in state.roster_digests.values():
+        signed_roster = await client.get_signed_roster(status.roster_digest)
     roster = verify_roster(authority_key, signed_roster)
     policy = verify_policy(authority_key, status.signed_policy)
     if (roster.serial == state.roster.serial and roster != state.roster) or (

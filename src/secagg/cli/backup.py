@@ -49,7 +49,10 @@ def back_up_cluster(
             f"{report.downloaded_blob_count} file(s) were downloaded."
         )
         if not report.has_current_settings:
-            note = "No leader answered, so the settings, roster and policy may be out of date."
+            note = (
+                "No leader answered, so the settings, the roster, the policy and a pending revert "
+                "or replacement may be out of date."
+            )
             print_notes([note])
     if report.incomplete_versions:
         raise UnavailableError(
@@ -81,6 +84,7 @@ def restore_cluster(
     version = select_version(version, index.head_version, backup_path)
     description = f"versions 0 to {version} as of {format_time(index.created_at)}"
     if is_dry_run:
+        backup.verify_redundancy(index)
         with show_progress("Verifying") as report_progress:
             damage = verify_backup(backup, index, version, report_progress).damage
         if damage:

@@ -33,10 +33,15 @@ def _may_belong_to_version(path: Path) -> bool:
     return True
 
 
-def prune_abandoned_attempt(store: BlobStore, attempt: int, kept_digests: Iterable[bytes]) -> None:
-    digests = list(kept_digests)
+def list_version_digests(store: BlobStore, attempt: int) -> list[bytes]:
+    """Return the digests of the files of `attempt` that a version may name."""
+    digests = []
     for path in (store.directory / str(attempt)).glob("[!.]*"):
         if path.with_suffix(PUBLISHED_SUFFIX).exists() or _may_belong_to_version(path):
             with contextlib.suppress(ValueError):  # Its name is no digest.
                 digests.append(bytes.fromhex(path.stem))
-    store.prune_attempt(attempt, digests)
+    return digests
+
+
+def prune_abandoned_attempt(store: BlobStore, attempt: int, kept_digests: Iterable[bytes]) -> None:
+    store.prune_attempt(attempt, [*kept_digests, *list_version_digests(store, attempt)])

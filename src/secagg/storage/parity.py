@@ -33,18 +33,28 @@ def _allocate_blocks(size: int) -> NDArray[np.uint8]:
     return np.zeros((-(-size // block_size), block_size), np.uint8)
 
 
+def _compute_parity(data: BytesLike) -> bytes:
+    blocks = _allocate_blocks(len(data))
+    blocks.reshape(-1)[: len(data)] = np.frombuffer(data, np.uint8)
+    parity: bytes = np.bitwise_xor.reduce(blocks).tobytes()
+    return len(data).to_bytes(_SIZE_BYTES) + parity
+
+
+def has_intact_parity(store: BlobStore, blob: BlobRef, data: BytesLike) -> bool:
+    with contextlib.suppress(OSError):
+        return read_from_disk(get_parity_path(store, blob)) == _compute_parity(data)
+    return False
+
+
 def write_parity(store: BlobStore, blob: BlobRef, data: BytesLike) -> None:
     """Create the parity file of the verified `data`, or replace one that differs."""
-    blocks, path = _allocate_blocks(len(data)), get_parity_path(store, blob)
-    blocks.reshape(-1)[: len(data)] = np.frombuffer(data, np.uint8)
-    content = len(data).to_bytes(_SIZE_BYTES) + np.bitwise_xor.reduce(blocks).tobytes()
-    with contextlib.suppress(OSError):
-        if read_from_disk(path) == content:
-            return
+    if has_intact_parity(store, blob, data):
+        return
+    path = get_parity_path(store, blob)
     if not path.parent.exists():
         path.parent.mkdir()
         sync_directory(path.parent.parent)
-    write_durably(path, content)
+    write_durably(path, _compute_parity(data))
 
 
 def correct_blob(store: BlobStore, blob: BlobRef) -> bytes | None:

@@ -171,17 +171,22 @@ class QueryHandlers:
 
     async def send_roster(self, request: web.Request) -> web.StreamResponse:
         blob = await self._catalog.get_roster_blob(parse_digest(request, "digest"))
-        return await send_bytes(request, await self._services.blobs.load_blob(blob))
+        return await self._send_document(request, blob, f"the roster {blob.digest.hex()}")
 
     async def send_renewals(self, request: web.Request) -> web.StreamResponse:
         state = self._services.follower.state
         blob = state.renewals if state else None
         if blob is None or blob.digest != parse_digest(request, "digest"):
             raise UnavailableError("this node has another list of renewals")
+        return await self._send_document(request, blob, "the list of renewals")
+
+    async def _send_document(
+        self, request: web.Request, blob: BlobRef, description: str
+    ) -> web.StreamResponse:
         try:
             data = await self._services.blobs.load_blob(blob)
         except UnavailableError:
-            message = "no reachable replica has the list of renewals"
+            message = f"no reachable replica has {description}"
             raise RequestError(ErrorCode.NOT_FOUND, message) from None
         return await send_bytes(request, data)
 

@@ -113,7 +113,8 @@ def _change_membership(view: StateView, command: ChangeMembership) -> Proposal:
         state = replace(state, roster=create_blob_ref(0, command.signed_roster))
         records = {get_roster_key(state.roster.digest): encode(state.roster)}
         return Proposal(state, [(state.roster, command.signed_roster)], records)
-    return Proposal(state)
+    # The authority repeats the installed roster if every replica has lost its file.
+    return Proposal(state, [(state.roster, command.signed_roster)] if command.signed_roster else [])
 
 
 def _validate_serial(name: str, serial: int, current_serial: int) -> None:
