@@ -605,3 +605,72 @@ def test_container_lists_its_added_parameters_after_a_restart(container_type, tm
     for _ in range(2):
         start_trainer(restarted := create_module(), tmp_path)()
         assert list_items(restarted) == list_items(trained)
+
+
+def create_containers():
+    local = nn.Module()
+    local.plain = nn.Parameter(torch.zeros(1))
+    local.biases = nn.ParameterDict([(key, nn.Parameter(torch.zeros(1))) for key in "abc"])
+    local.heads = nn.ParameterList(nn.Parameter(torch.zeros(1)) for _ in range(12))
+    return create_network(local)
+
+
+def describe_containers(module):
+    local = module["local"]
+    parameters = {
+        name: (item.item(), item.requires_grad) for name, item in local.named_parameters()
+    }
+    return parameters, sorted(local.biases.keys()), len(local.heads), hasattr(local, "plain")
+
+
+REMOVALS = {
+    "deleted_key": lambda local: local.biases.pop("a"),
+    "cleared_key": lambda local: local.biases.update({"a": None}),
+    "shortened_list": lambda local: setattr(local, "heads", local.heads[:1]),
+    "cleared_item": lambda local: local.heads.__setitem__(11, None),
+    "deleted_attribute": lambda local: delattr(local, "plain"),
+    "cleared_attribute": lambda local: setattr(local, "plain", None),
+}
+
+
+@pytest.mark.parametrize("kind", REMOVALS)
+def test_removed_parameter_returns_after_a_failure_and_not_after_a_restart(kind, tmp_path):
+    steps = ["remove", "check", "fail", "train"]
+
+    def fit(module, context):
+        if (step := steps.pop()) == "train":
+            for parameter in module["local"].parameters():
+                parameter.data += 1
+        elif step != "check":
+            REMOVALS[kind](module["local"])
+        if step == "fail":
+            raise OSError
+        return 1
+
+    train = start_trainer(module := create_containers(), tmp_path, fit)
+    train()
+    expected = describe_containers(module)
+    with pytest.raises(OSError):
+        train()
+    train()
+    assert describe_containers(module) == expected
+
+    train()
+    for _ in range(2):
+        start_trainer(restarted := create_containers(), tmp_path)()
+        assert describe_containers(restarted) == describe_containers(module)
+
+
+def test_added_parameter_that_a_later_call_freezes_stays_frozen(tmp_path):
+    def fit(module, context):
+        if hasattr(module["local"], "added"):
+            module["local"].added.requires_grad_(False)
+        else:
+            module["local"].added = nn.Parameter(torch.ones(1))
+        return 1
+
+    train = start_trainer(create_counter(), tmp_path, fit)
+    for _ in range(2):
+        train()
+    start_trainer(module := create_counter(), tmp_path)()
+    assert not module["local"].added.requires_grad

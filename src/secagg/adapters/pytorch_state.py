@@ -7,7 +7,7 @@ The state is a dictionary of the entries by name. Its empty key, if present, nam
 import io
 import logging
 from collections import OrderedDict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -33,6 +33,10 @@ logger = logging.getLogger(__name__)
 
 STATE_FILE_NAME = "pytorch-state.bin"
 _DYNAMIC_KEY = ""
+_Registration = tuple[bool | None, str]
+"""`requires_grad`, or None for a buffer, and the tensor's first name."""
+_DELETED: _Registration = None, ""
+"""Of an attribute that no longer exists, as opposed to one that is None."""
 
 
 class _Summary(NamedTuple):
@@ -76,9 +80,9 @@ class ExcludedState:
     def __init__(self, module: torch.nn.Module, exclude: Sequence[str]) -> None:
         self._module, self._exclude = module, exclude
         self._file = StateFile(STATE_FILE_NAME)
-        self._dynamic_tensors: dict[str, tuple[bool | None, str]] = {}
-        """By name: `requires_grad`, or None for a buffer, and the tensor's first name."""
+        self._dynamic_tensors: dict[str, _Registration] = {}
         self._before_call: _Summary | None = None
+        self._registrations_before_call: dict[str, _Registration] = {}
         self._rank_file_hash: int | None = None
 
     def has_first_rank_failed(self, directory: Path | None) -> bool:
@@ -98,21 +102,39 @@ class ExcludedState:
             elif saved_names != entries.keys():  # A failed call must return to these values.
                 self.save_entries(directory, entries)
         self._before_call = _summarize_entries(entries)
+        self._registrations_before_call = self._list_registrations(entries.keys(), ())
 
     def save_result(self, directory: Path | None, entries: Mapping[str, Any]) -> None:
         before, after = self._before_call, _summarize_entries(entries)
         assert before is not None
         require_no_divergence(before.counts, after.counts)
-        parameters = dict(self._module.named_parameters(remove_duplicate=False))
-        tensors = parameters | dict(self._module.named_buffers(remove_duplicate=False))
-        for name in sorted(_list_changed_names(before, after)):
-            tied_names = [item for item, tensor in tensors.items() if tensor is tensors.get(name)]
-            requires_grad = parameters[name].requires_grad if name in parameters else None
-            # A name that the code defines comes first, because a restart has its tensor.
-            tied_names.sort(key=lambda item: (item not in before.layouts, item))
-            self._dynamic_tensors[name] = requires_grad, next(iter(tied_names), name)
+        names = _list_changed_names(before, after) | (self._dynamic_tensors.keys() & after.layouts)
+        aliases = {
+            name for name, (_, first_name) in self._dynamic_tensors.items() if name != first_name
+        }
+        defined_names = before.layouts.keys() - aliases
+        self._dynamic_tensors |= self._list_registrations(names, defined_names)
         self.save_entries(directory, entries)
         self._before_call = None
+
+    def _list_registrations(
+        self, names: Iterable[str], defined_names: Container[str]
+    ) -> dict[str, _Registration]:
+        """A tied name of `defined_names` comes first, because a restart has its tensor."""
+        parameters = dict(self._module.named_parameters(remove_duplicate=False))
+        tensors = parameters | dict(self._module.named_buffers(remove_duplicate=False))
+        owners = dict(self._module.named_modules(remove_duplicate=False))
+        first_names: dict[int, str] = {}
+        for name in sorted(tensors, key=lambda item: (item not in defined_names, item)):
+            first_names.setdefault(id(tensors[name]), name)
+        registrations = {}
+        for name in sorted(names):
+            owner_name, _, attribute = name.rpartition(".")
+            requires_grad = parameters[name].requires_grad if name in parameters else None
+            registration = requires_grad, first_names.get(id(tensors.get(name)), name)
+            is_deleted = not hasattr(owners.get(owner_name), attribute)
+            registrations[name] = _DELETED if is_deleted else registration
+        return registrations
 
     def save_entries(self, directory: Path | None, entries: Mapping[str, Any]) -> None:
         """Refuse an entry now if it would fail to load after a restart."""
@@ -140,7 +162,9 @@ class ExcludedState:
         self._dynamic_tensors = saved.pop(_DYNAMIC_KEY, {})
         entries = ModuleEntries(self._module, self._exclude)
         dynamic_names = set(self._dynamic_tensors)
+        registrations = self._dynamic_tensors
         if (before := self._before_call) is not None:  # The last call failed.
+            registrations = self._registrations_before_call | registrations
             changed_names = _list_changed_names(before, _summarize_entries(entries.excluded))
             dynamic_names |= changed_names & before.layouts.keys()
         owners = dict(self._module.named_modules(remove_duplicate=False))
@@ -160,7 +184,8 @@ class ExcludedState:
         for name in sorted(dynamic_names - saved.keys()) + saved_names:
             owner = owners.get(name.rpartition(".")[0])
             if owner is not None and not name.endswith("_extra_state"):
-                self._restore_layout(owner, name, saved.get(name), tensors)
+                registration = registrations.get(name, (None, name))
+                self._restore_layout(owner, name, saved.get(name), registration, tensors)
         entries = ModuleEntries(self._module, self._exclude)
         if unknown_names := sorted(saved.keys() - entries.excluded.keys()):
             raise self._file.create_mismatch_error(
@@ -186,7 +211,12 @@ class ExcludedState:
         return set(saved)
 
     def _restore_layout(
-        self, owner: torch.nn.Module, name: str, saved: Any, tensors: dict[str, Any]
+        self,
+        owner: torch.nn.Module,
+        name: str,
+        saved: Any,
+        registration: _Registration,
+        tensors: dict[str, Any],
     ) -> None:
         """Give a tensor that `fit` changed its saved shape and dtype, or remove it.
 
@@ -195,10 +225,10 @@ class ExcludedState:
         attribute, current = name.rpartition(".")[2], tensors.get(name)
         if not all(value is None or is_dense_tensor(value) for value in (current, saved)):
             return
-        requires_grad, first_name = self._dynamic_tensors.get(name, (None, name))
+        requires_grad, first_name = registration[0], registration[1] or name
         if saved is None:
-            if isinstance(owner, torch.nn.ParameterDict) and attribute in owner:
-                del owner[attribute]
+            if registration == _DELETED:
+                _delete_attribute(owner, attribute)
             elif getattr(owner, attribute, None) is not None:
                 setattr(owner, attribute, None)
         elif current is None or getattr(owner, attribute, None) is None:
@@ -233,6 +263,15 @@ def _add_parameter(owner: torch.nn.Module, attribute: str, parameter: torch.nn.P
         owner[int(attribute)] = parameter
     else:
         owner.register_parameter(attribute, parameter)
+
+
+def _delete_attribute(owner: torch.nn.Module, attribute: str) -> None:
+    if isinstance(owner, torch.nn.ParameterDict) and attribute in owner:
+        del owner[attribute]
+    elif hasattr(owner, attribute):
+        delattr(owner, attribute)
+        if isinstance(owner, torch.nn.ParameterList) and attribute.isdecimal():
+            owner._size = min(len(owner), int(attribute))  # No public method removes an item.
 
 
 def _save_bytes(value: Any) -> bytes:
