@@ -1,4 +1,5 @@
 import os
+import resource
 
 import pytest
 
@@ -98,3 +99,17 @@ def test_failed_deletions_are_logged_and_do_not_stop_the_others(tmp_path, caplog
 
     assert [record.args[0] for record in caplog.records] == [tmp_path / "2/7.part", tmp_path / "1"]
     assert not (tmp_path / "2").exists()
+
+
+def test_probe_fails_if_files_can_be_created_but_not_written(tmp_path):
+    staging, limits = Staging(tmp_path), resource.getrlimit(resource.RLIMIT_FSIZE)
+
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+    try:
+        with pytest.raises(OSError, match="File too large"):
+            staging.probe_directory()
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    staging.probe_directory()
+
+    assert list(tmp_path.iterdir()) == []

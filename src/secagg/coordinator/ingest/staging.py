@@ -110,10 +110,11 @@ class Staging:
         return shutil.disk_usage(self._directory).free
 
     def probe_directory(self) -> None:
-        """List the directory and create an unnamed file, which fails or blocks if uploads would."""
+        """List the directory and write an unnamed file, which fails or blocks if uploads would."""
         self._directory.mkdir(parents=True, exist_ok=True)
         list(self._directory.iterdir())
-        tempfile.TemporaryFile(dir=self._directory).close()
+        with tempfile.TemporaryFile(buffering=0, dir=self._directory) as file:
+            file.write(b"\0")
 
     def delete_runs_before(self, sequence_number: int) -> None:
         """Other entries stay, such as the `lost+found` of a dedicated file system."""
