@@ -1,6 +1,7 @@
 """The newest manifests are read from the store once for each worker, not once for each site."""
 
 import asyncio
+import contextlib
 from types import SimpleNamespace
 from unittest import mock
 
@@ -11,11 +12,12 @@ from secagg.concurrency import wait_until_cancelled
 from secagg.coordinator.catalog import Catalog
 from secagg.coordinator.leader.leadership import Leadership
 from secagg.coordinator.worker.catch_ups import CatchUpCache
-from secagg.errors import UnavailableError
+from secagg.errors import ProtocolError, UnavailableError
 from secagg.protocol.rounds.state import STATE_KEY, ClusterState, get_version_key
 from secagg.protocol.settings import Settings
 from secagg.protocol.wire import create_blob_ref, encode
 from secagg.storage.sqlite_store import SqliteStore
+from secagg.transport.errors import RequestError
 
 
 class RecordingCatalog(Catalog):
@@ -100,6 +102,31 @@ def test_catch_up_is_computed_again_after_a_recovery(tmp_path):
         return names
 
     assert asyncio.run(open_catch_ups()) == ["discarded", "discarded", "new"]
+
+
+@pytest.mark.parametrize(
+    ("error", "is_retried"),
+    [(UnavailableError("no replica"), True), (OSError(), True), (ProtocolError("no delta"), False)],
+)
+def test_catch_up_is_computed_again_after_a_transient_failure(tmp_path, error, is_retried):
+    settings = SimpleNamespace(heartbeat_seconds=60, liveness_timeout_seconds=0.01)
+    state = SimpleNamespace(
+        head_manifest=SimpleNamespace(version=5),
+        current_settings=settings,
+        first_prunable_attempt=1,
+    )
+    cache = CatchUpCache(None, None, SimpleNamespace(state=state), tmp_path)
+    entry = ("delta", SimpleNamespace(path=tmp_path))
+    cache._load_or_compute = mock.AsyncMock(side_effect=[error, entry])
+
+    async def open_catch_up_twice():
+        with pytest.raises(RequestError, match="cannot compute"):
+            await cache.open_catch_up(2, 5)
+        await asyncio.sleep(5 * settings.liveness_timeout_seconds)
+        with contextlib.suppress(RequestError):
+            return await cache.open_catch_up(2, 5)
+
+    assert asyncio.run(open_catch_up_twice()) == (entry if is_retried else None)
 
 
 def test_page_from_an_unavailable_or_lagging_store_is_read_again():

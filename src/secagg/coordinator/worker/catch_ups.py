@@ -63,10 +63,11 @@ class CatchUpCache:
         if (task := self._tasks.get(key)) is None:
             task = self._tasks[key] = asyncio.create_task(self._load_or_compute(*key))
             task.add_done_callback(_log_failure)
+            retry_seconds = state.current_settings.liveness_timeout_seconds
+            task.add_done_callback(lambda task: self._schedule_retry(key, task, retry_seconds))
         await asyncio.wait([task], timeout=state.current_settings.heartbeat_seconds)
         if not task.done():
             raise RequestError(ErrorCode.BUSY, "the catch-up is being computed; try again")
-        # A failure stands until the version is replaced, so that requests cannot repeat the work.
         if task.cancelled() or task.exception():
             raise RequestError(ErrorCode.BAD_REQUEST, "this node cannot compute the catch-up")
         catch_up, reader = task.result()
@@ -74,6 +75,18 @@ class CatchUpCache:
             self._tasks.pop(key, None)
             raise RequestError(ErrorCode.BUSY, "the catch-up is being computed; try again")
         return catch_up, reader
+
+    def _schedule_retry(
+        self, key: tuple[int, int], task: asyncio.Task[_Entry], delay_seconds: float
+    ) -> None:
+        """A failure stands, so that requests cannot repeat the work. A transient one expires."""
+
+        def forget_task() -> None:
+            if self._tasks.get(key) is task:
+                del self._tasks[key]
+
+        if not task.cancelled() and isinstance(task.exception(), UnavailableError | OSError):
+            asyncio.get_running_loop().call_later(delay_seconds, forget_task)
 
     def _forget_versions_before(self, oldest_version: int) -> None:
         for key in [key for key in self._tasks if key[1] < oldest_version]:
