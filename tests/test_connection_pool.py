@@ -6,7 +6,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from secagg.connection_pool import LifoConnector
+from secagg.connection_pool import MAX_IDLE_COUNT, LifoConnector
 
 BURST_SIZE = 4
 BODY_BYTES = 64 * 2**20
@@ -40,6 +40,38 @@ def test_sequential_requests_after_a_burst_use_one_connection():
 
     assert len(set(client_ports[:BURST_SIZE])) == len(set(client_ports)) == BURST_SIZE
     assert len(set(client_ports[BURST_SIZE:])) == 1
+
+
+def test_surplus_connections_of_a_burst_close_before_the_keep_alive_timeout():
+    transports, barrier = [], asyncio.Barrier(BURST_SIZE)
+
+    async def handle_request(request):
+        transports.append(request.transport)
+        await barrier.wait()
+        return web.Response()
+
+    def count_open_connections():
+        return sum(not transport.is_closing() for transport in transports)
+
+    async def run_test():
+        async with (
+            RawTestServer(handle_request) as server,
+            aiohttp.ClientSession(connector=LifoConnector(keepalive_timeout=600)) as session,
+            asyncio.timeout(30),
+        ):
+
+            async def send_request():
+                async with session.get(server.make_url("/")) as response:
+                    await response.read()
+
+            for _ in range(2):
+                await asyncio.gather(*(send_request() for _ in range(BURST_SIZE)))
+                while count_open_connections() > MAX_IDLE_COUNT:
+                    await asyncio.sleep(0.05)
+                assert count_open_connections() == MAX_IDLE_COUNT
+                transports.clear()
+
+    asyncio.run(run_test())
 
 
 def test_cancelled_request_discards_its_unsent_bytes():

@@ -1,12 +1,19 @@
 """A connection pool that shrinks after a burst, and resets abandoned connections."""
 
+import asyncio
 import contextlib
 import socket
 import struct
+import time
 
 import aiohttp
 from aiohttp.client_proto import ResponseHandler
 from aiohttp.client_reqrep import ConnectionKey
+
+MAX_IDLE_COUNT = 2
+"""The connections to one endpoint that stay open for the whole keep-alive timeout."""
+SURPLUS_TIMEOUT_SECONDS = 1.0
+"""The others close after one to two times this. A peer's pause of seconds leaves dozens."""
 
 
 def _reset_connection(protocol: ResponseHandler) -> None:
@@ -25,6 +32,8 @@ class LifoConnector(aiohttp.TCPConnector):
     open, each with a TLS buffer of 256 KiB.
     """
 
+    _surplus_timer: asyncio.TimerHandle | None = None
+
     def _release(
         self, key: ConnectionKey, protocol: ResponseHandler, *, should_close: bool = False
     ) -> None:
@@ -34,3 +43,20 @@ class LifoConnector(aiohttp.TCPConnector):
         super()._release(key, protocol, should_close=should_close)
         if (connections := self._conns.get(key)) and connections[-1][0] is protocol:
             connections.rotate()
+            if len(connections) > MAX_IDLE_COUNT:
+                self._start_surplus_timer()
+
+    def _start_surplus_timer(self) -> None:
+        if self._surplus_timer is None:
+            self._surplus_timer = self._loop.call_later(
+                SURPLUS_TIMEOUT_SECONDS, self._close_surplus_connections
+            )
+
+    def _close_surplus_connections(self) -> None:
+        self._surplus_timer = None
+        max_release_time = time.monotonic() - SURPLUS_TIMEOUT_SECONDS
+        for connections in self._conns.values():
+            while len(connections) > MAX_IDLE_COUNT and connections[-1][1] <= max_release_time:
+                connections.pop()[0].close()
+            if len(connections) > MAX_IDLE_COUNT:
+                self._start_surplus_timer()

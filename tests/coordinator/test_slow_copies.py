@@ -39,6 +39,30 @@ def test_required_copy_outlasts_the_limit_and_a_background_copy_does_not(tmp_pat
     asyncio.run(store_blob())
 
 
+def test_only_the_newest_background_copies_wait_for_a_paused_replica(tmp_path):
+    replicas = [SimpleNamespace(name=name) for name in ("own", "healthy", "paused")]
+    contents, pending_contents = [bytes([index]) for index in range(50)], []
+
+    async def store_copy(replica, blob, data):
+        if replica.name == "paused":
+            pending_contents.append(data)
+            try:
+                await asyncio.Future()
+            finally:
+                pending_contents.remove(data)
+
+    async def store_blobs():
+        peers = SimpleNamespace(list_replicas=lambda: replicas, majority_size=2)
+        replicator = replication.BlobReplicator(BlobStore(tmp_path), peers)
+        replicator._store = store_copy
+        for data in contents:
+            await replicator.store_on_majority(create_blob_ref(1, data), data, copy_to_all=True)
+        await asyncio.sleep(0)
+        assert pending_contents == contents[-16:]
+
+    asyncio.run(store_blobs())
+
+
 def test_copy_of_a_base_outlives_the_requests_that_wait_for_it(tmp_path):
     store, may_finish, copies = BlobStore(tmp_path), asyncio.Event(), []
     blob, replicator = store.write_blob(0, b"base"), replication.BlobReplicator(store, None)

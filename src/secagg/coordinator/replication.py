@@ -42,6 +42,8 @@ _SHARED_TRANSFER_COUNT = 4
 _STALL_SECONDS = 30.0
 _REPLICATION_RETENTION_SECONDS = 60.0
 _MAX_PARALLEL_BYTES = 2**20
+_MAX_BACKGROUND_COPY_COUNT = 16
+"""Each holds a connection and its blob. A replica fetches what it misses when it needs it."""
 _WRITE_BATCH_BYTES = 2 * 2**20
 _TRANSFER_ERRORS = (SecaggError, OSError, aiohttp.ClientError)
 
@@ -65,7 +67,8 @@ class BlobReplicator:
         self._loads: dict[tuple[object, BlobRef], asyncio.Task[object]] = {}
         # The leader's view and the follower's view in one process share their copies.
         self._view_blobs: WeakValueDictionary[bytes, memoryview] = WeakValueDictionary()
-        self._background_tasks: set[asyncio.Task[None]] = set()
+        self._background_tasks: list[asyncio.Task[None]] = []
+        """The oldest first."""
         self._replications: dict[BlobRef, asyncio.Task[None]] = {}
 
     async def load_view(
@@ -416,22 +419,24 @@ class BlobReplicator:
         finally:
             for task in running:
                 if run_all and required_count <= 0:
-                    self._background_tasks.add(task)
-                    task.add_done_callback(self._background_tasks.discard)
-                    _limit_background_copy(task, blob)
+                    self._add_background_copy(task, blob)
                 else:
                     task.cancel()
+
+    def _add_background_copy(self, task: asyncio.Task[None], blob: BlobRef) -> None:
+        """Copies to a slow replica would pile up. One that a commit needs may take any time."""
+        timer = asyncio.get_running_loop().call_later(_STALL_SECONDS + blob.size / 1e6, task.cancel)
+        task.add_done_callback(lambda _: timer.cancel())
+        task.add_done_callback(self._background_tasks.remove)
+        self._background_tasks.append(task)
+        for old_task in self._background_tasks[:-_MAX_BACKGROUND_COPY_COUNT]:
+            if not old_task.cancelling():
+                old_task.cancel()
 
 
 async def _iterate_batches(stream: aiohttp.StreamReader) -> AsyncIterator[list[BytesLike]]:
     async for batch in iterate_batches(stream, _WRITE_BATCH_BYTES, _STALL_SECONDS):
         yield [batch]
-
-
-def _limit_background_copy(task: asyncio.Task[None], blob: BlobRef) -> None:
-    """Copies to a slow replica would pile up. One that a commit needs may take any time."""
-    timer = asyncio.get_running_loop().call_later(_STALL_SECONDS + blob.size / 1e6, task.cancel)
-    task.add_done_callback(lambda _: timer.cancel())
 
 
 def _consume_exception(task: asyncio.Task[Any]) -> None:

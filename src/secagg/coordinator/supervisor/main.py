@@ -4,6 +4,7 @@ The core sums uploads and, on a replica, stands for leader. Workers serve sites 
 """
 
 import asyncio
+import asyncio.sslproto
 import gc
 import math
 import os
@@ -21,6 +22,7 @@ from secagg.protocol.membership import verify_policy
 from secagg.protocol.wire import decode
 
 _CHILD_PROGRAM = ("secagg.coordinator.process",)
+_TLS_BUFFER_BYTES = 2**14
 _ROUND_BYTES_PER_WORKER = 256 * 2**20
 _SAMPLED_SITES_PER_WORKER = 200
 
@@ -61,6 +63,8 @@ def run_node(directory: NodeDirectory, core_program: Sequence[str] = _CHILD_PROG
     # Each pool thread would keep free memory in an arena of its own. The GIL already serializes
     # nearly all allocations.
     os.environ.setdefault("MALLOC_ARENA_MAX", "1")
+    # asyncio fills a buffer of 256 KiB for each TLS connection, but control messages are small.
+    asyncio.sslproto.SSLProtocol.max_size = _TLS_BUFFER_BYTES
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)  # The children inherit it.
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
     gc.freeze()  # A collection then skips the objects of the imported modules.
