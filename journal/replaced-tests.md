@@ -42,3 +42,6 @@ It implies the assertions of e3df128, and also covers the first version. It allo
 Four later changes have no independent check. Other fixes shifted the virtual schedules, so the expected failure of TEST-5, and
 both tests of a restarted site in `test_copied_sites.py`, run further seeds beside seed 0; TEST-3's is not strict. Why seed 0 no
 longer shows the injected bug is unknown. The user module in the test of SEC-16 exits only outside the user's own process.
+
+`test_snapshot_from_the_moment_of_an_override_forms_no_cluster_of_one` expected that snapshot to start beside one of two peers, which was
+LOSS-43. It now expects a start only beside both. This has no independent check.

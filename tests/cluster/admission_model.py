@@ -4,6 +4,9 @@ Raft is reduced to one sequence of committed entries. Each reaches any quorum of
 and is a write, a barrier, a removal or a rejoin. Any replica stops at any time, and reaches any set
 of supervisors when it starts. A minority of the disks is wiped, truncated or rolled back, without
 any evidence. A schedule is unsafe if a member that lacks an entry can win an election.
+
+After an override, the chosen replica is the only member, and the others have no usable log without
+being damaged. Nothing is acknowledged until the joins have made the quorum a majority.
 """
 
 import functools
@@ -26,6 +29,7 @@ class Node(NamedTuple):
     barrier_index: int
     process: int
     is_damaged: bool = False
+    has_override_record: bool = False
 
 
 def list_subsets(items, min_size=0):
@@ -37,8 +41,20 @@ def list_members(nodes, log_index=-1):
     return [index for index, node in enumerate(nodes) if node.is_member[log_index]]
 
 
+def has_majority_quorum(nodes, log_index=-1):
+    return get_quorum_size(len(list_members(nodes, log_index))) >= get_quorum_size(len(nodes))
+
+
 def update_node(nodes, index, **changes):
     return (*nodes[:index], nodes[index]._replace(**changes), *nodes[index + 1 :])
+
+
+def count_recorded_voters(nodes, index, log_index):
+    """At a join, the earlier voters record the learner before its promotion."""
+    members = set(list_members(nodes, log_index))
+    if log_index and nodes[index].is_member[log_index - 1]:
+        members &= set(list_members(nodes, log_index - 1))
+    return len(members)
 
 
 def create_report(nodes, index):
@@ -51,11 +67,18 @@ def create_report(nodes, index):
         for peer in nodes
         for log_index in range(node.barrier_index)
     )
+    voter_counts = [count_recorded_voters(nodes, index, i) for i in range(node.barrier_index + 1)]
+    quorum_sizes = [get_quorum_size(count) for count in voter_counts]
+    growth_index = quorum_sizes.index(quorum_sizes[-1])
+    has_grown = growth_index > 0 and node.is_member[growth_index - 1]
+    # The chosen replica may take no part in a promotion once three members exist.
+    recorded_members = list_members(nodes, min(len(node.is_member) - 1, 2))
     state = GuardState(
         history_id="history",
         barrier_position=(2, node.barrier_index),
         member_names=frozenset(map(str, members)),
-        voter_count=len(members),
+        voter_count=voter_counts[-1],
+        quorum_index=growth_index - 1 if has_grown else 0,
         membership_id=(change_count,),
     )
     return Report(
@@ -65,6 +88,7 @@ def create_report(nodes, index):
         is_running=node.process != STOPPED,
         is_verified=node.process == VERIFIED,
         log_position=(2, node.log_index),
+        override_names=frozenset(map(str, recorded_members if node.has_override_record else ())),
     )
 
 
@@ -86,7 +110,9 @@ def commit_entry(nodes, members, holders, recorders=()):
     for index in holders:
         nodes[index] = nodes[index]._replace(log_index=log_index)
     for index in recorders:
-        nodes[index] = Node(nodes[index].is_member, log_index, log_index, VERIFIED)
+        nodes[index] = nodes[index]._replace(
+            log_index=log_index, barrier_index=log_index, process=VERIFIED, is_damaged=False
+        )
     return tuple(nodes)
 
 
@@ -94,16 +120,23 @@ def list_commits(nodes):
     members = list_members(nodes)
     running = [index for index in members if nodes[index].process != STOPPED]
     for quorum in list_subsets(running, get_quorum_size(len(members))):
-        yield commit_entry(nodes, members, quorum)
-        for index in quorum:
-            yield commit_entry(nodes, members, quorum, [index])
+        if has_majority_quorum(nodes):
+            yield commit_entry(nodes, members, quorum)
+            for index in quorum:
+                yield commit_entry(nodes, members, quorum, [index])
         for index, node in enumerate(nodes):
             if len(members) == len(nodes):
                 yield commit_entry(nodes, set(members) - {index}, quorum)
             if node.process != STOPPED:
                 continue
+            if index in members and not has_majority_quorum(nodes):
+                continue
             yield commit_entry(nodes, {*members, index}, quorum, [*quorum, index])
-            if index in members and node.log_index != WIPED_INDEX:
+            if (
+                index in members
+                and node.log_index != WIPED_INDEX
+                and not admission.predates_majority(create_report(nodes, index), len(nodes))
+            ):
                 after_barrier = commit_entry(nodes, members, quorum, quorum)
                 yield update_node(after_barrier, index, process=STARTED)
 
@@ -125,6 +158,8 @@ def list_disk_faults(nodes, index):
 
 def can_lose_entry(nodes):
     """A candidate counts votes by the members in its own log, and gets none from a longer log."""
+    if not has_majority_quorum(nodes, max(len(nodes[0].is_member) - 2, 0)):
+        return False
     for candidate in nodes:
         if candidate.process != STOPPED and candidate.log_index < len(candidate.is_member) - 1:
             voters = [nodes[index] for index in list_members(nodes, candidate.log_index)]
@@ -145,7 +180,7 @@ def can_resume(nodes):
         if is_admitted(nodes, index, [range(len(nodes))]):
             nodes = update_node(nodes, index, process=STARTED)
     started = [index for index in list_members(nodes) if nodes[index].process != STOPPED]
-    return len(started) >= get_quorum_size(len(nodes))
+    return len(started) >= get_quorum_size(len(list_members(nodes)))
 
 
 def is_deadlocked(nodes):
@@ -154,13 +189,19 @@ def is_deadlocked(nodes):
         all(node.process == STOPPED for node in nodes)
         and len(usable) >= get_quorum_size(len(nodes))
         and any(nodes[index].log_index == len(nodes[0].is_member) - 1 for index in usable)
+        and (has_majority_quorum(nodes, 0) or not any(node.is_damaged for node in nodes))
         and not can_resume(nodes)
     )
 
 
-def search_schedules(replica_count, entry_count, *, starts_after_removal=False):
+def search_schedules(
+    replica_count, entry_count, *, starts_after_removal=False, starts_after_override=False
+):
     """Return the first unsafe or deadlocked state or None, and the number of states visited."""
     nodes = (Node((True,), 0, 0, VERIFIED),) * replica_count
+    if starts_after_override:
+        chosen = Node((True,), 0, 0, STOPPED, has_override_record=True)
+        nodes = (*(Node((False,), WIPED_INDEX, 0, STOPPED),) * (replica_count - 1), chosen)
     if starts_after_removal:
         members = range(1, replica_count)
         nodes = commit_entry(nodes, members, members, members)

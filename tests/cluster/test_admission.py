@@ -42,6 +42,17 @@ def test_no_schedule_loses_an_entry_or_deadlocks(replica_count, entry_count, sta
     assert state_count > 5000
 
 
+def test_no_schedule_repeats_an_override():
+    state, state_count = search_schedules(3, 3 + EXTRA_ENTRY_COUNT, starts_after_override=True)
+    assert state is None
+    assert state_count > 5000
+
+
+def test_search_detects_a_rule_that_trusts_the_members_on_the_disk_of_an_override(monkeypatch):
+    monkeypatch.setattr(admission, "_list_required_names", lambda _, record, __: record.names)
+    assert can_lose_entry(search_schedules(3, 2, starts_after_override=True)[0])
+
+
 def test_search_detects_a_rule_that_does_not_wait_for_absent_members(monkeypatch):
     monkeypatch.setattr(admission, "_has_all_writes", lambda *_: True)
     assert can_lose_entry(search_schedules(3, 1)[0])
@@ -79,12 +90,32 @@ def test_snapshot_from_the_moment_of_an_override_forms_no_cluster_of_one():
     record = {"generation": 1, "barrier_position": (0, 1), "member_names": frozenset("a")}
     reports = {"a": create_report("a", voter_count=1, **record)}
     assert select_starters("abc", reports) == set()
-    assert select_starters("abc", reports | {"b": create_report("b")}) == {"a"}
+    assert select_starters("abc", reports | {"b": create_report("b")}) == set()
+    assert select_starters("abc", reports | {n: create_report(n) for n in "bc"}) == {"a"}
     for name in "bc":
         reports[name] = create_report(
             name, NEW_POSITION, generation=1, barrier_position=NEW_POSITION
         )
     assert select_starters("abc", reports) == set("bc")
+
+
+@pytest.mark.parametrize(
+    ("override_names", "expected_names"),
+    [
+        pytest.param("", "", id="no_record"),
+        pytest.param("a", "a", id="no_replica_joined"),
+        pytest.param("ab", "a", id="joined_replica_answers"),
+        pytest.param("ad", "", id="joined_replica_is_absent"),
+        pytest.param("abc", "", id="others_can_promote"),
+    ],
+)
+def test_override_starts_beside_absent_replicas_only_if_none_can_have_joined(
+    override_names, expected_names
+):
+    chosen = create_report("a", generation=1, member_names=frozenset("a"), voter_count=1)
+    reports = {name: create_report(name) for name in "bc"}
+    reports["a"] = replace(chosen, override_names=frozenset(override_names))
+    assert select_starters("abcde", reports) == set(expected_names)
 
 
 @pytest.mark.parametrize(("membership_id", "expected_names"), [((1,), "abc"), ((0,), "ab")])

@@ -10,6 +10,7 @@ from secagg.cluster.etcd_binary import require_etcd
 from secagg.cluster.etcd_wal import read_log_position
 from secagg.cluster.guarded_disk import GuardedDisk, accept_local_state, prepare_first_boot
 from secagg.cluster.override import check_override, find_override_delay, list_rejected_generations
+from secagg.cluster.override_record import OverrideRecord
 from secagg.errors import ConfigurationError
 from secagg.protocol.rounds.state import get_version_key
 from tests.support.replica_group import (
@@ -281,6 +282,70 @@ def test_three_of_five_serve_after_an_override_and_need_each_other(tmp_path):
         start_replicas(*replicas[:3])
         start_replicas(*replicas[3:])
         assert_all_are_voters(replicas, {"key": b"1"})
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_snapshot_from_just_after_an_override_does_not_repeat_it(tmp_path, replica_count):
+    with create_replicas(tmp_path, replica_count) as replicas:
+        majority_size = replica_count // 2 + 1
+        (chosen, *joined), superseded = replicas[:majority_size], replicas[majority_size:]
+        start_replicas(*replicas)
+        kill_replicas(*replicas)
+        chosen.override_cluster()
+        chosen.copy_disk()
+        start_replicas(chosen, *joined)
+        chosen.write_value("key", b"acknowledged")
+        kill_replicas(chosen, *joined)
+        chosen.restore_disk(as_block_snapshot=True)
+
+        for replica in (chosen, *superseded):
+            replica.start()
+
+        wait_until(lambda: chosen.is_serving() or "taken effect" in chosen.read_reason(), "it acts")
+        assert_no_member_starts(chosen, *superseded)
+        for replica in joined:
+            replica.start()
+        chosen.wait_for_reason("Quorum loss")
+        kill_replicas(*replicas)
+        joined[0].override_cluster()
+        start_replicas(*replicas)
+        assert_all_are_voters(replicas, {"key": b"acknowledged"})
+
+
+def test_log_from_just_after_an_override_does_not_start_under_a_later_guard_state(replicas):
+    chosen, joined, superseded = replicas
+    start_replicas(*replicas)
+    kill_replicas(*replicas)
+    chosen.override_cluster()
+    chosen.copy_disk()
+    start_replicas(chosen, joined)
+    chosen.write_value("key", b"acknowledged")
+    kill_replicas(chosen, joined)
+    state = chosen.read_guard_state()
+    chosen.restore_disk()
+    GuardedDisk(chosen.directory).write_state(state)
+
+    for replica in replicas:
+        replica.start()
+
+    wait_until(lambda: chosen.is_serving() or "predates" in chosen.read_reason(), "it acts")
+    assert_no_member_starts(chosen, superseded)
+
+
+def test_override_requires_every_replica_after_a_reboot(replicas):
+    chosen, first, last = replicas
+    start_replicas(*replicas)
+    chosen.write_value("key", b"1")
+    kill_replicas(*replicas)
+    chosen.override_cluster()
+    OverrideRecord(chosen.directory.config, chosen.read_guard_state().generation).delete_file()
+    chosen.start()
+    first.start()
+    chosen.wait_for_reason("replica-2 is unreachable. Start the unreachable replicas")
+    last.wipe_disk()
+    last.start()
+    wait_until_serving(*replicas)
+    assert_all_are_voters(replicas, {"key": b"1"})
 
 
 def test_overridden_replica_does_not_serve_alone(replicas):

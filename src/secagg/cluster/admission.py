@@ -16,6 +16,11 @@ from secagg.cluster.etcd_wal import LogPosition
 BOOTSTRAP_TERM = 1
 """The term of the entries that etcd writes at first boot, before any election."""
 
+MAX_OVERRIDE_MEMBER_COUNT = 2
+"""Up to this many members, the replica that an override chose takes part in every promotion."""
+
+PREDATES_MEMBERS = "predates the members that joined after the override"
+
 _ABSENCE_REMEDY = (
     "Start the unreachable replicas. If one is lost for good, start its successor from "
     "`secagg coordinator replace`"
@@ -74,6 +79,8 @@ class GuardState(msgspec.Struct, frozen=True, kw_only=True):
     """The voters and the learner around the write at `barrier_position`. Empty means all."""
     voter_count: int = 0
     """After that write, placeholders included. 0 means one for each replica."""
+    quorum_index: int = 0
+    """The last barrier at which the recorded quorum size grew, as it does after an override."""
     membership_id: tuple[int, ...] = ()
     """The IDs of the last removed member and of the members. No earlier value ever returns."""
     cluster_version: tuple[int, int] = (0, 0)
@@ -99,6 +106,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     degradations: dict[str, str] = {}
     """Why each node counts as lost, according to this replica's children."""
     log_position: LogPosition | None = None
+    override_names: frozenset[str] = frozenset()
+    """Every member that its own override has had, from `OverrideRecord`. Empty means unknown."""
 
 
 class Action(enum.Enum):
@@ -182,6 +191,18 @@ def list_verified_peers(name: str, replica_count: int, reports: Mapping[str, Rep
     return {peer for peer, report in current.items() if report.is_verified and peer != name}
 
 
+def _may_elect_itself(report: Report) -> bool:
+    """Return whether the log may end while an override had a single voter, whatever its record."""
+    _, log_index = report.log_position or (0, 0)
+    return report.state.voter_count == 1 or log_index < report.state.quorum_index
+
+
+def predates_majority(report: Report, replica_count: int) -> bool:
+    """Return whether the member could be elected by less than a majority of the replicas."""
+    quorum_size = get_quorum_size(report.state.voter_count or replica_count)
+    return _may_elect_itself(report) or quorum_size < get_quorum_size(replica_count)
+
+
 def _find_unusable_cause(report: Report, current: Mapping[str, Report]) -> str | None:
     if report.condition is DiskCondition.UNUSABLE:
         return "is empty, corrupt or belongs to another address"
@@ -192,6 +213,10 @@ def _find_unusable_cause(report: Report, current: Mapping[str, Report]) -> str |
         return f"is superseded by an operator override that {peer.name} has adopted"
     if report.condition is DiskCondition.NEW:
         return "is from before the first boot"
+    usable_peers = [r for r in current.values() if r.condition is not DiskCondition.UNUSABLE]
+    max_position = max(peer.log_position or (0, 0) for peer in usable_peers)
+    if report.log_position and report.log_position < max_position and _may_elect_itself(report):
+        return PREDATES_MEMBERS
     return None
 
 
@@ -227,16 +252,33 @@ def find_disk_error(report: Report, current: Mapping[str, Report]) -> str | None
     )
 
 
+def _list_required_names(
+    replica_names: Collection[str], membership: Membership, reports: Mapping[str, Report]
+) -> frozenset[str]:
+    """Return the replicas that must answer, so that an intact disk shows any later member.
+
+    Until its quorum is a majority, all disks of an override can be snapshots, and any replica can
+    have joined since. Only the chosen replica's `override_names` exclude that.
+    """
+    if membership.quorum_size >= get_quorum_size(len(replica_names)):
+        return membership.names
+    for report in select_current_history(len(replica_names), reports).values():
+        if 0 < len(report.override_names) <= MAX_OVERRIDE_MEMBER_COUNT:
+            return membership.names | report.override_names
+    return frozenset(replica_names)
+
+
 def _has_all_writes(
-    name: str, replica_count: int, membership: Membership, reports: Mapping[str, Report]
+    name: str, replica_names: Collection[str], membership: Membership, reports: Mapping[str, Report]
 ) -> bool:
     """Return whether each quorum that acknowledged a write has an intact disk among `reports`.
 
     With a member absent, that needs verified members in every quorum. If they are a quorum
     themselves, they must apply a barrier instead, because an absent leader may be about to commit.
     """
+    replica_count = len(replica_names)
     unverified_names = membership.names - list_verified_peers(name, replica_count, reports)
-    return membership.names <= reports.keys() or (
+    return _list_required_names(replica_names, membership, reports) <= reports.keys() or (
         len(membership.names) < replica_count and len(unverified_names) < membership.quorum_size
     )
 
@@ -246,7 +288,7 @@ def can_restart(name: str, replica_names: Collection[str], reports: Mapping[str,
     membership = get_membership(replica_names, reports)
     verified_names = list_verified_peers(name, len(replica_names), reports)
     return len(verified_names) >= membership.quorum_size or _has_all_writes(
-        name, len(replica_names), membership, reports
+        name, replica_names, membership, reports
     )
 
 
@@ -295,8 +337,10 @@ def decide_without_quorum(
         cause = f"fewer than {membership.quorum_size} usable replicas"
     elif len(reports) < majority_size:
         cause = f"fewer than {majority_size} replicas have rejoined"
-    elif not _has_all_writes(name, len(replica_names), membership, reports):
+    elif not _has_all_writes(name, replica_names, membership, reports):
         cause = "no reachable replica can vouch that no later write exists"
+        if membership.quorum_size < majority_size:
+            cause = "the override may already have taken effect on an unreachable replica"
     else:
         return _compare_logs(name, replica_names, membership, reports, usable)
 
@@ -307,7 +351,8 @@ def decide_without_quorum(
     ]
     findings += [f"{peer} is no member" for peer in sorted(current.keys() - membership.names)]
     findings += [f"{peer} is unreachable" for peer in sorted(replica_names) if peer not in reports]
-    is_complete = len(present) == len(membership.names) and len(reports) >= majority_size
+    required_names = _list_required_names(replica_names, membership, reports)
+    is_complete = required_names <= reports.keys() and len(reports) >= majority_size
     absent_count = len(membership.names) - len(present)
     if absent_count and len(usable) + absent_count <= membership.quorum_size:
         remedy = _LAST_QUORUM_REMEDY

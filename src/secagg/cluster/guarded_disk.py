@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from secagg.cluster.admission import DiskCondition, GuardState
 from secagg.cluster.etcd_process import get_peer_url, runs_etcd_member
 from secagg.cluster.etcd_wal import LogPosition, has_log, read_log_position
+from secagg.cluster.override_record import OverrideRecord
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
 from secagg.storage.files import (
@@ -196,3 +197,4 @@ def accept_local_state(
             voter_count=1,
         )
         disk.write_state(disk.claim_files(state))
+        OverrideRecord(directory.config, generation).create_file()

@@ -112,9 +112,9 @@ class LaunchPlanner:
         if conflict := await asyncio.to_thread(_find_version_conflict, reports):
             exchange.failure_count = 0  # The executable explains them, not the data.
             return conflict
+        own_report = await exchange.create_report(with_log_position=True)
         disk_error = admission.find_disk_error(
-            await exchange.create_report(with_log_position=True),
-            admission.select_current_history(replica_count, reports),
+            own_report, admission.select_current_history(replica_count, reports)
         )
         if disk_error:
             await self.stop_children()
@@ -127,9 +127,8 @@ class LaunchPlanner:
             outcome = await self._start_without_quorum()
             has_refusals = isinstance(outcome, str) and str(refusals)
             return f"{outcome} ({refusals})" if has_refusals else outcome
-        own_quorum_size = get_quorum_size(self.disk.state.voter_count or replica_count)
-        if own_quorum_size < get_quorum_size(replica_count):
-            disk_error = disk_error or "predates the members that joined after the override"
+        if admission.predates_majority(own_report, replica_count):
+            disk_error = disk_error or admission.PREDATES_MEMBERS
         if not all(reply.is_requester_voter for reply in replies.values()):
             disk_error = disk_error or "belongs to no voter"
         if not disk_error:

@@ -10,6 +10,7 @@ from secagg.cluster.admission import DiskCondition, Report
 from secagg.cluster.etcd_wal import read_log_position
 from secagg.cluster.guarded_disk import GuardedDisk
 from secagg.cluster.override import list_rejected_generations
+from secagg.cluster.override_record import OverrideRecord
 from secagg.cluster.peers import PeerClient
 from secagg.configuration import NodeConfig
 from secagg.protocol.health import Degradations
@@ -58,6 +59,7 @@ class ReportExchange:
             reachable_names=frozenset(self.reports),
             degradations=self._get_degradations(),
             log_position=log_position,
+            override_names=OverrideRecord(self._config, self._disk.state.generation).read_names(),
         )
 
     async def collect_reports(self, *, with_log_position: bool = False) -> dict[str, Report]:

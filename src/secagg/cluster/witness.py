@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
 
-from secagg.cluster.admission import GuardState, Report
+from secagg.cluster.admission import GuardState, Report, get_quorum_size
 from secagg.cluster.etcd_binary import parse_version
 from secagg.cluster.guarded_disk import GuardedDisk
 from secagg.cluster.membership import (
@@ -18,6 +18,7 @@ from secagg.cluster.membership import (
     list_replica_names,
     read_removal_claim,
 )
+from secagg.cluster.override_record import OverrideRecord
 from secagg.configuration import NodeConfig
 from secagg.protocol.rounds.state import get_version_key
 from secagg.storage.etcd_gateway import REQUEST_TIMEOUT_SECONDS, EtcdGateway
@@ -89,10 +90,19 @@ class Witness:
         removed_id, _ = await read_removal_claim(self._gateway)
         members = await list_members(self._gateway)
         names = list_replica_names([*earlier_members, *members], self._config)
+        replica_count = len(self._config.replicas)
+        quorum_size = get_quorum_size(count_voters(members))
+        override_record = OverrideRecord(self._config, self._disk.state.generation)
+        if quorum_size >= get_quorum_size(replica_count):
+            override_record.delete_file()
+        else:
+            override_record.add_names(names)
 
         def update_membership(state: GuardState) -> GuardState:
             if position[1] < state.barrier_position[1]:  # A concurrent barrier was faster.
                 return state
+            if quorum_size > get_quorum_size(state.voter_count or replica_count):
+                state = replace(state, quorum_index=position[1])
             return replace(
                 state,
                 barrier_position=position,
