@@ -8,6 +8,7 @@ import signal
 import threading
 import weakref
 from pathlib import Path
+from unittest import mock
 
 import ml_dtypes
 import numpy as np
@@ -219,6 +220,26 @@ def test_each_replacement_doubles_the_time_until_the_next():
         await abandon_call(client, process)
         assert len(process.lifetimes) == 5
         await client.aclose()
+
+    asyncio.run(script())
+
+
+@pytest.mark.parametrize(("returned_at", "is_called"), [(50, True), (95, False), (120, False)])
+def test_call_is_skipped_if_an_abandoned_one_used_up_its_time(returned_at, is_called, monkeypatch):
+    clock = mock.Mock()
+    monkeypatch.setattr("secagg.site.processes.trainer_client.time", clock, raising=False)
+
+    async def script():
+        process, clock.time.return_value = HungProcess(), 0
+        client = TrainerClient(TrainerProcess(process.exchange), lambda: 600)
+        await abandon_call(client, process)
+        task = asyncio.create_task(client.produce_update(BASE, TrainContext("site", 0, 100.0)))
+        await asyncio.sleep(0)
+        clock.time.return_value = returned_at
+        process.may_return.set()
+        with contextlib.nullcontext() if is_called else pytest.raises(TrainerError, match="left"):
+            await task
+        assert process.call_count == 1 + is_called
 
     asyncio.run(script())
 

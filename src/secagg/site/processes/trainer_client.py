@@ -7,6 +7,7 @@ withdraws from later rounds at once, until the call returns or its process is re
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -24,6 +25,8 @@ from secagg.site.training import TrainContext, TrainedUpdate, TrainerError, Trai
 logger = logging.getLogger(__name__)
 
 _MAX_REPLACEMENT_FACTOR = 16
+_MIN_TIME_FRACTION = 1 / 8
+"""Of the time until `context.deadline`. With less, a trainer would be averaged almost untrained."""
 
 
 class TrainerTraceback(Exception):  # noqa: N818 - it is logged, never raised
@@ -60,7 +63,15 @@ class TrainerClient:
 
     async def produce_update(self, model: Model, context: TrainContext) -> Update:
         """A cancellation leaves the call running, and discards its result."""
+        has_waited, planned_seconds = self._call is not None, context.deadline - time.time()
         await self._wait_for_abandoned_call()
+        seconds_left = max(0.0, context.deadline - time.time())
+        if has_waited and seconds_left < _MIN_TIME_FRACTION * planned_seconds:
+            raise TrainerError(
+                WithdrawalReason.TRAINING_TIMED_OUT,
+                f"the trainer's previous call left {seconds_left:.1f} s of {planned_seconds:.1f} s "
+                "until context.deadline",
+            )
         release_free_memory()  # The site needs the most memory during a call.
         with contextlib.ExitStack() as stack:  # An abandoned call retains the file, not `model`.
             descriptor = await run_in_thread_to_completion(
