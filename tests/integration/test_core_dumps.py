@@ -27,10 +27,11 @@ def test_sites_and_node_processes_cannot_dump_core(create_deployment):
     site = deployment.start_site_process(SITE_A)
     deployment.wait_for_connected_sites(1)
     [name] = deployment.cluster.nodes
-    children = psutil.Process(deployment.cluster.get_process_id(name)).children()
+    supervisor = psutil.Process(deployment.cluster.get_process_id(name))
+    children = supervisor.children()
 
     assert len(children) >= 2
-    for process in (psutil.Process(site.pid), *children):
+    for process in (psutil.Process(site.pid), supervisor, *children):
         assert process.rlimit(psutil.RLIMIT_CORE)[0] == 1
 
 

@@ -274,3 +274,19 @@ def test_abandoned_call_does_not_retain_its_base():
         await client.aclose()
 
     asyncio.run(script())
+
+
+def test_exception_whose_str_raises_fails_only_its_call():
+    class UnprintableError(Exception):
+        def __str__(self):
+            return self.missing_attribute
+
+    def train(arrays, context):
+        raise UnprintableError
+
+    with start_host(train) as channel:
+        channel.socket.settimeout(30)
+        for _ in range(2):
+            send_call(channel, Call(CONTEXT), BASE.data)
+            message = channel.receive().message
+            assert isinstance(message, Failed) and "__str__ raised AttributeError" in repr(message)

@@ -96,3 +96,15 @@ def test_deadline_assumes_the_full_width_for_integers():
     deadline = TrainerDeadline(create_link(MODEL_BYTES / (0.96 * WINDOW_SECONDS)))
     seconds = deadline.plan_training_seconds(WINDOW_SECONDS, 4, STATUS, integer_fraction=1.0)
     assert 0 < seconds < 0.04 * WINDOW_SECONDS
+
+
+def test_missed_upload_after_a_late_start_does_not_lengthen_the_training():
+    deadline = TrainerDeadline(create_link(FAST_RATE))
+    for _ in range(3):
+        deadline.plan_training_seconds(WINDOW_SECONDS, 4, STATUS)
+        deadline.record_upload(WINDOW_SECONDS)
+    expected_seconds = deadline.plan_training_seconds(WINDOW_SECONDS, 4, STATUS)
+
+    deadline.record_upload(30 - deadline.plan_training_seconds(30, 4, STATUS))
+
+    assert deadline.plan_training_seconds(WINDOW_SECONDS, 4, STATUS) <= expected_seconds

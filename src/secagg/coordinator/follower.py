@@ -73,6 +73,7 @@ class Follower:
         self.encoded_state: bytes | None = None
         self.health = HealthReporter()
         self.hints = Hints()
+        self._certificates: dict[str, bytes] = {}
         self.clock = ClusterClock()
         self.epoch = 0
         self.changed = Notifier()
@@ -153,8 +154,12 @@ class Follower:
         return bool(names) and len(names | {leader_name}) >= self._peers.majority_size
 
     def create_endpoints_message(self) -> Endpoints:
-        nodes = (node for node in self.hints.nodes if node.name not in self._peers.degradations)
-        return Endpoints(tuple(node.endpoint for node in nodes), self.degradation is not None)
+        nodes = [node for node in self.hints.nodes if node.name not in self._peers.degradations]
+        return Endpoints(
+            tuple(node.endpoint for node in nodes),
+            self.degradation is not None,
+            tuple(self._certificates.get(node.name, b"") for node in nodes),
+        )
 
     def get_leader_endpoint(self) -> Endpoint:
         if self._leader_link is None:
@@ -293,6 +298,7 @@ class Follower:
             self._peers.leader_name = link.replica.name
             self._resend_departures(link)
             self.on_attached()
+        self._certificates = update.certificates or self._certificates
         if update.hints is not None:
             self.hints, self._peers.linked_nodes = update.hints, update.hints.nodes
         if is_new or update.hints is not None:

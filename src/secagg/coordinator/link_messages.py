@@ -53,6 +53,8 @@ class LeaderUpdate(Document, frozen=True, kw_only=True):
     state: bytes | None = None
     hints: Hints | None = None
     verdicts: Degradations | None = None
+    certificates: dict[str, bytes] | None = None
+    """By node name, in DER. Sites need them to accept the nodes' hosts."""
 
 
 class SiteEvent(Document, frozen=True, array_like=True):

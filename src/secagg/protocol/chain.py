@@ -64,6 +64,17 @@ def verify_link(previous_version: int, previous_digest: bytes, manifest: Manifes
         )
 
 
+def verify_model_size(authority_key: bytes, previous: Manifest, manifest: Manifest) -> None:
+    """A version has the header of its base, so only a `signed_base` can change the size."""
+    verify_base(authority_key, manifest.signed_base, manifest.previous_digest or b"")
+    expected_size = previous.apply_base(manifest.signed_base).model.size
+    if manifest.model.size != expected_size:
+        raise ProtocolError(
+            f"the model of version {manifest.version} has size={manifest.model.size}, "
+            f"expected {expected_size}, the size of its base"
+        )
+
+
 def get_roster_digest(encoded_evidence: bytes) -> bytes:
     return decode(decode(encoded_evidence, Evidence).descriptor, Descriptor).roster_digest
 

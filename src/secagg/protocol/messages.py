@@ -86,6 +86,8 @@ class Endpoints(Message, frozen=True):
     endpoints: tuple[Endpoint, ...]
     is_sender_degraded: bool = False
     """The site must move to another node at once."""
+    certificates: tuple[bytes, ...] = ()
+    """Of those nodes, in DER. Each proves its node's host."""
 
 
 class Credentials(Message, frozen=True):

@@ -12,6 +12,7 @@ from secagg.errors import ProtocolError
 from secagg.protocol.descriptor import RunKind
 from secagg.protocol.messages import Report
 from secagg.protocol.signed_base import SignedBase, verify_base
+from secagg.site.certified_hosts import EndpointFilter
 from secagg.site.connection import Connection
 from secagg.site.credentials import CredentialUpdater
 from secagg.site.downloads import Downloader
@@ -30,6 +31,9 @@ from secagg.transport.client import NodeClient, SocketFactory
 from secagg.transport.errors import RequestError
 
 logger = logging.getLogger(__name__)
+
+_MAX_UNSIGNED_MODEL_BYTES = 2**30
+"""Only the policy of a run proves version 0, so a larger one is not prefetched."""
 
 _Target = tuple[int, bytes, SignedBase | None, bool]
 """The head version, its manifest's digest, what replaces its model, and whether it is needed."""
@@ -75,7 +79,12 @@ class SiteAgent:
         config, data_directory = directory.config, directory.data_directory
         models = self._models or DiskModelCache(data_directory / "model")
         self._connection = connection = Connection(
-            config.name, client, guard, observer, lambda: self._build_report(guard)
+            config.name,
+            client,
+            guard,
+            observer,
+            lambda: self._build_report(guard),
+            EndpointFilter(directory).select_endpoints,
         )
         self._credentials = CredentialUpdater(directory, connection)
         self._versions = VersionTracker(
@@ -153,6 +162,11 @@ class SiteAgent:
                     if until_version is not None and version >= until_version:
                         return True
                     verify_base(self._directory.config.authority_key, base, digest)
+                    is_large = manifests[-1].model.size > _MAX_UNSIGNED_MODEL_BYTES
+                    if version == 0 and base is None and is_large:
+                        await connection.changed.wait_until(
+                            lambda: self._runs.genesis_digest == digest
+                        )
                     if is_needed:
                         await self._downloader.fetch_version(
                             [*manifests[:-1], manifests[-1].apply_base(base)]

@@ -26,6 +26,7 @@ from secagg.protocol.messages import (
     Credentials,
     Endpoint,
     Endpoints,
+    KeysRequest,
     NodeMessage,
     Report,
     Request,
@@ -83,14 +84,17 @@ class Connection:
         guard: Guard,
         observer: SiteObserver,
         build_report: Callable[[], Report],
+        select_endpoints: Callable[[Endpoints], list[Endpoint]] = lambda message: [],
     ) -> None:
         self.client = client
         self.status: Status | None = None
         self.credentials = Credentials()
         self.changed = Notifier()
         self.requests: asyncio.Queue[Request] = asyncio.Queue(_MAX_QUEUED_REQUESTS)
+        self.latest_descriptor = b""
+        """Of the last `KeysRequest` that arrived, which may still be in `requests`."""
         self._guard, self._observer = guard, observer
-        self._build_report = build_report
+        self._build_report, self._select_endpoints = build_report, select_endpoints
         self._nodes = NodeSelector(site_id, client.endpoints)
         self._opener = SessionOpener(client)
         self._endpoint = self._nodes.endpoints[0]
@@ -361,6 +365,9 @@ class Connection:
                 self.credentials = message
                 self.changed.notify()
             else:
+                if isinstance(message, KeysRequest):
+                    self.latest_descriptor = message.descriptor
+                    self.changed.notify()
                 await self.requests.put(message)
 
     def _apply_status(self, status: Status) -> None:
@@ -387,7 +394,7 @@ class Connection:
             self.changed.notify()
 
     def _apply_endpoints(self, message: Endpoints) -> None:
-        self._nodes.set_announced_nodes(message.endpoints, get_monotonic_time())
+        self._nodes.set_announced_nodes(self._select_endpoints(message), get_monotonic_time())
         if message.is_sender_degraded:
             raise UnavailableError(f"{self._endpoint.name} is degraded")
 

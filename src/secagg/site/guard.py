@@ -26,6 +26,8 @@ from secagg.storage.files import (
 )
 
 _FILE_NAME = "guard.bin"
+_MAX_ATTEMPT = 10**12 - 1
+"""An honest coordinator's store key has 12 digits."""
 
 
 class GuardState(Document, frozen=True, kw_only=True):
@@ -70,12 +72,20 @@ class Guard:
         self.state = state
 
     async def join_run(self, context: RunContext) -> None:
+        """The pair of policy serial and sequence number increases, so no descriptor repeats.
+
+        Only the authority raises the serial, so it can always undo an excessive attempt number.
+        """
         state, descriptor = self.state, context.descriptor
+        if descriptor.attempt > _MAX_ATTEMPT:
+            raise ProtocolError(f"attempt is {descriptor.attempt}, expected at most {_MAX_ATTEMPT}")
+        is_new_policy = context.policy.serial > state.policy_serial
+        min_sequence_number = 0 if is_new_policy else state.run_sequence_number + 1
         for name, value, minimum in (
             ("policy serial", context.policy.serial, state.policy_serial),
             ("roster serial", context.roster.serial, state.roster_serial),
             ("base version", descriptor.base_version, state.version),
-            ("run sequence number", descriptor.sequence_number, state.run_sequence_number + 1),
+            ("run sequence number", descriptor.sequence_number, min_sequence_number),
         ):
             if value < minimum:
                 raise ProtocolError(f"{name} is {value}, expected at least {minimum}")

@@ -98,6 +98,8 @@ class RunHandler:
         self._audit_log = AuditLog(directory.data_directory / "audit.jsonl")
         self._connection, self._guard, self._versions = connection, guard, versions
         self._updates, self._link, self._observer = updates, link, observer
+        self.genesis_digest: bytes | None = None
+        """From the policy of the latest run that this process joined."""
         self._run: _Run | None = None
         self._record_lock = asyncio.Lock()
         self._duplicate: Withdrawal | None = None
@@ -186,9 +188,14 @@ class RunHandler:
         if status is None or not isinstance(request, KeysRequest):
             return False
         try:
-            return decode(request.descriptor, Descriptor).attempt <= status.ended_attempt
+            descriptor = decode(request.descriptor, Descriptor)
         except ProtocolError:
             return False
+        # The wait for a `base_version` that does not exist would block every later request.
+        is_superseded = request.descriptor != self._connection.latest_descriptor
+        return descriptor.attempt <= status.ended_attempt or (
+            is_superseded and descriptor.base_version > status.head_version
+        )
 
     async def _raise_when_outdated(self, request: Request) -> NoReturn:
         """After a recovery, no node may have the documents that `request` names."""
@@ -319,6 +326,9 @@ class RunHandler:
             self._raise_when_outdated(request),
         )
         await self._guard.join_run(context)
+        if self.genesis_digest != policy.genesis_digest:
+            self.genesis_digest = policy.genesis_digest
+            self._connection.changed.notify()
         self._leave_run()
         await self._audit_log.record_event(
             "keys", context, sample=descriptor.sample, base_digest=descriptor.base_digest.hex()

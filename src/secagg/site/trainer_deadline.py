@@ -69,7 +69,11 @@ class TrainerDeadline:
 
     def record_upload(self, elapsed_seconds: float) -> None:
         """`elapsed_seconds` ends when a node held the upload, or when the site was cut off."""
-        self._queue_reserve_seconds *= _RESERVE_DECAY
         was_queued = elapsed_seconds > self._transfer_reserve_seconds
         if was_queued and _QUEUE_MARGIN * elapsed_seconds > self._reserve_seconds:
-            self._queue_reserve_seconds = _RESERVE_GROWTH * self._reserve_seconds
+            # A call that began late had less than the learned reserve.
+            self._queue_reserve_seconds = max(
+                self._queue_reserve_seconds, _RESERVE_GROWTH * self._reserve_seconds
+            )
+        else:
+            self._queue_reserve_seconds *= _RESERVE_DECAY

@@ -8,7 +8,13 @@ from pathlib import Path
 
 from secagg.configuration import ClientConfig
 from secagg.errors import ProtocolError
-from secagg.protocol.chain import SignatureVerifier, get_roster_digest, verify_evidence, verify_link
+from secagg.protocol.chain import (
+    SignatureVerifier,
+    get_roster_digest,
+    verify_evidence,
+    verify_link,
+    verify_model_size,
+)
 from secagg.protocol.descriptor import RunContext
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import Policy, Roster
@@ -118,6 +124,8 @@ class VersionTracker:
                         f"version {next_version} differs from the one that this site has seen; "
                         "the version chain is forked"
                     )
+                if manifests:
+                    verify_model_size(self._config.authority_key, manifests[-1], manifest)
                 manifests = [*manifests[1 - _RECENT_VERSION_COUNT :], manifest]
                 next_version += 1
         if last_digest != digest:

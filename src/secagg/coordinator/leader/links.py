@@ -153,13 +153,14 @@ class LinkHub:
         return websocket
 
     async def _send_updates(self, link: Link, websocket: web.WebSocketResponse) -> None:
-        hints = verdicts = None
+        hints = verdicts = sent_certificates = None
         state = self._state
         # `_state` of a replica that does not lead dates from the last election.
         new_state = state if self._epoch else self._follower.encoded_state or state
         with contextlib.suppress(ConnectionError):
             while True:
                 link.should_send.clear()
+                certificates = (self._epoch, dict(self.certificates)) if self._epoch else None
                 update = LeaderUpdate(
                     epoch=self._epoch,
                     followed_epoch=self._followed_epoch,
@@ -167,7 +168,9 @@ class LinkHub:
                     state=new_state,
                     hints=None if self._hints is hints else self._hints,
                     verdicts=None if self._verdicts is verdicts else self._verdicts,
+                    certificates=None if certificates == sent_certificates else self.certificates,
                 )
+                sent_certificates = certificates
                 state, hints, verdicts = self._state, self._hints, self._verdicts
                 await websocket.send_bytes(encode(update))
                 await link.should_send.wait()

@@ -17,6 +17,7 @@ from secagg.concurrency import get_core_count, run_until_first_returns
 from secagg.configuration import Genesis, NodeDirectory
 from secagg.coordinator.garbage_collection import collect_garbage_forever
 from secagg.coordinator.supervisor.monitoring import serve_monitoring
+from secagg.core_dumps import disable_core_dumps
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_policy
 from secagg.protocol.wire import decode
@@ -49,6 +50,7 @@ def select_worker_count(directory: NodeDirectory) -> int:
 
 def run_node(directory: NodeDirectory, core_program: Sequence[str] = _CHILD_PROGRAM) -> None:
     """Run until SIGINT or SIGTERM. `core_program` is a module and its first arguments."""
+    disable_core_dumps()  # This process and etcd, which inherits the limit, hold the node's key.
     command = [sys.executable, "-P", "-m"]
     worker_count = select_worker_count(directory)
     arguments = [str(directory.path.resolve()), str(worker_count)]

@@ -98,7 +98,15 @@ def _has_argument(frame: FrameType, value: object) -> bool:
 
 def _describe_exception(error: BaseException) -> str:
     frame = traceback.extract_tb(error.__traceback__)[-1]
-    return f"{type(error).__name__} at {frame.filename}:{frame.lineno}: {error}"
+    return f"{type(error).__name__} at {frame.filename}:{frame.lineno}: {format_message(error)}"
+
+
+def format_message(error: BaseException) -> str:
+    """The `__str__` of a trainer's exception is user code too."""
+    try:
+        return str(error)
+    except Exception as cause:
+        return f"<__str__ raised {type(cause).__name__}>"
 
 
 def create_failure(description: str, traceback_text: str = "") -> Failed:

@@ -21,7 +21,11 @@ from secagg.logs import configure_logging
 from secagg.site.processes.channel import Channel
 from secagg.site.processes.lifetime import STACK_DUMP_SIGNAL, end_group_with_pipe, exit_with_parent
 from secagg.site.processes.ranks import connect_as_rank
-from secagg.site.processes.trainer_host import announce_and_serve_calls, create_failure
+from secagg.site.processes.trainer_host import (
+    announce_and_serve_calls,
+    create_failure,
+    format_message,
+)
 from secagg.site.processes.trainer_options import OPTIONS_VARIABLE, TrainerOptions
 from secagg.site.training import Trainer
 
@@ -49,7 +53,7 @@ def load_trainer(reference: str, import_directory: str) -> Trainer:
         )
         raise ConfigurationError(
             f"cannot import trainer module {module_name!r} {location}: "
-            f"{type(error).__name__}: {error}"
+            f"{type(error).__name__}: {format_message(error)}"
         ) from None
     try:
         trainer = operator.attrgetter(function_name)(module)
