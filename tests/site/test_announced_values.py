@@ -1,12 +1,14 @@
 """Sizes, numbers and addresses that a coordinator announces without the authority's signature."""
 
 import asyncio
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from cryptography.hazmat.primitives.serialization import Encoding
 from safetensors.numpy import save
 
+from secagg.administration.authority import Authority
 from secagg.administration.nodes import add_aggregator
 from secagg.errors import ProtocolError
 from secagg.identity.certificates import generate_key, load_certificate
@@ -103,7 +105,6 @@ def test_certificate_proves_only_the_host_of_its_own_node(tmp_path, host):
     assert select_endpoints(Endpoints(endpoints, False, (forged, b"", genuine[:-1]))) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SEC-24: ports are unsigned")
 def test_port_that_only_the_coordinator_names_is_not_selected(tmp_path):
     endpoint, certificate, select_endpoints = create_aggregator(tmp_path, "127.0.0.2")
     other = Endpoint(endpoint.name, endpoint.host, endpoint.port + 1)
@@ -111,6 +112,36 @@ def test_port_that_only_the_coordinator_names_is_not_selected(tmp_path):
     assert not select_endpoints(
         Endpoints((other,), False, (certificate.public_bytes(Encoding.DER),))
     )
+
+
+def test_certificate_of_an_earlier_release_proves_the_host_alone(tmp_path):
+    federation = create_small_federation(tmp_path)
+    request = CertificateRequest("node", "aggregator-1", generate_key("node").public_key())
+    node_ca = Authority.load(federation.authority_path).node_ca
+    certificate = node_ca.issue_certificate(request, "127.0.0.2").public_bytes(Encoding.DER)
+    endpoints = tuple(Endpoint(request.name, host, 7000) for host in ("127.0.0.2", "127.0.0.3"))
+    endpoint_filter = EndpointFilter(federation.get_site_directory("site-1"))
+
+    selected = endpoint_filter.select_endpoints(Endpoints(endpoints, False, (certificate,)))
+
+    assert selected == [endpoints[0]]
+
+
+def test_audit_log_stops_growing_at_the_free_space_until_it_is_rotated(scenario, monkeypatch):
+    monkeypatch.setattr("secagg.site.audit._MIN_LIMIT_BYTES", 1)
+    monkeypatch.setattr("shutil.disk_usage", lambda path: SimpleNamespace(free=10))
+
+    async def script():
+        await scenario.exchange(scenario.create_keys_request(attempt=1))
+        await scenario.assert_refused(scenario.create_keys_request(attempt=2), "free_size=10")
+        assert scenario.list_audit_events() == ["keys"]
+        (scenario.data_directory / "audit.jsonl").unlink()
+
+        answer = await scenario.exchange(scenario.create_keys_request(attempt=3))
+
+        assert isinstance(answer, KeysAnswer)
+
+    scenario.run_script(script)
 
 
 @pytest.mark.parametrize("has_verified_version", [True, False])

@@ -19,7 +19,7 @@ from secagg.administration.ports import LOOPBACK_HOST, allocate_loopback_address
 from secagg.administration.renewals import list_node_and_operator_certificates
 from secagg.configuration import NodeConfig
 from secagg.identity.certificates import compute_key_digest, encode_certificate, parse_subject
-from secagg.identity.issuance import BACKDATING
+from secagg.identity.issuance import BACKDATING, read_node_address
 from secagg.identity.renewal import rank_certificate
 from secagg.protocol.credentials import Revocation, format_holder
 from secagg.protocol.wire import format_fingerprint
@@ -85,14 +85,16 @@ def _record_certificates(
 def _create_aggregator_config(
     state: AuthorityState, name: str, certificate: x509.Certificate
 ) -> NodeConfig:
-    """Only a successor uses it. A certificate names no ports, so it gets default or unused ones."""
-    names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
-    host, configs = str(names[0].value), [record.config for record in state.nodes.values()]
+    """For a renewal or a successor. Ports that `certificate` omits are default or unused ones."""
+    host, site_port = read_node_address(certificate)
+    configs = [record.config for record in state.nodes.values()]
     is_shared = any(config.address.host == host for config in configs)
     address = allocate_loopback_address(name) if is_shared else parse_address(name, LOOPBACK_HOST)
     return create_node_config(
         configs[0],
-        replace(address, host=host),
+        replace(
+            address, host=host, ports=replace(address.ports, site=site_port or address.ports.site)
+        ),
         configs[0].replicas,
         configs[0].worker_count,
         is_public=host != LOOPBACK_HOST,

@@ -323,8 +323,10 @@ def _issue_certificates(
     certificates = []
     for request in requests:
         if request.role == "node":
-            host = get_node_record(state, request.name).config.address.host
-            certificate = authority.node_ca.issue_certificate(request, host)
+            address = get_node_record(state, request.name).config.address
+            certificate = authority.node_ca.issue_certificate(
+                request, address.host, site_port=address.ports.site
+            )
             state = _record_node_certificate(authority, state, request.name, certificate)
         else:
             certificate = authority.client_ca.issue_certificate(request)

@@ -89,7 +89,9 @@ def write_node_directory(
         key = generate_key("node")
         write_durably(directory.key_path, encode_private_key(key))
         request = CertificateRequest("node", config.name, key.public_key())
-        certificate = authority.node_ca.issue_certificate(request, config.address.host)
+        certificate = authority.node_ca.issue_certificate(
+            request, config.address.host, site_port=config.address.ports.site
+        )
         public_files[directory.certificate_path] = encode_certificate(certificate)
     for path, data in public_files.items():
         write_durably(path, data, PUBLIC_FILE_MODE)

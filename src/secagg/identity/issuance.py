@@ -33,6 +33,8 @@ BACKDATING = timedelta(hours=25)
 CERTIFICATE_LIFETIME = timedelta(days=730)
 CA_LIFETIME = timedelta(days=7300)
 LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
+_SITE_PORT_PREFIX = "urn:secagg:site-port:"
+"""Of the alternative name that states the port on which sites reach a node."""
 
 
 @dataclass(frozen=True)
@@ -67,6 +69,8 @@ class CertificateAuthority:
         request: CertificateRequest,
         host: str | None = None,
         lifetime: timedelta = CERTIFICATE_LIFETIME,
+        *,
+        site_port: int | None = None,
     ) -> x509.Certificate:
         """`host` is given for a node, whose certificate serves both ends of a connection."""
         builder = _create_builder(
@@ -80,9 +84,19 @@ class CertificateAuthority:
         if host is not None:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
             names = [_create_general_name(name) for name in dict.fromkeys((host, *LOOPBACK_HOSTS))]
+            if site_port is not None:
+                names.append(x509.UniformResourceIdentifier(f"{_SITE_PORT_PREFIX}{site_port}"))
             builder = builder.add_extension(x509.SubjectAlternativeName(names), critical=False)
         builder = builder.add_extension(x509.ExtendedKeyUsage(usages), critical=False)
         return builder.sign(self.key, hashes.SHA256())
+
+
+def read_node_address(certificate: x509.Certificate) -> tuple[str, int | None]:
+    """Return the host and the site port. A certificate from before release 0.3.0 has no port."""
+    names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    uris = names.get_values_for_type(x509.UniformResourceIdentifier)
+    # The further hosts are `LOOPBACK_HOSTS`.
+    return str(names[0].value), int(uris[0].removeprefix(_SITE_PORT_PREFIX)) if uris else None
 
 
 def _create_general_name(host: str) -> x509.GeneralName:

@@ -87,7 +87,7 @@ class Endpoints(Message, frozen=True):
     is_sender_degraded: bool = False
     """The site must move to another node at once."""
     certificates: tuple[bytes, ...] = ()
-    """Of those nodes, in DER. Each proves its node's host."""
+    """Of those nodes, in DER. Each proves its node's address."""
 
 
 class Credentials(Message, frozen=True):

@@ -5,6 +5,7 @@ It holds only public values. Sets are bitmaps over `sample`, in base64.
 
 import asyncio
 import os
+import shutil
 import time
 from pathlib import Path
 from typing import BinaryIO
@@ -12,12 +13,15 @@ from typing import BinaryIO
 import msgspec
 
 from secagg.concurrency import run_in_thread_to_completion
+from secagg.errors import ConfigurationError
 from secagg.protocol.descriptor import RunContext
 from secagg.storage.files import sync_directory
 
 _FORMAT_VERSION = 1
 _TAIL_BYTES = 2**20
 """Above the size of any line."""
+_MIN_LIMIT_BYTES = 2**28
+"""A smaller log is not the cause of a full disk."""
 
 
 class AuditLog:
@@ -46,6 +50,7 @@ class AuditLog:
     def _append_line(self, line: bytes) -> None:
         with self._path.open("a+b") as file:
             status = os.fstat(file.fileno())
+            self._require_free_space(status.st_size)
             # The first record of a process, or the first after a rotation or a failure.
             if (status.st_ino, status.st_size) != self._durable_end:
                 _truncate_torn_lines(file)
@@ -54,6 +59,16 @@ class AuditLog:
             file.flush()
             os.fsync(file.fileno())
             self._durable_end = (status.st_ino, file.tell())
+
+    def _require_free_space(self, log_size: int) -> None:
+        """The coordinator sets the rate of runs. Deleting lines would let it erase its traces."""
+        if log_size < _MIN_LIMIT_BYTES:
+            return
+        if (free_size := shutil.disk_usage(self._path.parent).free) < log_size:
+            raise ConfigurationError(
+                f"{self._path} has size={log_size}, expected at most the free_size={free_size} "
+                "of its file system; move the file to another one"
+            )
 
 
 def _truncate_torn_lines(file: BinaryIO) -> None:

@@ -1,4 +1,4 @@
-"""A site contacts an announced node only on the host for which the authority certified it."""
+"""A site contacts an announced node only at the address for which the authority certified it."""
 
 import contextlib
 import functools
@@ -10,6 +10,7 @@ from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 
 from secagg.configuration import ClientDirectory
 from secagg.identity.certificates import load_certificate, parse_subject
+from secagg.identity.issuance import read_node_address
 from secagg.logs import warn_once
 from secagg.protocol.messages import Endpoint, Endpoints
 
@@ -25,15 +26,18 @@ class EndpointFilter:
 
     def select_endpoints(self, message: Endpoints) -> list[Endpoint]:
         """A configured name needs no certificate, because `NodeSelector` ignores its address."""
-        hosts = {_read_certified_host(self._node_ca, item) for item in message.certificates}
+        addresses = {_read_certified_address(self._node_ca, item) for item in message.certificates}
         endpoints = [
             item
             for item in message.endpoints
             if item.name in self._configured_names
-            or (item.name, _normalize_host(item.host)) in hosts
+            or any(
+                (item.name, _normalize_host(item.host), port) in addresses
+                for port in (item.port, None)
+            )
         ]
         if len(endpoints) < len(message.endpoints):
-            warn_once(logger, "ignoring an announced node whose certificate does not name its host")
+            warn_once(logger, "ignoring an announced node whose certificate has another address")
         return endpoints
 
 
@@ -44,14 +48,14 @@ def _normalize_host(host: str) -> str:
 
 
 @functools.lru_cache(_CERTIFICATE_CACHE_SIZE)
-def _read_certified_host(node_ca: x509.Certificate, der: bytes) -> tuple[str, str] | None:
-    """Return the node's name and host, or None unless `node_ca` issued the certificate."""
+def _read_certified_address(
+    node_ca: x509.Certificate, der: bytes
+) -> tuple[str, str, int | None] | None:
+    """Return the node's name, host and port, or None unless `node_ca` issued the certificate."""
     try:
         certificate = x509.load_der_x509_certificate(der)
         certificate.verify_directly_issued_by(node_ca)
-        names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
-        # The further names are the loopback hosts, which every node certificate has.
-        return parse_subject(certificate.subject)[1], str(names[0].value)
+        return parse_subject(certificate.subject)[1], *read_node_address(certificate)
     except (
         ValueError,
         InvalidSignature,
