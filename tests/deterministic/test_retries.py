@@ -6,13 +6,16 @@ import dataclasses
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from safetensors.numpy import load_file, save_file
 
 from secagg.administration.waivers import waive_known_sums
 from secagg.coordinator.ingest.staging import Staging
 from secagg.protocol.operations import AbortReason, Exclusion
 from secagg.protocol.rounds.known_sums import KnownSums
+from secagg.protocol.rounds.phases.reveal import RevealPlanner
 from secagg.protocol.rounds.state import STATE_KEY
+from secagg.protocol.rounds.transitions import abort_for_deadline
 from secagg.protocol.wire import encode, pack_indexes
 from tests.deterministic import faults
 from tests.deterministic.checker import parse_bitmap, parse_indexes
@@ -209,6 +212,47 @@ def test_equal_set_does_not_show_the_change_of_one_retrained_site(changed_sites,
         assert len(world.checker.survivor_sets[-1]) == expected_count
         exclusions = world.checker.attempts[2].exclusions
         assert set(parse_indexes(exclusions[Exclusion.RESULT_CHANGED])) == changed_sites
+
+
+@pytest.mark.parametrize("repeated_count", [0, 1])
+def test_result_that_no_opened_vector_holds_may_change_after_a_revert(repeated_count):
+    with open_reverted_world(2 + repeated_count, Layout(back_to_back=False)) as world:
+        world.wait_for_version(2 + 2 * repeated_count, 200)
+        world.sites[0].crash()
+        assert world.run_for(200, lambda: AbortReason.RETRY_RULE in list_abort_reasons(world))
+        world.sites[1].crash()
+        change_results(world, {1})
+        for site in world.sites[:2]:
+            site.boot()
+
+        world.wait_for_version(3 + 2 * repeated_count, 200)
+
+        assert world.checker.survivor_sets[-1] == {0, 1, 2, 3}
+
+
+def test_result_must_not_change_after_a_vector_that_only_the_sites_remember(monkeypatch):
+    with open_world(0, LAYOUT) as world:
+        world.wait_for_version(1, 100)
+        world.checker.is_abort_allowed = world.checker.is_exclusion_allowed = True
+        plan_step = RevealPlanner.plan_step
+
+        def abort_and_forget(planner, view, now):
+            step = plan_step(planner, view, now)
+            if step is None or view.run.state.phase != "publish" or view.state.abort_count:
+                return step
+            proposal = abort_for_deadline(view.state, view.run, now)
+            state = replace(proposal.state.replace_known_sums(KnownSums()), opened_base=None)
+            return dataclasses.replace(proposal, state=state)
+
+        monkeypatch.setattr(RevealPlanner, "plan_step", abort_and_forget)
+        assert world.run_for(200, lambda: list_abort_reasons(world))
+        world.sites[3].crash()
+        change_results(world, {3})
+        world.sites[3].boot()
+
+        world.wait_for_version(2, 200)
+
+        assert len(world.checker.survivor_sets[-1]) == 5
 
 
 def test_sites_honor_the_waiver_of_the_authority():

@@ -192,6 +192,8 @@ class KeysAnswer(Message, frozen=True):
 class SharesAnswer(Message, frozen=True):
     run: Digest
     bundle: bytes
+    has_opened_vector: bool = False
+    """Whether the site has revealed shares for a vector on this base, under this head."""
 
 
 class Confirmation(Message, frozen=True):

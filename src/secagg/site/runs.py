@@ -229,7 +229,8 @@ class RunHandler:
                 answer = await run_in_executor(self._executor, participant.answer_shares, request)
                 if run.is_main:  # The leader fixes the upload widths when the shares are in.
                     await self._link.wait_for_upload_rate()
-                return answer
+                record = base_records.get_record(self._guard.state.base_records, run.base)
+                return replace(answer, has_opened_vector=bool(record.sums.revealed_sets))
             case UploadRequest():
                 await run_in_executor(self._executor, participant.accept_upload_request, request)
                 if run is not self._run:

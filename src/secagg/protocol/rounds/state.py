@@ -124,6 +124,8 @@ class ClusterState(Document, frozen=True, kw_only=True):
     """These two are the fields of `known_sums`."""
     needs_known_sums: bool = False
     """The history may hold further sums on this base. No attempt opens until they are added."""
+    opened_base: BaseId | None = None
+    """Of the last attempt that aborted in the phase `publish`."""
     is_head_repeated: bool = False
     """Whether the head's survivors nearly equal those of an earlier sum on its base."""
     signed_waivers: tuple[bytes, ...] = ()

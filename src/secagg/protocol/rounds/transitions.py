@@ -381,6 +381,7 @@ def abort_attempt(
     records = create_known_sum_records(state, sums.subtract_sums(state.known_sums))
     state = replace(
         state.replace_known_sums(state.known_sums.merge_sums(sums)),
+        opened_base=state.base_id if sums.revealed_sets else state.opened_base,
         scales=scales or state.scales,
         abort_count=state.abort_count + 1,
     )

@@ -121,7 +121,15 @@ class SetupPlanner(PhasePlanner):
         return state.replace_known_sums(state.known_sums.merge_sums(sums))
 
     def _list_revealed_positions(self, view: StateView) -> list[int]:
-        """An equal survivor set shows how its sites' results changed, so enough must change."""
+        """An equal survivor set shows how its sites' results changed, so enough must change.
+
+        A site compares only results under this head, which no sum from before a revert holds.
+        The members' reports cover a restore, and a return to a base of the same head.
+        """
+        answers = self._select_answers(SharesAnswer).values()
+        is_opened = view.state.opened_base == view.state.base_id
+        if not is_opened and not any(item.has_opened_vector for item in answers):
+            return []
         context, record = self.collection.view.context, view.state.last_attempt
         rule = RetryRule(context, view.state.known_sums)
         if record is not None and record.abort_reason is not None:
