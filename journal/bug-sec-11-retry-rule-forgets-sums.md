@@ -8,12 +8,17 @@ cleared all.
 
 **Fix.** Nothing is evicted: a full list permits only equal sets. Sites report their sets with their keys, which covers what a backup or a
 disk lacks, and the versions that repeat lost ones. Sets of an upgraded state get their records. A waiver names its sets and its base.
-**Open:** a replacement that nearly equals an earlier model inherits nothing. Comparing values needs every old model rebuilt from its
-deltas, and a threshold that consecutive versions would meet too.
+Sites find a replacement that nearly equals an earlier model by [a sketch](retry-design.md#which-bases-are-equal). The first sketch sampled
+positions modulo a tensor's size, so an independent test of the sites (`sites/grown_model_exposes_site`) got an update to 2.7e-5 after
+appending 1% of rows. Positions no longer depend on the size, and that case passes.
+
+**Open:** a replacement that renames tensors, appends columns or adds many tensors has no bucket in common with its original. No sketch
+recognizes every model that computes the same function. A restore also loses the sums that no site has recorded.
 
 **Test.** `test_no_set_is_forgotten_when_the_state_is_full`, `test_leader_learns_a_forgotten_sum_from_the_sites`,
 `test_waiver_needs_the_authority_and_clears_only_its_own_sets_and_base` and `tests/protocol/test_reported_sums.py`.
-`test_nearly_equal_replacement_counts_the_sums_on_its_original` is an expected failure.
+Both cases of `test_nearly_equal_replacement_counts_the_sums_on_its_original` fail on the code before the sketches.
+`test_model_with_appended_columns_is_similar_to_its_original` is an expected failure.
 
 **Cost.** After a restore, a federation with fewer than `min_survivors` + 2 live sites waits for each survivor of the lost version. Sites
 hold no record of sums from before release 0.3.0.

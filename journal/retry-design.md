@@ -27,6 +27,22 @@ n is `sample_size`, m is `min_survivors`, and t members of the committee open a 
 - A chain of repeated versions ended with any difference. Three small sites hardly change the model, so it ends only with the preferred difference.
 - The check of linear combinations looked only for single sites. It now finds pairs and whole organizations too.
 
+## Which bases are equal
+
+A site answers with its keys before it holds the model, so the first designs guessed the equal bases.
+
+| Design | Result |
+| --- | --- |
+| The same version number under another head | A revert shifts the numbers (SEC-32). |
+| A shift, derived from two records with one digest | A second revert kept the first shift (SEC-34). Other branches have the same numbers (SEC-37), and an unchanged version looked like a revert. |
+| The shift, started by a sketch of a signed base | One false match replayed the whole history (HANG-62). |
+| A shift that skips unchanged versions and other branches | Written, and dropped: two more fields and more cases, and still a guess. |
+| **Compare the values of every base that may repeat one** | A repeated version makes the next round calibrate, as a signed base does. The sites hold the model by then, and no shift exists. |
+
+A model is similar within half of the smallest adjacent step. With only the steps of the two models, 6 of 150 random histories of 5 sites stalled: a replacement has no
+step, and a distant model had only a diverged one. With the steps of the nearer models too, none of 300 histories of 5 and 9 sites stalled or leaked
+(`tests/site/test_random_histories.py` runs 24 of them). Steps cover the same buckets as the distance, or a frozen tensor would make all versions similar.
+
 ## What no record prevents
 
 The certificate covers the survivors, not the arithmetic. A coordinator can open R on a model, publish that model with one bit changed under R's

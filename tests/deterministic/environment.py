@@ -22,6 +22,7 @@ import urllib.request
 
 import aiohttp.connector
 import pytest
+from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from secagg.coordinator import health_reporter, http, probes
@@ -32,6 +33,7 @@ from secagg.transport import client
 from tests.deterministic.machine import UNIX_TIME_AT_START
 from tests.deterministic.scheduler import ProcessLoop
 
+_ECDSA_SIGNATURE_BYTES = 71
 _DISK_BYTES = 10**12
 _CPU_STEP_SECONDS = 0.001
 
@@ -72,7 +74,16 @@ def _replace_randomness(patch, seed):
 
 @contextlib.contextmanager
 def provision_deterministically(seed):
+    sign = x509.CertificateBuilder.sign
+
+    def sign_with_fixed_size(*arguments):
+        """ECDSA signatures vary in size, and nodes send their certificates in messages."""
+        while len((certificate := sign(*arguments)).signature) != _ECDSA_SIGNATURE_BYTES:
+            pass
+        return certificate
+
     with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(x509.CertificateBuilder, "sign", sign_with_fixed_size)
         _replace_randomness(patch, seed)
         patch.setattr(time, "time", lambda: UNIX_TIME_AT_START)
         yield

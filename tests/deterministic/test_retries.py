@@ -11,16 +11,23 @@ from safetensors.numpy import load_file, save_file
 
 from secagg.administration.waivers import waive_known_sums
 from secagg.coordinator.ingest.staging import Staging
+from secagg.coordinator.leader.sum_history import SumHistory
+from secagg.errors import UnavailableError
 from secagg.protocol.operations import AbortReason, Exclusion
 from secagg.protocol.rounds.known_sums import KnownSums
 from secagg.protocol.rounds.phases.reveal import RevealPlanner
-from secagg.protocol.rounds.state import STATE_KEY
+from secagg.protocol.rounds.state import STATE_KEY, TRAILER_KEY_SUFFIX, get_revealed_set_key
 from secagg.protocol.rounds.transitions import abort_for_deadline
 from secagg.protocol.wire import encode, pack_indexes
 from tests.deterministic import faults
 from tests.deterministic.checker import parse_bitmap, parse_indexes
 from tests.deterministic.federation import Layout
-from tests.deterministic.test_base_changes import call_client, list_abort_reasons, set_base
+from tests.deterministic.test_base_changes import (
+    call_client,
+    get_manifest,
+    list_abort_reasons,
+    set_base,
+)
 from tests.deterministic.world import open_world
 
 LAYOUT = Layout(site_count=8, sample_size=8, min_survivors=5, back_to_back=False)
@@ -268,6 +275,42 @@ def test_sites_honor_the_waiver_of_the_authority():
 
         assert "site_ids=['site-1']" in lines[1]
         assert world.checker.survivor_sets[-1] == {1, 2, 3}
+
+
+@pytest.mark.parametrize("is_history_lost", [False, True])
+def test_waiver_during_the_lookup_of_the_history_waives_only_its_sets(monkeypatch, is_history_lost):
+    find_known_sums, is_released = SumHistory.find_known_sums, False
+
+    async def find_when_released(history, view):
+        while not is_released:
+            await asyncio.sleep(0.1)
+        if is_history_lost:
+            raise UnavailableError("no replica has the evidence")
+        return await find_known_sums(history, view)
+
+    monkeypatch.setattr(SumHistory, "find_known_sums", find_when_released)
+    with open_reverted_world() as world:
+        lines = call_client(world, lambda client: waive_known_sums(client, world.federation))
+        is_released = True
+
+        assert "the 0 survivor set(s)" in lines[0]
+        assert world.run_for(5, lambda: not world.checker.state.needs_known_sums)
+        assert len(world.checker.state.revealed_sets) == (not is_history_lost)
+        world.wait_for_version(3, 200)
+
+
+def test_history_does_not_permit_a_set_that_only_an_equivalent_model_has():
+    with open_reverted_world(3) as world:
+        world.wait_for_version(4, 100)
+        digest, trailer_set = get_manifest(world, 4).model.digest, pack_indexes(range(7))
+        key = get_revealed_set_key(digest, 1) + TRAILER_KEY_SUFFIX
+        world.store.apply_transaction(world.leader, {}, {key: trailer_set}, ())
+        set_base(world, 0)
+        set_base(world, 4)
+
+        world.wait_for_version(5, 200)
+
+        assert len(world.checker.survivor_sets[-1]) == 5
 
 
 @pytest.mark.parametrize("repeated_count", [0, 1])

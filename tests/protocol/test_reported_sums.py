@@ -12,13 +12,13 @@ from tests.protocol.membership_fixtures import get_membership
 SURVIVORS = pack_indexes([0, 1, 2])
 
 
-def select_sums(reports, *, includes_forks=False, revealed_sets=()):
+def select_sums(reports, *, includes_forks=False, revealed_sets=(), trailer_sets=()):
     answers = {
         position: KeysAnswer(b"", b"", b"", b"", *report) for position, report in enumerate(reports)
     }
     context = get_membership(4, 3).create_context()
     sums = select_reported_sums(
-        context, answers, KnownSums(revealed_sets), includes_forks=includes_forks
+        context, answers, KnownSums(revealed_sets, trailer_sets), includes_forks=includes_forks
     )
     return KnownSums().merge_sums(sums)
 
@@ -66,3 +66,22 @@ def test_set_from_another_model_does_not_permit_an_exposing_sum(field_index):
     context = get_membership(4, 3).create_context()
     rule = RetryRule(context, KnownSums(revealed_sets).merge_sums(sums))
     assert rule.is_permitted({0, 1, 2, 3}) and not rule.is_permitted({0, 1, 2})
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_neither_of_two_close_sets_from_other_models_may_be_opened(order):
+    sets = (SURVIVORS, pack_indexes(range(4)))[::order]
+
+    sums = select_sums([[KnownSums(), KnownSums(sets)]] * 4, includes_forks=True)
+
+    rule = RetryRule(get_membership(4, 3).create_context(), sums)
+    assert not rule.is_permitted({0, 1, 2, 3}) and not rule.is_permitted({0, 1, 2})
+
+
+def test_set_from_another_model_does_not_expose_a_site_of_a_trailer():
+    reports = [[KnownSums(), KnownSums(), KnownSums((SURVIVORS,))]] * 4
+    trailer_sets = (pack_indexes(range(4)),)
+
+    sums = KnownSums((), trailer_sets).merge_sums(select_sums(reports, trailer_sets=trailer_sets))
+
+    assert not RetryRule(get_membership(4, 3).create_context(), sums).is_permitted({0, 1, 2})

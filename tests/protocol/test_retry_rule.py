@@ -235,3 +235,26 @@ def test_equal_set_is_refused_if_another_revealed_set_differs_by_one_site():
     assert create_rule("abcde", [survivors]).is_permitted(survivors)
     rule = create_rule("abcde", [survivors, survivors - {1}])
     assert rule.list_exposed_sites(survivors) == ["site-1"]
+
+
+@pytest.mark.parametrize(
+    ("organizations", "min_organizations", "expected_count"),
+    [
+        ("abcdefghijkl", 5, 5),
+        ("aabbcc", 3, 3),
+        ("aabbccde", 5, 3),
+        ("aabbcde", 4, 3),
+        ("aabc", 3, 2),
+    ],
+)
+def test_trailers_differ_by_every_organization_that_can_lose_a_site(
+    organizations, min_organizations, expected_count
+):
+    sites = set(range(len(organizations)))
+    rule = create_rule(organizations, [], [sites], min_organizations=min_organizations)
+
+    for absent in itertools.combinations(sites, max(3, expected_count)):
+        is_covered = len({organizations[index] for index in absent}) >= expected_count
+        assert rule.is_permitted(sites - set(absent)) == is_covered
+    for absent in itertools.combinations(sites, expected_count - 1):
+        assert not rule.is_permitted(sites - set(absent))

@@ -11,38 +11,13 @@ from secagg.protocol.vector.model import Model
 from secagg.site.base_records import (
     BaseRecord,
     create_sketched_record,
-    find_forked_sums,
     find_similar_sums,
     insert_record,
 )
 
 LOST_BASES = [BaseId(version, b"old", b"old-%d" % version) for version in range(5)]
 NEW_BASES = [BaseId(version, b"new", b"new-%d" % version) for version in range(8)]
-
-
-def list_reported_models(earlier_bases, base):
-    """Each record's only revealed set is its `model_digest`."""
-    records = ()
-    for item in earlier_bases:
-        records = insert_record(records, BaseRecord(item, KnownSums((item.model_digest,))))
-    return find_forked_sums(records, base).revealed_sets
-
-
-@pytest.mark.parametrize(("target_version", "distance"), [(1, 2), (1, 3), (0, 4), (3, 1)])
-def test_sums_of_lost_versions_follow_a_revert_or_a_replacement(target_version, distance):
-    reverted = BaseId(2, b"old", LOST_BASES[target_version].model_digest)
-    earlier_bases = [*LOST_BASES, reverted, *NEW_BASES[3 : 2 + distance]]
-
-    models = list_reported_models(earlier_bases, NEW_BASES[2 + distance])
-
-    assert LOST_BASES[target_version + distance].model_digest in models
-
-
-@pytest.mark.parametrize("version", [6, 7])
-def test_reports_end_after_the_last_lost_version(version):
-    earlier_bases = [*LOST_BASES, BaseId(2, b"old", b"old-1"), *NEW_BASES[3:version]]
-
-    assert list_reported_models(earlier_bases, NEW_BASES[version]) == ()
+REPLACEMENT = BaseId(5, b"old", b"copy")
 
 
 def create_values(step_count, noise=0.0, seed=0):
@@ -51,7 +26,8 @@ def create_values(step_count, noise=0.0, seed=0):
 
 
 def add_record(records, base, values, *, is_signed=False):
-    model = Model(save({"weight": values}))
+    """The record's only revealed set is its `model_digest`."""
+    model = Model(save(values if isinstance(values, dict) else {"weight": values}))
     record = create_sketched_record(records, base, model, is_signed=is_signed)
     return insert_record(records, replace(record, sums=KnownSums((base.model_digest,))))
 
@@ -63,9 +39,54 @@ def create_lost_records(seed=0):
     return records
 
 
-def list_similar_models(records, base, values, *, is_signed=True):
+def list_similar_models(records, base, values, *, is_signed=True, includes_forks=False):
     records = add_record(records, base, values, is_signed=is_signed)
-    return sorted(find_similar_sums(records, base, is_signed=is_signed).revealed_sets)
+    similar, forked = find_similar_sums(records, base, is_signed=is_signed)
+    return sorted(similar.revealed_sets + (forked.revealed_sets if includes_forks else ()))
+
+
+def list_repeated_models(records, revert, step_counts, noise=1e-6):
+    """After `revert`, each new version has the values of the next of `step_counts`."""
+    records = add_record(records, revert, create_values(step_counts[0], noise), is_signed=True)
+    for base, step_count in zip(NEW_BASES[revert.version + 1 :], step_counts[1:], strict=False):
+        values = create_values(step_count, 1e-6)
+        models = list_similar_models(records, base, values, is_signed=False, includes_forks=True)
+        records = add_record(records, base, values)
+    return models
+
+
+@pytest.mark.parametrize(("target_version", "distance"), [(1, 1), (1, 2), (1, 3), (0, 4), (3, 1)])
+def test_sums_of_lost_versions_follow_a_revert(target_version, distance):
+    revert = BaseId(2, b"old", LOST_BASES[target_version].model_digest)
+    step_counts = range(target_version, target_version + distance + 1)
+
+    models = list_repeated_models(create_lost_records(), revert, step_counts, 0.0)
+
+    assert models == [LOST_BASES[target_version + distance].model_digest]
+
+
+@pytest.mark.parametrize("step_count", [5, 6])
+def test_reports_end_after_the_last_lost_version(step_count):
+    revert = BaseId(2, b"old", b"old-1")
+
+    assert list_repeated_models(create_lost_records(), revert, range(1, step_count + 1), 0.0) == []
+
+
+def test_sums_follow_a_revert_beyond_an_unchanged_version():
+    revert = BaseId(2, b"old", b"old-1")
+
+    assert list_repeated_models(create_lost_records(), revert, [1, 2, 2, 3], 0.0) == [b"old-3"]
+
+
+def test_second_revert_ends_the_shift_of_the_first():
+    first, second = BaseId(4, b"old", b"old-0"), BaseId(5, b"new", b"old-2")
+    records = add_record(create_lost_records(), first, create_values(0), is_signed=True)
+
+    assert list_repeated_models(records, second, [2, 3], 0.0) == [b"old-3"]
+
+
+def test_sums_follow_the_versions_after_a_similar_replacement():
+    assert list_repeated_models(create_lost_records(), REPLACEMENT, [1, 2, 3]) == [b"old-3"]
 
 
 @pytest.mark.parametrize(
@@ -89,13 +110,13 @@ def test_recovered_head_counts_the_sums_of_a_lost_revert_to_it():
     lost_revert = BaseRecord(BaseId(5, b"old", b"old-1"), KnownSums((b"lost",)))
     records = insert_record(create_lost_records(), lost_revert)
 
-    assert find_similar_sums(records, LOST_BASES[1], is_signed=False) == lost_revert.sums
+    assert find_similar_sums(records, LOST_BASES[1], is_signed=False)[0] == lost_revert.sums
 
 
 @pytest.mark.parametrize("seed", range(20))
 @pytest.mark.parametrize("version", [0, 3])
 def test_rounded_copy_is_similar_only_to_its_original(seed, version):
-    records, base = create_lost_records(seed), BaseId(5, b"old", b"copy")
+    records, base = create_lost_records(seed), REPLACEMENT
     rounded = create_values(version, seed=seed).astype(ml_dtypes.bfloat16)
 
     assert list_similar_models(records, base, rounded) == [b"old-%d" % version]
@@ -109,20 +130,43 @@ def test_copy_of_the_only_recorded_base_is_similar():
     assert list_similar_models(records, base, create_values(1)) == []
 
 
-def test_sums_follow_the_versions_after_a_similar_replacement():
-    base = BaseId(5, b"old", b"copy")
-    records = add_record(create_lost_records(), base, create_values(1, 1e-6), is_signed=True)
-
-    assert find_forked_sums(records, NEW_BASES[7]).revealed_sets == (b"old-3",)
-
-
 def test_converged_training_has_no_similar_models():
     records, values = create_lost_records(), create_values(4, 1e-6)
 
-    assert list_similar_models(records, NEW_BASES[5], values, is_signed=False) == []
+    assert not list_similar_models(
+        records, NEW_BASES[5], values, is_signed=False, includes_forks=True
+    )
 
 
-def test_second_revert_ends_the_shift_of_the_first():
-    reverts = [BaseId(4, b"old", b"old-0"), BaseId(5, b"new", b"old-2")]
+def test_diverged_version_makes_no_other_models_similar():
+    records = add_record(create_lost_records(), NEW_BASES[5], create_values(100))
 
-    assert list_reported_models([*LOST_BASES, *reverts], NEW_BASES[6]) == (b"old-3",)
+    assert list_similar_models(records, BaseId(6, b"new", b"old-4"), create_values(4)) == [b"old-4"]
+
+
+@pytest.mark.parametrize("size", [2600, 4950, 5050, 20_000])
+def test_model_with_other_rows_is_similar_to_its_original(size):
+    values = np.concatenate([create_values(2), np.ones(15_000, np.float32)])[:size]
+
+    assert list_similar_models(create_lost_records(), REPLACEMENT, values) == [b"old-2"]
+
+
+def test_model_with_a_further_tensor_is_similar_to_its_original():
+    tensors = {"weight": create_values(2), "added": create_values(0, seed=1)}
+
+    assert list_similar_models(create_lost_records(), REPLACEMENT, tensors) == [b"old-2"]
+
+
+def test_common_frozen_tensor_makes_no_models_similar():
+    records, frozen = (), {"frozen": create_values(0, seed=1)}
+    for base in LOST_BASES:
+        records = add_record(records, base, {**frozen, "weight": create_values(base.version)})
+
+    assert list_similar_models(records, REPLACEMENT, {**frozen, "other": create_values(2)}) == []
+
+
+@pytest.mark.xfail(strict=True, reason="SEC-11: sketches compare values by their flat index")
+def test_model_with_appended_columns_is_similar_to_its_original():
+    values = np.pad(create_values(2).reshape(1000, 5), [(0, 0), (0, 1)])
+
+    assert list_similar_models(create_lost_records(), REPLACEMENT, values) == [b"old-2"]

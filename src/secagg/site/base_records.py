@@ -1,6 +1,6 @@
 """What a site has sent and opened on each recent base, and the retry rule that follows from it."""
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
 import numpy as np
@@ -14,17 +14,21 @@ from secagg.protocol.rounds.known_sums import BaseId, KnownSums
 from secagg.protocol.rounds.retry_rule import RetryRule
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.update import Update
-from secagg.protocol.wire import Digest, Document, encode
-from secagg.site.model_sketch import compute_model_sketch, compute_sketch_distance
+from secagg.protocol.wire import Document, encode
+from secagg.site.model_sketch import (
+    compute_model_sketch,
+    compute_sketch_distance,
+    compute_sketch_norm,
+    find_common_buckets,
+)
 
 _MAX_RECORD_COUNT = 256
 _MAX_SET_BYTES = 512 * 1024
 _FINGERPRINT_VALUE_COUNT = 4096
-_MAX_SIMILAR_COUNT = 8
 _SIMILAR_STEP_FRACTION = 1 / 2
-"""Of `step_size`. With a larger one, a model could be similar to two consecutive versions."""
+"""Of a step of training. With more, a model could be similar to two consecutive versions."""
 _ROUNDING_TOLERANCE = 2**-8
-"""Of a sketch's norm: that of bfloat16. It applies only while no `step_size` is known."""
+"""Of a sketch's norm: that of bfloat16. It applies only while no step is known."""
 
 
 class BaseRecord(Document, frozen=True):
@@ -35,10 +39,8 @@ class BaseRecord(Document, frozen=True):
     """Of the last update that it sent."""
     model_sketch: bytes = b""
     """Empty until the site has trained on this base."""
-    step_size: float | None = None
-    """The latest measured distance between the sketches of consecutive versions."""
-    similar_digests: tuple[Digest, ...] = ()
-    """Of earlier bases' models with nearly the same values, the nearest first."""
+    predecessor: BaseId | None = None
+    """The base that the site trained on before, if only training leads from it to this one."""
 
 
 def get_record(records: Iterable[BaseRecord], base: BaseId) -> BaseRecord:
@@ -74,95 +76,65 @@ def find_known_sums(records: Sequence[BaseRecord], context: RunContext, base: Ba
     )
 
 
-def _list_comparable_records(
-    records: Iterable[BaseRecord], base: BaseId, *, is_signed: bool
-) -> list[BaseRecord]:
-    """Only a signed base or a recovery returns to an earlier model; convergence does not count."""
-    return [
-        item
-        for item in records
-        if item.base != base and (is_signed or item.base.version >= base.version)
-    ]
-
-
-def _measure_step_size(
-    records: Iterable[BaseRecord], base: BaseId, sketch: bytes, *, is_signed: bool
-) -> float | None:
-    if (previous := next((item for item in records if item.model_sketch), None)) is None:
-        return None
-    version_gap = base.version - previous.base.version
-    if is_signed or version_gap <= 0:
-        return previous.step_size
-    return compute_sketch_distance(previous.model_sketch, sketch) / version_gap
-
-
-def _is_similar(first: BaseRecord, second: BaseRecord) -> bool:
-    step_sizes = [item.step_size for item in (first, second) if item.step_size is not None]
-    sketch = first.model_sketch
-    tolerance = (
-        _SIMILAR_STEP_FRACTION * min(filter(None, step_sizes), default=0.0)
-        if step_sizes
-        else _ROUNDING_TOLERANCE * compute_sketch_distance(sketch, bytes(len(sketch)))
-    )
-    return compute_sketch_distance(sketch, second.model_sketch) < tolerance
-
-
 def create_sketched_record(
     records: Sequence[BaseRecord], base: BaseId, model: Model, *, is_signed: bool
 ) -> BaseRecord:
     """Return the record of `base`, with the fields that depend on the values of its `model`."""
     if (record := get_record(records, base)).model_sketch:
         return record
-    sketch = compute_model_sketch(model)
-    step_size = _measure_step_size(records, base, sketch, is_signed=is_signed)
-    record = replace(record, model_sketch=sketch, step_size=step_size)
-    distances = {
-        item.base.model_digest: compute_sketch_distance(sketch, item.model_sketch)
-        for item in _list_comparable_records(records, base, is_signed=is_signed)
-        if item.base.model_digest != base.model_digest and _is_similar(record, item)
-    }
-    digests = sorted(distances, key=distances.__getitem__)
-    return replace(record, similar_digests=tuple(digests[:_MAX_SIMILAR_COUNT]))
+    previous = next((item.base for item in records if item.model_sketch), base)
+    predecessor = previous if previous.version < base.version and not is_signed else None
+    return replace(record, model_sketch=compute_model_sketch(model), predecessor=predecessor)
 
 
-def find_similar_sums(records: Sequence[BaseRecord], base: BaseId, *, is_signed: bool) -> KnownSums:
-    """Return the sums on other bases whose models equal or nearly equal that of `base`."""
-    candidates = _list_comparable_records(records, base, is_signed=is_signed)
-    return _merge_sums(
-        item
-        for digest in (base.model_digest, *get_record(records, base).similar_digests)
-        for item in candidates
-        if item.base.model_digest == digest
-    )
+def find_similar_sums(
+    records: Sequence[BaseRecord], base: BaseId, *, is_signed: bool
+) -> tuple[KnownSums, KnownSums]:
+    """Return the `similar_sums` and the `forked_sums` of a `KeysAnswer`.
 
-
-def _find_shifted_bases(records: Sequence[BaseRecord], base: BaseId) -> set[BaseId]:
-    """Return the bases that `base` repeats if each version since the last revert repeated one.
-
-    A revert shows as two bases with equal or similar models, whose versions differ by the shift.
+    Only a signed base, a recovery or a repetition returns to an earlier model. Without one, the
+    earlier versions are ancestors, and training that has converged must stay outside the rule.
     """
-    records = [item for item in records if item.base != base]
-    bases = [item.base for item in records]
-    digest_counts = Counter(item.model_digest for item in bases)
-    for index, reverted in enumerate(records):
-        distance, digest = base.version - reverted.base.version, reverted.base.model_digest
-        if distance > 0 and (digest_counts[digest] > 1 or reverted.similar_digests):
-            older, digests = bases[index + 1 :], {digest, *reverted.similar_digests}
-            versions = {item.version + distance for item in older if item.model_digest in digests}
-            if versions:
-                return {item for item in older if item.version in versions}
-    return set()
-
-
-def find_forked_sums(records: Sequence[BaseRecord], base: BaseId) -> KnownSums:
-    """Return the sums that count if the head is a repetition. `records` start with the newest."""
-    shifted = _find_shifted_bases(records, base)
-    return _merge_sums(
-        item
-        for item in records
-        if item.base in shifted
-        or (item.base.version == base.version and item.base.head_digest != base.head_digest)
+    digests = _find_similar_digests(records, base)
+    similar = [item for item in records if item.base != base and item.base.model_digest in digests]
+    min_version = 0 if is_signed else base.version
+    return (
+        _merge_sums(item for item in similar if item.base.version >= min_version),
+        _merge_sums(item for item in similar if item.base.version < min_version),
     )
+
+
+def _find_similar_digests(records: Sequence[BaseRecord], base: BaseId) -> set[bytes]:
+    """A similar model is closer than half of each step to or from it, `base` or a nearer one."""
+    sketches = {item.base.model_digest: item.model_sketch for item in records if item.model_sketch}
+    digests = {base.model_digest}
+    if (sketch := sketches.get(base.model_digest)) is None:
+        return digests
+    steps: dict[bytes, list[tuple[bytes, bytes, int]]] = defaultdict(list)
+    for item in records:
+        if (start := item.predecessor) and start.model_digest in sketches:
+            version_gap = item.base.version - start.version
+            for digest in (start.model_digest, item.base.model_digest):
+                steps[digest].append((sketches[start.model_digest], item.model_sketch, version_gap))
+    buckets = {key: find_common_buckets(sketch, item) for key, item in sketches.items()}
+    distances = {
+        key: compute_sketch_distance(sketch, item, buckets[key]) for key, item in sketches.items()
+    }
+    nearer_steps = steps[base.model_digest]
+    for digest in sorted(sketches.keys() - digests, key=lambda key: (distances[key], key)):
+        step_sizes = [
+            compute_sketch_distance(first, second, buckets[digest]) / version_gap
+            for first, second, version_gap in nearer_steps + steps[digest]
+        ]
+        tolerance = (
+            _SIMILAR_STEP_FRACTION * min(filter(None, step_sizes), default=0.0)
+            if step_sizes
+            else _ROUNDING_TOLERANCE * compute_sketch_norm(sketch, buckets[digest])
+        )
+        if distances[digest] < tolerance:
+            digests.add(digest)
+            nearer_steps = nearer_steps + steps[digest]
+    return digests
 
 
 def list_survivor_indexes(context: RunContext, statement: Statement) -> list[int]:

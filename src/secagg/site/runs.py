@@ -217,13 +217,14 @@ class RunHandler:
         match request:
             case KeysRequest():
                 records = self._guard.state.base_records
+                similar_sums, forked_sums = base_records.find_similar_sums(
+                    records, run.base, is_signed=run.has_signed_base
+                )
                 return replace(
                     participant.answer_keys(),
                     known_sums=base_records.find_known_sums(records, participant.context, run.base),
-                    forked_sums=base_records.find_forked_sums(records, run.base),
-                    similar_sums=base_records.find_similar_sums(
-                        records, run.base, is_signed=run.has_signed_base
-                    ),
+                    forked_sums=forked_sums,
+                    similar_sums=similar_sums,
                 )
             case SharesRequest():
                 answer = await run_in_executor(self._executor, participant.answer_shares, request)
@@ -288,7 +289,8 @@ class RunHandler:
     ) -> bool:
         """Return False, and store nothing, if the site may send only its earlier result.
 
-        A calibration follows each signed base, so its sketch is ready for the main run's keys.
+        A calibration follows each signed base and each repeated version, so its sketch is ready
+        for the main run's keys.
         """
         async with self._record_lock:
             record = base_records.create_sketched_record(

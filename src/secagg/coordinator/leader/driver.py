@@ -236,7 +236,7 @@ class Driver:
         if self._sum_lookup is not None and self._sum_lookup[1].done():
             (read_state, task), self._sum_lookup = self._sum_lookup, None
             if read_state is state:
-                return complete_known_sums(state, task.result())
+                return complete_known_sums(self.leader.view, task.result())
         if self._sum_lookup is None and state.needs_known_sums:
             task = asyncio.create_task(
                 retry_until_available(lambda: self._find_needed_sums(state), 1.0)
@@ -247,8 +247,14 @@ class Driver:
 
     async def _find_needed_sums(self, state: ClusterState) -> KnownSums:
         """The result for an outdated `state` is discarded, so its retries end."""
-        is_current = state is self.leader.view.state
-        return await self._history.find_known_sums(state) if is_current else KnownSums()
+        if state is not (view := self.leader.view).state:
+            return KnownSums()
+        try:
+            return await self._history.find_known_sums(view)
+        except UnavailableError:
+            if not state.signed_waivers:
+                raise
+            return KnownSums()  # A waiver also ends the wait for a history whose evidence is lost.
 
     async def _run_planner(self) -> Proposal | UnmaskJob | None:
         """Building a large share table on the event loop would stop the leader's heartbeats."""

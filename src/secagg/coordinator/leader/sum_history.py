@@ -14,8 +14,9 @@ from secagg.protocol.chain import get_survivor_indexes
 from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.manifest import Evidence, Manifest
 from secagg.protocol.rounds.known_sums import KnownSums
-from secagg.protocol.rounds.retry_rule import is_repetition
-from secagg.protocol.rounds.state import TRAILER_KEY_SUFFIX, ClusterState, get_revealed_set_range
+from secagg.protocol.rounds.retry_rule import is_repetition, merge_inferred_sums
+from secagg.protocol.rounds.state import TRAILER_KEY_SUFFIX, get_revealed_set_range
+from secagg.protocol.rounds.view import StateView
 from secagg.protocol.wire import BlobRef, decode, pack_indexes, unpack_indexes
 from secagg.storage.store import Record, Store
 
@@ -25,6 +26,7 @@ logger = logging.getLogger(__name__)
 @dataclass(slots=True)
 class _PublishedSum:
     version: int
+    base_digest: bytes
     model_digest: bytes
     evidence: BlobRef
     survivors: bytes | None = None
@@ -47,22 +49,32 @@ class SumHistory:
         self._classes: dict[bytes, _ModelClass] = {}
         self._last_manifest: Manifest | None = None
 
-    async def find_known_sums(self, state: ClusterState) -> KnownSums:
-        """Return the sums for the base of `state`. The caller retries after UnavailableError."""
+    async def find_known_sums(self, view: StateView) -> KnownSums:
+        """Return the sums for the base of `view`. The caller retries after UnavailableError."""
+        state = view.state
         start = self._last_manifest.version + 1 if self._last_manifest else 0
         pages = self._services.catalog.iterate_manifest_pages(start, state.head_manifest.version)
         async for page in pages:
             for manifest in page:
                 if self._last_manifest is not None and manifest.evidence is not None:
+                    base = self._last_manifest.apply_base(manifest.signed_base).model.digest
                     await self._add_sum(
-                        self._last_manifest.apply_base(manifest.signed_base).model.digest,
-                        _PublishedSum(manifest.version, manifest.model.digest, manifest.evidence),
+                        _PublishedSum(
+                            manifest.version, base, manifest.model.digest, manifest.evidence
+                        )
                     )
                 self._last_manifest = manifest
-        models = self._get_class(state.base_manifest.model.digest)
-        revealed_sets = [await self._load_survivors(item) for item in models.sums]
-        trailer_sets: list[bytes] = []
-        for digest in models.digests:
+        digest = state.base_manifest.model.digest
+        equivalent_digests = [item for item in self._get_class(digest).digests if item != digest]
+        sums, inferred = await self._load_sums([digest]), await self._load_sums(equivalent_digests)
+        return merge_inferred_sums(view, sums, inferred)
+
+    async def _load_sums(self, digests: list[bytes]) -> KnownSums:
+        revealed_sets, trailer_sets = list[bytes](), list[bytes]()
+        for digest in digests:
+            for item in self._get_class(digest).sums:
+                if item.base_digest == digest:
+                    revealed_sets.append(await self._load_survivors(item))
             for record in await self._list_records(*get_revealed_set_range(digest)):
                 is_trailer = record.key.endswith(TRAILER_KEY_SUFFIX)
                 (trailer_sets if is_trailer else revealed_sets).append(record.value)
@@ -71,7 +83,8 @@ class SumHistory:
     def _get_class(self, digest: bytes) -> _ModelClass:
         return self._classes.setdefault(digest, _ModelClass([digest], []))
 
-    async def _add_sum(self, base_digest: bytes, new_sum: _PublishedSum) -> None:
+    async def _add_sum(self, new_sum: _PublishedSum) -> None:
+        base_digest = new_sum.base_digest
         for earlier_sum in list(self._get_class(base_digest).sums):
             kept, merged = (self._get_class(item.model_digest) for item in (earlier_sum, new_sum))
             if kept is self._get_class(base_digest):
@@ -85,7 +98,7 @@ class SumHistory:
         self._get_class(base_digest).sums.append(new_sum)
 
     async def _may_repeat_sum(self, first: _PublishedSum, second: _PublishedSum) -> bool:
-        """Lost evidence of an old revert must not stop training, and True only adds sums."""
+        """Lost evidence of an old revert must not stop training, and True only infers sums."""
         try:
             survivor_sets = [await self._load_survivors(item) for item in (first, second)]
         except UnavailableError as error:

@@ -46,11 +46,11 @@ def apply_command(
 
 
 def _apply_waiver(view: StateView, command: AllowRetry) -> ClusterState:
-    """This also ends the wait for a history whose evidence is lost."""
     state = view.state
     waivers = tuple(dict.fromkeys((*state.signed_waivers, command.signed_waiver)))
     sums = remove_waived_sums(state.known_sums, waivers, view.authority_key, state.base_id)
-    return replace(state.replace_known_sums(sums), signed_waivers=waivers)
+    state = state.replace_known_sums(sums, is_complete=not state.needs_known_sums)
+    return replace(state, signed_waivers=waivers)
 
 
 def require_unrevoked_key(view: StateView, key_fingerprint: str) -> None:

@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from secagg.protocol.descriptor import RunContext
 from secagg.protocol.messages import KeysAnswer
 from secagg.protocol.rounds.known_sums import KnownSums
-from secagg.protocol.rounds.retry_rule import RetryRule
+from secagg.protocol.rounds.retry_rule import merge_inferred_sums
 from secagg.protocol.wire import unpack_indexes
 
 
@@ -17,11 +17,7 @@ def select_reported_sums(
     *,
     includes_forks: bool,
 ) -> KnownSums:
-    """Return the sets to add to `known_sums`. `answers` are by position.
-
-    The rule permits a set that equals a revealed one. A set from another model therefore counts
-    only as a trailer if it is too close to a revealed one, whose sites it would then expose.
-    """
+    """Return the sets to add to `known_sums`. `answers` are by position."""
     sums = _select_credible_sums(context, {key: item.known_sums for key, item in answers.items()})
     other_sums = _select_credible_sums(
         context,
@@ -30,12 +26,9 @@ def select_reported_sums(
             for key, item in answers.items()
         },
     )
-    for item in other_sums.revealed_sets:
-        rule = RetryRule(context, KnownSums(known_sums.merge_sums(sums).revealed_sets))
-        indexes = set(unpack_indexes(item))
-        if not any(rule.compute_shortfall(limit, indexes) for limit in rule.required_differences):
-            sums = sums.merge_sums(KnownSums((item,)))
-    return sums.merge_sums(KnownSums((), other_sums.trailer_sets))
+    return merge_inferred_sums(context, known_sums.merge_sums(sums), other_sums).subtract_sums(
+        known_sums
+    )
 
 
 def _select_credible_sums(context: RunContext, reports: Mapping[int, KnownSums]) -> KnownSums:

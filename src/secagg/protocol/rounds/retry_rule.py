@@ -4,8 +4,8 @@ Two sums on one base expose the sites that are in only one of them. docs/threat-
 rule. Sites are identified by roster index.
 """
 
-from collections import defaultdict
-from collections.abc import Iterable, Sequence, Set
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Sequence, Set
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
@@ -80,19 +80,28 @@ class RetryRule:
         trailer_sets = [frozenset(unpack_indexes(item)) for item in sums.trailer_sets]
         self.known_sets = self.revealed_sets + trailer_sets
 
-        def list_differences(site_count: int, trailer_organizations: int) -> list[MinDifference]:
+        def list_differences(
+            site_count: int, count_organizations: Callable[[Set[int]], int]
+        ) -> list[MinDifference]:
             return [
                 MinDifference(item, site_count, organization_count) for item in self.revealed_sets
             ] + [
-                MinDifference(item, MIN_DIFFERENT_SITES, trailer_organizations)
+                MinDifference(item, MIN_DIFFERENT_SITES, count_organizations(item))
                 for item in trailer_sets
             ]
 
         self.required_differences = list_differences(
-            MIN_DIFFERENT_SITES, min(organization_count, _MIN_TRAILER_ORGANIZATIONS)
+            MIN_DIFFERENT_SITES, self._count_trailer_organizations
         )
         site_count = _get_preferred_site_count(policy.sample_size)
-        self.preferred_differences = list_differences(site_count, organization_count)
+        self.preferred_differences = list_differences(site_count, lambda _: organization_count)
+
+    def _count_trailer_organizations(self, known_set: Set[int]) -> int:
+        """Return `min_organizations`, unless fewer can lose a site while that many remain."""
+        site_counts = list(Counter(map(self.get_organization, known_set)).values())
+        spare_count = max(0, len(site_counts) - self.min_organizations)
+        count = len(site_counts) - max(0, site_counts.count(1) - spare_count)
+        return min(self.min_organizations, max(count, _MIN_TRAILER_ORGANIZATIONS))
 
     def get_organization(self, index: int) -> str:
         return self._sites[index].organization
@@ -138,3 +147,23 @@ class RetryRule:
                 already_exposed = _find_isolated_sites(site_sets, groups)
                 exposed |= _find_isolated_sites([*site_sets, survivors], groups) - already_exposed
         return exposed
+
+
+def merge_inferred_sums(
+    context: "RunContext | StateView", sums: KnownSums, inferred: KnownSums
+) -> KnownSums:
+    """Return `sums` with those of `inferred`, whose models may differ from the base after all.
+
+    The rule checks a set that equals a revealed one only against the other revealed sets. An
+    inferred set therefore counts only as a trailer if the rule would refuse it as a new one.
+    """
+    if not inferred:
+        return sums
+    trailers = KnownSums((), KnownSums().merge_sums(inferred).trailer_sets)
+    rule = RetryRule(context, sums.merge_sums(trailers))
+    revealed_sets = [
+        item for item in inferred.revealed_sets if rule.is_permitted(set(unpack_indexes(item)))
+    ]
+    return sums.merge_sums(
+        KnownSums(tuple(revealed_sets), inferred.revealed_sets + inferred.trailer_sets)
+    )

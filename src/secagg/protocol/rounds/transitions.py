@@ -30,6 +30,7 @@ from secagg.protocol.rounds.state import (
     get_version_key,
 )
 from secagg.protocol.rounds.view import RunView, StateView
+from secagg.protocol.rounds.waivers import remove_waived_sums
 from secagg.protocol.settings import Settings
 from secagg.protocol.sharing.keys import SIGNED_KEYS_BYTES
 from secagg.protocol.sharing.shares import encode_share_table
@@ -95,12 +96,12 @@ def stamp_state(state: ClusterState, now: float) -> ClusterState:
     )
 
 
-def complete_known_sums(state: ClusterState, stored_sums: KnownSums) -> Proposal:
+def complete_known_sums(view: StateView, stored_sums: KnownSums) -> Proposal:
     """`stored_sums` are those of the history. An upgraded or restored state may hold others."""
+    state = view.state
     records = create_known_sum_records(state, state.known_sums.subtract_sums(stored_sums))
-    return Proposal(
-        state.replace_known_sums(state.known_sums.merge_sums(stored_sums)), records=records
-    )
+    sums = remove_waived_sums(stored_sums, state.signed_waivers, view.authority_key, state.base_id)
+    return Proposal(state.replace_known_sums(state.known_sums.merge_sums(sums)), records=records)
 
 
 def announce_sample(state: ClusterState, sample: list[int]) -> Proposal:
@@ -346,17 +347,19 @@ def publish_version(
         signed_base=state.signed_base,
     )
     head = encode(manifest)
+    is_repeated = any(
+        is_repetition(item, _pack_survivor_indexes(view), view.context.size)
+        for item in state.revealed_sets
+    )
     state = replace(
         # A version on a base with earlier sums may repeat an earlier version.
         state.replace_known_sums(KnownSums(), is_complete=not state.revealed_sets),
         head=head,
         signed_base=None,
         signed_waivers=(),
-        is_head_repeated=any(
-            is_repetition(item, _pack_survivor_indexes(view), view.context.size)
-            for item in state.revealed_sets
-        ),
-        scales=scales,
+        is_head_repeated=is_repeated,
+        # During a calibration the sites get the model, which they compare with earlier ones.
+        scales=None if is_repeated else scales,
         typical_sizes=TypicalSizes(limits=state.typical_sizes.limits),
         abort_count=0,
     )
