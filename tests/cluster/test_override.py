@@ -9,7 +9,12 @@ from secagg.cluster.admission import DiskCondition, GuardState, Report
 from secagg.cluster.etcd_binary import require_etcd
 from secagg.cluster.etcd_wal import read_log_position
 from secagg.cluster.guarded_disk import GuardedDisk, accept_local_state, prepare_first_boot
-from secagg.cluster.override import check_override, find_override_delay, list_rejected_generations
+from secagg.cluster.override import (
+    check_override,
+    fetch_peer_generation,
+    find_override_delay,
+    list_rejected_generations,
+)
 from secagg.cluster.override_record import OverrideRecord
 from secagg.errors import ConfigurationError
 from secagg.protocol.rounds.state import get_version_key
@@ -226,6 +231,37 @@ def test_override_is_refused_beside_a_more_recent_disk(replicas):
     superseded.start()
     superseded.wait_for_reason("unreachable")
     assert asyncio.run(check_override(recent.directory, None)).unreachable_names == ("replica-1",)
+
+
+@pytest.mark.parametrize("source", ["disk", "backup"])
+def test_override_that_nobody_joined_is_only_as_recent_as_its_source(tmp_path, source):
+    with create_replicas(tmp_path, 5) as replicas:
+        stale, recent, *_ = replicas
+        start_replicas(*replicas)
+        stale.write_value(get_version_key(0), b"1")
+        stale.kill()
+        for version in (1, 2):
+            recent.write_value(get_version_key(version), b"1")
+        wait_until(lambda: recent.read_guard_state().version_count == 3, "the versions are counted")
+        kill_replicas(*replicas[1:])
+        for _ in range(2):
+            stale.override_cluster()
+        if source == "backup":
+            disk = GuardedDisk(stale.directory)
+            disk.write_state(replace(disk.read_state(), source_order=None))
+
+        recent.start()
+        recent.wait_for_reason("unreachable")
+        with pytest.raises(ConfigurationError, match=r"replica-1 has (a more recent|version 2)"):
+            asyncio.run(check_override(stale.directory, None))
+        stale.start()
+        stale.wait_for_reason("unreachable")
+        with pytest.raises(ConfigurationError, match="replica-1 has version 2, and the backup 1"):
+            asyncio.run(check_override(replicas[2].directory, 1))
+        recent.kill()
+        summary = asyncio.run(check_override(recent.directory, None))
+        assert summary.generation == stale.read_guard_state().generation
+        assert asyncio.run(fetch_peer_generation(recent.directory)) == summary.generation
 
 
 def test_chosen_replica_that_crashes_does_not_repeat_the_override(replicas):

@@ -22,6 +22,7 @@ from secagg.cluster.etcd_wal import commit_whole_log, has_log
 from secagg.cluster.guarded_disk import GuardedDisk, accept_local_state
 from secagg.cluster.local_store import open_local_store
 from secagg.cluster.membership import delete_removal_claim, format_join_flags, update_own_peer_url
+from secagg.cluster.override import read_disk_order
 from secagg.cluster.receipts import invalidate_receipts
 from secagg.cluster.witness import count_versions
 from secagg.concurrency import retry_until_available, run_until_first_returns
@@ -65,6 +66,7 @@ async def open_staged_store(
     staged.config_path.write_bytes(encode_config(config))
     for path in (node.key_path, node.certificate_path, node.node_ca_path):
         (staged.path / path.name).symlink_to(path.absolute())
+    source_order = read_disk_order(staged)
     async with contextlib.AsyncExitStack() as stack:
         store = open_local_store(staged)
         gateway = None
@@ -75,7 +77,7 @@ async def open_staged_store(
         version_count = await count_versions(gateway) if gateway else 0
     if runs_etcd_member(config):
         generation = max(GuardedDisk(node).read_state().generation, peer_generation)
-        accept_local_state(staged, generation, version_count)
+        accept_local_state(staged, generation, version_count, source_order)
     else:
         invalidate_receipts(staged)
 

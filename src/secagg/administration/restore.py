@@ -31,7 +31,7 @@ from secagg.cluster.data_replacement import (
 from secagg.cluster.etcd_binary import find_version_conflict
 from secagg.cluster.etcd_process import runs_etcd_member
 from secagg.cluster.guarded_disk import GuardedDisk, lock_node_directory
-from secagg.cluster.override import check_override
+from secagg.cluster.override import check_override, fetch_peer_generation
 from secagg.configuration import Genesis, NodeDirectory
 from secagg.coordinator.leader.state_store import read_state
 from secagg.errors import ConfigurationError
@@ -169,7 +169,7 @@ async def recover_from_disk(node: NodeDirectory, version: int | None = None) -> 
                 raise ConfigurationError(conflict)
         with stage_replacement(node) as staged:
             copy_store(node, staged)
-            async with open_staged_store(node, staged) as store:
+            async with open_staged_store(node, staged, await fetch_peer_generation(node)) as store:
                 items = await _rewrite_state(node, store, version, created_at)
             peers = await check_override(node, backup_version=None)
             replaced_path = commit_replacement(node, [path.name for path in list_store_paths(node)])

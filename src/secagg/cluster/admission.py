@@ -13,6 +13,9 @@ import msgspec
 
 from secagg.cluster.etcd_wal import LogPosition
 
+DiskOrder = tuple[int, LogPosition]
+"""The generation and the end of the log. Positions are comparable only within one generation."""
+
 BOOTSTRAP_TERM = 1
 """The term of the entries that etcd writes at first boot, before any election."""
 
@@ -57,6 +60,8 @@ class GuardState(msgspec.Struct, frozen=True, kw_only=True):
     is_new: bool = False
     generation: int = 0
     """Increased by an operator override. A higher generation supersedes all lower ones."""
+    source_order: DiskOrder | None = None
+    """Of the disk from which this replica's own override was made. None for a backup."""
     rejected_generations: frozenset[int] = frozenset()
     """The overrides that met a serving majority before a majority had adopted them."""
     history_id: str = ""

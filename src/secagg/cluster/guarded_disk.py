@@ -11,7 +11,7 @@ from collections.abc import Callable
 import msgspec
 from msgspec.structs import replace
 
-from secagg.cluster.admission import DiskCondition, GuardState
+from secagg.cluster.admission import DiskCondition, DiskOrder, GuardState
 from secagg.cluster.etcd_process import get_peer_url, runs_etcd_member
 from secagg.cluster.etcd_wal import LogPosition, has_log, read_log_position
 from secagg.cluster.override_record import OverrideRecord
@@ -166,7 +166,10 @@ def prepare_first_boot(directory: NodeDirectory) -> None:
 
 
 def accept_local_state(
-    directory: NodeDirectory, superseded_generation: int = 0, version_count: int = 0
+    directory: NodeDirectory,
+    superseded_generation: int = 0,
+    version_count: int = 0,
+    source_order: DiskOrder | None = None,
 ) -> None:
     """Declare this stopped replica's disk authoritative after the loss of the quorum.
 
@@ -189,6 +192,7 @@ def accept_local_state(
         generation = max(known_generation + 1, time.time_ns() // 1_000_000)
         state = GuardState(
             generation=generation,
+            source_order=source_order,
             history_id=disk.state.history_id,
             log_index=log_position[1],
             version_count=version_count,

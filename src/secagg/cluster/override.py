@@ -3,7 +3,7 @@
 from collections.abc import Collection
 from dataclasses import dataclass
 
-from secagg.cluster.admission import DiskCondition, Report, get_quorum_size
+from secagg.cluster.admission import DiskCondition, DiskOrder, GuardState, Report, get_quorum_size
 from secagg.cluster.etcd_process import runs_etcd_member
 from secagg.cluster.etcd_wal import LogPosition, read_log_position
 from secagg.cluster.guarded_disk import GuardedDisk
@@ -78,9 +78,53 @@ def _find_later_version(report: Report, backup_version: int) -> str | None:
     return None
 
 
-def _get_disk_order(report: Report) -> tuple[int, LogPosition]:
-    """An override starts a new log, so positions are comparable only within one generation."""
-    return report.state.generation, report.log_position or (0, 0)
+def get_disk_order(state: GuardState, log_position: LogPosition | None) -> DiskOrder | None:
+    """An override that nobody has joined is only as recent as its source. None for a backup."""
+    if len(state.member_names) == 1:
+        return state.source_order
+    return state.generation, log_position or (0, 0)
+
+
+def read_disk_order(node: NodeDirectory) -> DiskOrder | None:
+    """Also return None without a log."""
+    disk = GuardedDisk(node)
+    log_position = read_log_position(disk.etcd_directory)
+    return log_position and get_disk_order(disk.read_state(), log_position)
+
+
+def _list_candidate_disks(node: NodeDirectory, reports: Collection[Report]) -> list[Report]:
+    """Return the peer with the most recent log, and each one with a restored backup."""
+    rejected_generations = list_rejected_generations(node.config, reports)
+    usable = {
+        report.name: report
+        for report in reports
+        if report.condition is not DiskCondition.UNUSABLE
+        and report.log_position
+        and report.state.generation not in rejected_generations
+    }
+    orders = {name: get_disk_order(r.state, r.log_position) for name, r in usable.items()}
+    logs = sorted((order, name) for name, order in orders.items() if order)
+    names = [name for _, name in logs[-1:]] + sorted(n for n in orders if orders[n] is None)
+    return [usable[name] for name in names]
+
+
+def _compare_disk(node: NodeDirectory, peer: Report, backup_version: int | None) -> str | None:
+    """Return the evidence that `peer` is more recent than the source of the override."""
+    if backup_version is None:
+        state = GuardedDisk(node).read_state()
+        own_order = read_disk_order(node)
+        peer_order = get_disk_order(peer.state, peer.log_position)
+        if state.generation in state.rejected_generations:
+            is_more_recent = True
+        elif own_order is None and state.version_count:
+            return _compare_disk(node, peer, state.version_count - 1)
+        elif peer_order is None:
+            is_more_recent = not 0 < peer.state.version_count <= state.version_count
+        else:
+            is_more_recent = own_order is None or peer_order > own_order
+        return f"has a more recent disk than {node.config.name}" if is_more_recent else None
+    finding = _find_later_version(peer, backup_version)
+    return finding and f"{finding}, and the backup {backup_version}"
 
 
 def find_override_refusal(
@@ -92,41 +136,41 @@ def find_override_refusal(
             f"{majority}, and would lose their data. Start {node.config.name}, which catches up "
             "by itself; to discard their data, stop them first"
         )
-    usable = [r for r in reports if r.condition is not DiskCondition.UNUSABLE and r.log_position]
-    rejected_generations = list_rejected_generations(node.config, reports)
-    usable = [r for r in usable if r.state.generation not in rejected_generations]
-    if not usable:
-        return None
-    newest, disk = max(usable, key=_get_disk_order), GuardedDisk(node)
-    remedy = (
-        f"stop {newest.name} and run `secagg coordinator recover` there; to discard its data, "
-        "repeat this command while it is stopped"
-    )
-    if backup_version is None:
-        state = disk.read_state()
-        own_order = (state.generation, read_log_position(disk.etcd_directory) or (0, 0))
-        if _get_disk_order(newest) > own_order or state.generation in state.rejected_generations:
-            return f"{newest.name} has a more recent disk than {node.config.name}: {remedy}"
-    elif finding := _find_later_version(newest, backup_version):
-        return f"{newest.name} {finding}, and the backup {backup_version}: {remedy}"
+    for peer in _list_candidate_disks(node, reports):
+        if finding := _compare_disk(node, peer, backup_version):
+            return (
+                f"{peer.name} {finding}: stop {peer.name} and run `secagg coordinator recover` "
+                "there; to discard its data, repeat this command while it is stopped"
+            )
     return None
+
+
+async def _fetch_peer_reports(node: NodeDirectory) -> dict[str, Report]:
+    if not runs_etcd_member(node.config):
+        return {}
+    peers = PeerClient(node.config, create_peer_client_context(node))
+    try:
+        names = [replica.name for replica in node.config.replicas]
+        return await peers.fetch_reports(names, with_log_position=True)
+    finally:
+        await peers.close()
+
+
+def _get_max_generation(reports: Collection[Report]) -> int:
+    return max((report.state.generation for report in reports), default=0)
+
+
+async def fetch_peer_generation(node: NodeDirectory) -> int:
+    """Return the highest generation of any reachable peer, which a new override must exceed."""
+    return _get_max_generation((await _fetch_peer_reports(node)).values())
 
 
 async def check_override(node: NodeDirectory, backup_version: int | None) -> PeerSummary:
     """Raise `ConfigurationError` beside a serving majority or a reachable, more recent disk."""
-    if not runs_etcd_member(node.config):
-        return PeerSummary()
-    peers = PeerClient(node.config, create_peer_client_context(node))
-    try:
-        names = [
-            replica.name for replica in node.config.replicas if replica.name != node.config.name
-        ]
-        reports = await peers.fetch_reports(names, with_log_position=True)
-    finally:
-        await peers.close()
+    reports = await _fetch_peer_reports(node)
     if refusal := find_override_refusal(node, reports.values(), backup_version):
         raise ConfigurationError(f"nothing was changed, because {refusal}")
+    names = [replica.name for replica in node.config.replicas if replica.name != node.config.name]
     return PeerSummary(
-        max((report.state.generation for report in reports.values()), default=0),
-        tuple(name for name in names if name not in reports),
+        _get_max_generation(reports.values()), tuple(name for name in names if name not in reports)
     )
