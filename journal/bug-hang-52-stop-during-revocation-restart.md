@@ -14,4 +14,4 @@ after a pause. The return to a short election timeout had the same race, and use
 **Tests.** `test_revocation_restart_completes_although_a_peer_fails_during_it`,
 `test_revocation_restart_on_a_truncated_log_needs_admission` and the unchanged `test_replica_replacement`.
 
-**Cost.** One write for each restart. Without a quorum, etcd gets the new revocation list only once the quorum returns.
+**Cost.** One write for each restart. Without a quorum, open connections of a revoked key last until the quorum returns (SEC-36).

@@ -45,3 +45,5 @@ longer shows the injected bug is unknown. The user module in the test of SEC-16 
 
 `test_snapshot_from_the_moment_of_an_override_forms_no_cluster_of_one` expected that snapshot to start beside one of two peers, which was
 LOSS-43. It now expects a start only beside both. This has no independent check.
+`wait_for_revocation_restarts` recognized the restart by a flag that etcd now always has (SEC-36). It reads the supervisor's log instead,
+and has no independent check either.

@@ -9,7 +9,6 @@ import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
-import psutil
 import pytest
 
 from secagg.administration.authority import Authority
@@ -32,6 +31,7 @@ from tests.support.replica_group import (
     assert_all_are_voters,
     close_on_exit,
     create_replicas,
+    kill_replicas,
     sort_leader_first,
     start_replicas,
     wait_until,
@@ -80,9 +80,7 @@ def revoke_replicas(authority, revoked_replicas, informed_replicas):
 
 def wait_for_revocation_restarts(replicas):
     def has_restarted(replica):
-        with contextlib.suppress(psutil.NoSuchProcess):
-            process = replica.find_process("etcd")
-            return process and "--peer-crl-file" in " ".join(process.cmdline())
+        return "a node was revoked" in replica.log_path.read_text() and replica.find_process("etcd")
 
     wait_until(lambda: all(map(has_restarted, replicas)), "etcd runs with the revocation list")
     for replica in replicas:
@@ -156,17 +154,38 @@ def test_revoked_member_is_removed_once_and_a_new_key_rejoins(tmp_path):
         assert len(member_ids) == 3
 
 
+async def get_status(directory, address):
+    gateway = EtcdGateway(get_client_url(address), create_peer_client_context(directory))
+    async with close_on_exit(gateway):
+        await gateway.get_status(TIMEOUT_SECONDS)
+
+
+def test_etcd_refuses_a_revoked_key_without_a_quorum(tmp_path):
+    def is_refused(client):
+        try:
+            asyncio.run(get_status(client.directory, survivor.directory.config.address))
+        except UnavailableError:
+            return True
+        return False
+
+    with create_replicas(tmp_path) as replicas:
+        authority, (revoked, failed, survivor) = trust_authority(tmp_path, replicas), replicas
+        start_replicas(*replicas)
+        kill_replicas(revoked, failed)
+        assert not is_refused(revoked)
+
+        revoke_replicas(authority, [revoked], [survivor])
+
+        wait_until(lambda: is_refused(revoked), "etcd refuses the revoked key")
+        assert not is_refused(failed)
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=pytest.fail.Exception,
     reason="SEC-19: etcd refuses a revoked key only by the serial numbers that were recorded",
 )
 def test_etcd_refuses_an_unrecorded_certificate_of_a_revoked_key(tmp_path):
-    async def get_status(directory, address):
-        gateway = EtcdGateway(get_client_url(address), create_peer_client_context(directory))
-        async with close_on_exit(gateway):
-            await gateway.get_status(TIMEOUT_SECONDS)
-
     with create_replicas(tmp_path) as replicas:
         authority, (revoked, *survivors) = trust_authority(tmp_path, replicas), replicas
         start_replicas(*replicas)

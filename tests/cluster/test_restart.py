@@ -1,15 +1,21 @@
 """Starts and restarts with intact disks, and replacement of a machine."""
 
 import asyncio
+import contextlib
+import itertools
 import signal
+import time
 
+import psutil
 import pytest
 
 from secagg.administration.ports import allocate_loopback_address
 from secagg.cluster.etcd_binary import require_etcd
+from secagg.cluster.guarded_disk import GuardedDisk
 from secagg.cluster.local_store import open_local_store
 from secagg.errors import UnavailableError
 from tests.support.replica_group import (
+    OBSERVATION_SECONDS,
     SHORT_ABSENCE_PREAMBLE,
     close_on_exit,
     create_replicas,
@@ -166,6 +172,32 @@ def test_survivor_answers_local_reads_after_a_restart_without_a_quorum(replicas)
     survivor.wait_for_reason("is unreachable")
 
     assert asyncio.run(read_local_record()).value == b"1"
+
+
+def test_pause_at_the_first_snapshot_does_not_restart_a_rejoined_voter(replicas):
+    rejoined, *others = replicas
+    start_replicas(*replicas)
+    rejoined.kill()
+    rejoined.wipe_disk()
+    start_replicas(rejoined)
+    process = rejoined.find_process("etcd")
+    snapshot_directory = GuardedDisk(rejoined.directory).etcd_directory / "member" / "snap"
+    rejoined.process.send_signal(signal.SIGSTOP)  # It then sees the snapshot only during the pause.
+    for index in itertools.count():
+        if any(snapshot_directory.glob("*.snap")):
+            break
+        others[0].write_value(f"key{index}", b"1")
+    process.suspend()
+    rejoined.process.send_signal(signal.SIGCONT)
+    time.sleep(0.8)
+    with contextlib.suppress(psutil.NoSuchProcess):
+        process.resume()
+    time.sleep(OBSERVATION_SECONDS)
+
+    others[0].kill()
+    others[0].wipe_disk()
+    start_replicas(others[0])  # Its barrier needs both peers to be verified.
+    assert others[0].read_value("key0") == b"1"
 
 
 def move_replica(moved, replicas):

@@ -7,8 +7,10 @@ connection again, so only a restart disconnects a revoked key.
 """
 
 import asyncio
+import contextlib
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import NoReturn
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
@@ -31,18 +33,28 @@ class EtcdRevocationList:
         self._serial_numbers: list[int] = []
 
     async def prepare_flags(self) -> list[str]:
-        """Write the current list, and return the flags that make etcd use it."""
+        """Write the current list, even an empty one, and return the flags that name it."""
         self._serial_numbers = self._revocations.list_serial_numbers()
-        if not self._serial_numbers:
-            return []
-        await asyncio.to_thread(write_durably, self._path, self._encode_list())
+        await asyncio.to_thread(self._update_file, self._serial_numbers)
         return [f"--client-crl-file={self._path}", f"--peer-crl-file={self._path}"]
 
-    def _encode_list(self) -> bytes:
+    async def update_file_forever(self) -> NoReturn:
+        """Raise `OSError` if the file is out of date and cannot be written."""
+        while True:
+            await asyncio.sleep(POLL_SECONDS)
+            await asyncio.to_thread(self._update_file, self._revocations.list_serial_numbers())
+
+    def _update_file(self, serial_numbers: list[int]) -> None:
+        """An unchanged list needs no write, so it does not fail on a full disk."""
+        with contextlib.suppress(OSError, ValueError, x509.InvalidVersion):
+            stored_list = x509.load_der_x509_crl(self._path.read_bytes())
+            if [entry.serial_number for entry in stored_list] == serial_numbers:
+                return
+        write_durably(self._path, self._encode_list(serial_numbers))
+
+    def _encode_list(self, serial_numbers: list[int]) -> bytes:
         now = datetime.now(UTC)
-        entries = [
-            x509.RevokedCertificateBuilder(number, now).build() for number in self._serial_numbers
-        ]
+        entries = [x509.RevokedCertificateBuilder(number, now).build() for number in serial_numbers]
         builder = x509.CertificateRevocationListBuilder(
             create_subject("node", self._config.name), now, now + CA_LIFETIME, [], entries
         )

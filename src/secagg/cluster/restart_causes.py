@@ -11,14 +11,14 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from secagg.cluster import membership
-from secagg.cluster.admission import Report, can_restart, get_quorum_size
+from secagg.cluster.admission import DiskCondition, Report, can_restart, get_quorum_size
 from secagg.cluster.election_timeout import ElectionTimeout
 from secagg.cluster.etcd_revocations import EtcdRevocationList
 from secagg.cluster.etcd_wal import LogPosition
 from secagg.cluster.guarded_disk import GuardedDisk
 from secagg.cluster.heartbeats import HEARTBEAT_SECONDS, HangDetector
 from secagg.cluster.reports import ReportExchange
-from secagg.concurrency import run_until_first_returns
+from secagg.concurrency import run_until_first_returns, wait_until_cancelled
 from secagg.configuration import NodeDirectory
 from secagg.errors import UnavailableError
 from secagg.protocol.health import MIN_PROBE_BYTES, PROBE_SECONDS
@@ -83,6 +83,7 @@ class RestartCauses:
             self._wait_for_hang(),
             self._wait_for_resignation(),
             self._wait_for_revocation(),
+            self._wait_for_unwritable_list(),
             self._wait_for_blocked_peer(),
         ]
         if is_new_learner:
@@ -100,6 +101,13 @@ class RestartCauses:
         while not (position := await self._append_log_entry()):
             await asyncio.sleep(_RESIGNATION_POLL_SECONDS)
         return Restart("a node was revoked", min_log_position=position)
+
+    async def _wait_for_unwritable_list(self) -> Restart:
+        """etcd reads the list at each handshake, so new connections need no restart or quorum."""
+        try:
+            await self.revocation_list.update_file_forever()
+        except OSError as error:
+            return Restart(f"its revocation list cannot be written: {error}")
 
     async def _append_log_entry(self) -> LogPosition | None:
         """Apply a write, and return a lower bound of its term and index. None without a quorum.
@@ -141,6 +149,8 @@ class RestartCauses:
 
     async def _wait_for_lost_announcement(self) -> Restart:
         await membership.wait_for_lost_announcement(self._gateway, self._disk.etcd_directory)
+        if self._disk.condition is not DiskCondition.UNUSABLE:  # It has served, and may be a voter.
+            await wait_until_cancelled()
         return LOST_ANNOUNCEMENT
 
     async def _wait_for_hang(self) -> Restart:
