@@ -1,14 +1,27 @@
 # PROM-21: Short rounds or a busy CPU cost live sites or an attempt
 
-Open. No fix was attempted, and the fault matrix was not run again for this entry.
+The busy CPU's budget is fixed. The short rounds are open.
 
 - **Found by:** Runs of `benchmarks/fault_matrix.py`, and a review of their results, run by a model.
 - **Symptom:** On a loaded machine, 616 of 626 cases passed; the failures passed on an idle one. The matrix has never
-  passed whole. Separately, a node whose CPU another program fills admits only 14 MB/s for each worker.
-- **Cause:** Not isolated for the matrix, where rounds under a minute leave little time for a failover. The transfer budget
-  rises only while cores are idle, although the scheduler would give the node a share of busy ones.
-- **Options:** A higher minimum for `round_seconds` would refuse stored settings, and a deadline that a failover extends would
-  break the bound on a round. A budget that follows the node's own event loop delay needs measurements under overload,
-  because the present rule is what prevents the elections in `overload.md`.
-- **Test:** `tests/coordinator/ingest/test_shared_cpu.py`, expected to fail, shows the budget in a model of a node. A fix must
-  replace `test_cpu_that_another_program_fills_leaves_the_lowest_budget`. No test shows the short rounds, which depend on load.
+  passed whole. Separately, a node whose CPU another program fills admitted only 14 MB/s for each worker.
+
+## The busy CPU
+
+- **Cause:** The transfer budget rose only while cores were idle, although the scheduler gives the node a share of busy ones.
+- **Fix:** While its CPU probe is timely, a node counts the unused part of a third of its cores as available. A node that uses over a quarter
+  of busy cores, or whose probe is late, lowers its budget as before, which is what prevents the elections in `overload.md`.
+- **Measured:** One replica, 40 sites and 4M parameters, at a load average of 100 on 20 cores, with both versions running at once. Rounds 2 and 3 took
+  16.7 and 20.9 s before, and 13.2 and 12.7 s after. Saturated replicas on separate machines were not measured again.
+- **Test:** `tests/coordinator/ingest/test_shared_cpu.py`, in a model of a node.
+- **Cost:** If the kernel or a tunnel needs over three times the node's own CPU for its traffic, the budget no longer falls when the cores fill. The late
+  probe, the link's latency and the limit of three times the throughput still bound it.
+
+## Short rounds
+
+- **Cause:** One failure of the matrix was [PROM-41](bug-prom-41-checkpoints-wait-for-lost-leader.md). In the deterministic simulation, 2 of 40 runs with
+  a lasting fault of one replica still fail in rounds of 8 s: a hung process of the leader, and a leader without a path to the sites. The
+  upload window is 4.8 s and a failover may take 4 s, because the liveness timeout is at least 2 s.
+- **Options, none built:** A higher minimum for `round_seconds` would refuse stored settings. A deadline that a failover extends would break the bound
+  on a round. A shorter liveness timeout would take every retransmission for a failure.
+- **Test:** `tests/deterministic/test_short_rounds.py`, an expected failure. The whole matrix was not run again.

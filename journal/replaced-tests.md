@@ -47,3 +47,6 @@ longer shows the injected bug is unknown. The user module in the test of SEC-16 
 LOSS-43. It now expects a start only beside both. This has no independent check.
 `wait_for_revocation_restarts` recognized the restart by a flag that etcd now always has (SEC-36). It reads the supervisor's log instead,
 and has no independent check either.
+
+`test_cpu_that_another_program_fills_leaves_the_lowest_budget` asserted the cause of PROM-21's low budget. `test_starved_node_has_the_lowest_budget`
+keeps its assertion for a node whose CPU probe is late. This has no independent check.

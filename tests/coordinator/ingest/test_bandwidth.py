@@ -3,6 +3,7 @@ import random
 import pytest
 
 from secagg.coordinator.ingest.bandwidth import ADJUSTMENT_SECONDS, SAMPLE_SECONDS, BandwidthBudget
+from secagg.coordinator.ingest.cpu_meter import get_available_fraction
 
 
 def create_budget(worker_count):
@@ -68,7 +69,11 @@ def run_transfers(budget, node_rate, site_rate, stated_rate, bottleneck, seconds
                 budget.end_transfer(key)
         if now % ADJUSTMENT_SECONDS == 0:
             load = min(1.0, len(bytes_left) * site_rate / node_rate)
-            idle_fraction = {"cpu": 1 - load, "other_program": 0.0}.get(bottleneck, 1.0)
+            idle_fraction = {
+                "cpu": get_available_fraction(1 - load, load, 0.001),
+                "other_program": get_available_fraction(0.0, load, 0.001),
+                "starvation": get_available_fraction(0.0, load, 0.1),
+            }.get(bottleneck, 1.0)
             budget.adjust_rate(now, idle_fraction, is_link_full=bottleneck == "link" and load == 1)
         while budget.request_capacity():
             budget.start_transfer(next_key, stated_rate, now, is_exempt=False)
@@ -100,8 +105,8 @@ def test_budget_follows_the_node(worker_count, node_rate, site_rate, stated_rate
     assert peak_count <= (1.5 if bottleneck else 5) * min_count
 
 
-def test_cpu_that_another_program_fills_leaves_the_lowest_budget():
-    utilization, _ = run_transfers(create_budget(2), 250e6, 2.5e6, 2_500_000, "other_program")
+def test_starved_node_has_the_lowest_budget():
+    utilization, _ = run_transfers(create_budget(2), 250e6, 2.5e6, 2_500_000, "starvation")
 
     assert utilization * 250e6 == pytest.approx(2 * 14e6, rel=0.1)
 

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 from aiohttp import web
 
+from secagg.coordinator.health_reporter import HealthReporter
 from secagg.coordinator.ingest.client import IngestClient
 from secagg.coordinator.ingest.owner import IngestOwner
 from secagg.identity.tls import create_client_context
@@ -22,7 +23,7 @@ FAST_RATE = 125_000_000
 
 def create_services(peers=None):
     state = SimpleNamespace(current_settings=Settings(), attempt=None)
-    follower = SimpleNamespace(get_loaded_state=lambda: state)
+    follower = SimpleNamespace(get_loaded_state=lambda: state, health=HealthReporter())
     return SimpleNamespace(follower=follower, peers=peers)
 
 

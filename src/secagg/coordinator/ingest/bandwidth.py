@@ -4,7 +4,7 @@ More transfers than a node can carry finish no sooner. They fill its queues, whi
 heartbeats and checkpoints, and makes every site measure a slow link. The budget therefore bounds
 the demand: the sum of the rates that the transfers would have on an idle node.
 
-The budget rises while the node has idle CPU and its link has no queue,
+The budget rises while the node has CPU available and its link has no queue,
 and falls when either runs out.
 """
 
@@ -102,7 +102,10 @@ class BandwidthBudget:
         return load < self._max_fast_count
 
     def adjust_rate(self, now: float, idle_fraction: float, *, is_link_full: bool) -> None:
-        """Call every `ADJUSTMENT_SECONDS`. It also forgets the transfers that no worker reports."""
+        """Call every `ADJUSTMENT_SECONDS`. It also forgets the transfers that no worker reports.
+
+        `idle_fraction` includes the node's unused share of cores that other programs fill.
+        """
         self._transfers = {
             key: transfer
             for key, transfer in self._transfers.items()

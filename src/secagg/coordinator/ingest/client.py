@@ -76,7 +76,11 @@ class IngestClient:
             yield transfer
         finally:
             del self._transfers[transfer]
-            self._send_message(messages.ProgressReport([transfer.create_report(has_ended=True)]))
+            self._send_progress([transfer.create_report(has_ended=True)])
+
+    def _send_progress(self, transfers: list[messages.TransferProgress]) -> None:
+        cpu_load = self._follower.health.report.cpu_load
+        self._send_message(messages.ProgressReport(transfers, cpu_load))
 
     def _send_message(self, message: messages.WorkerMessage) -> None:
         if self._outbox is not None:
@@ -142,7 +146,7 @@ class IngestClient:
                 await self._transfer_started.wait_until(lambda: self._transfers)
                 await asyncio.sleep(SAMPLE_SECONDS)
                 if reports := [item.create_report(has_ended=False) for item in self._transfers]:
-                    outbox.put_nowait(messages.ProgressReport(reports))
+                    self._send_progress(reports)
 
         try:
             await run_until_first_returns(send_messages(), receive_replies(), report_progress())

@@ -1,10 +1,27 @@
-"""How much of the cores on which this process may run is idle, whichever program uses the rest."""
+"""How much of the cores on which this process may run is available for more transfers."""
 
 import os
 
 import psutil
 
 from secagg.concurrency import get_monotonic_time
+from secagg.protocol.health import CPU_STEP_SECONDS
+
+_NODE_CPU_FRACTION = 1 / 3
+"""What a node claims of cores that other programs fill. The rest is a margin, because the load of
+a tunnel or of the kernel grows with the node's traffic."""
+
+
+def get_available_fraction(
+    idle_fraction: float, node_fraction: float, step_seconds: float
+) -> float:
+    """`node_fraction` is the part of the cores that the node's own processes use.
+
+    A timely step of the CPU probe shows that the scheduler gives the node a share of busy cores.
+    """
+    if step_seconds > CPU_STEP_SECONDS:
+        return idle_fraction
+    return max(idle_fraction, _NODE_CPU_FRACTION - node_fraction)
 
 
 def read_idle_seconds() -> float:

@@ -52,6 +52,8 @@ class TransferProgress(Document, frozen=True, array_like=True):
 
 class ProgressReport(Document, frozen=True, tag=True):
     transfers: list[TransferProgress]
+    cpu_load: float
+    """The worker's CPU seconds for each second."""
 
 
 Call = ReserveUpload | CompleteUpload | ReserveDownload

@@ -11,6 +11,7 @@ from aiohttp import WSMsgType, web
 
 from secagg.concurrency import (
     Notifier,
+    get_core_count,
     get_monotonic_time,
     run_until_first_raises,
     run_until_first_returns,
@@ -19,7 +20,7 @@ from secagg.coordinator.http import create_response
 from secagg.coordinator.ingest import messages
 from secagg.coordinator.ingest.bandwidth import ADJUSTMENT_SECONDS, SAMPLE_SECONDS, BandwidthBudget
 from secagg.coordinator.ingest.corruption import CorruptionHistory
-from secagg.coordinator.ingest.cpu_meter import CpuMeter
+from secagg.coordinator.ingest.cpu_meter import CpuMeter, get_available_fraction
 from secagg.coordinator.ingest.messages import Reply, UploadId
 from secagg.coordinator.ingest.mirroring import read_batch
 from secagg.coordinator.ingest.run_ingest import RunIngest
@@ -41,6 +42,8 @@ class IngestOwner:
         self._download_queue = TransferQueue(self._download_budget)
         self._corruptions = CorruptionHistory()
         self._link_numbers = itertools.count()
+        self._worker_cpu_loads: dict[int, float] = {}
+        """By link number, of the workers that have reported since the last adjustment."""
         self._ingest: RunIngest | None = None
         self._ingest_changed = Notifier()
         self._follower.on_attached = self._report_uploads
@@ -101,7 +104,12 @@ class IngestOwner:
         meter = CpuMeter()
         while True:
             await asyncio.sleep(ADJUSTMENT_SECONDS)
-            idle_fraction = meter.measure_idle_fraction()
+            report = self._services.health.report
+            cpu_load = report.cpu_load + sum(self._worker_cpu_loads.values())
+            self._worker_cpu_loads.clear()
+            idle_fraction = get_available_fraction(
+                meter.measure_idle_fraction(), cpu_load / get_core_count(), report.step_seconds
+            )
             is_link_full = self._services.health.latencies.is_link_full
             for budget in (self._upload_budget, self._download_budget):
                 budget.adjust_rate(get_monotonic_time(), idle_fraction, is_link_full=is_link_full)
@@ -141,6 +149,7 @@ class IngestOwner:
             while (frame := await websocket.receive()).type is WSMsgType.BINARY:
                 message = decode(frame.data, messages.WorkerMessage)
                 if isinstance(message, messages.ProgressReport):
+                    self._worker_cpu_loads[link_number] = message.cpu_load
                     self._record_progress(link_number, message.transfers)
                 elif isinstance(message, messages.CancelCall):
                     if (task := tasks.pop(message.number, None)) is not None:
