@@ -9,3 +9,6 @@
 - **Cost:** In the main job, a fast site's deadline moves from 562 to 277 s after the opening. Nodes that need more than half
   of the window for the sample's uploads, or have under 100 Mbit/s in all, cut off the end of the queue until those sites
   have doubled their reserves.
+- **Open:** That remainder, which `test_first_uploads_fit_the_window_on_slow_nodes` shows in a model of the queue, as an expected failure.
+  Before the first uploads, neither a site nor the leader knows the nodes' capacity. Only a reserve of the whole window would cover every
+  node, and it leaves no time to train. No further fix was built.

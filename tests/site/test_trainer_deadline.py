@@ -82,6 +82,19 @@ def test_simultaneous_uploads_fit_the_window(seed):
     assert not any(late_counts[0 if queue_fraction <= 0.5 else 3 :])
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="PROM-2: no site knows the nodes' capacity at first"
+)
+@pytest.mark.parametrize(("ingest_rate", "queue_fraction"), [(100e6, 0.7), (5e6, 0.3)])
+def test_first_uploads_fit_the_window_on_slow_nodes(ingest_rate, queue_fraction):
+    sample_size = 100
+    upload_bytes = int(queue_fraction * WINDOW_SECONDS * ingest_rate / sample_size)
+    deadlines = [TrainerDeadline(create_link(FAST_RATE)) for _ in range(sample_size)]
+
+    status = replace(STATUS, upload_bytes=upload_bytes)
+    assert count_late_uploads(deadlines, ingest_rate, status) == 0
+
+
 def test_one_outage_shortens_the_training_by_little_and_not_for_good():
     deadline = TrainerDeadline(create_link(FAST_RATE))
     seconds = []
