@@ -40,7 +40,7 @@ The exact check of each version in `test_buggy_sites_are_left_out_and_named` was
 It implies the assertions of e3df128, and also covers the first version. It allows one abort before that version.
 
 Four later changes have no independent check. Other fixes shifted the virtual schedules, so the expected failure of TEST-5, and
-both tests of a restarted site in `test_copied_sites.py`, run further seeds beside seed 0; TEST-3's is not strict. Why seed 0 no
+both tests of a restarted site in `test_copied_sites.py`, run further seeds beside seed 0. TEST-3's is strict, over four seeds. Why seed 0 no
 longer shows the injected bug is unknown. The user module in the test of SEC-16 exits only outside the user's own process.
 
 `test_snapshot_from_the_moment_of_an_override_forms_no_cluster_of_one` expected that snapshot to start beside one of two peers, which was

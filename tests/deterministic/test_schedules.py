@@ -133,14 +133,15 @@ def test_degraded_link_adds_at_most_20_seconds():
 
 
 @pytest.mark.xfail(
-    strict=False,  # The verdict races with the checkpoint.
+    strict=True,
     raises=pytest.fail.Exception,
     reason="TEST-3: the last saturated replica counts as lost for its late checkpoint",
 )
 def test_severe_overload_causes_no_verdict():
     """Any other violation, such as an abort or an excluded site, fails this test."""
     try:
-        run_schedule("severe_overload", 3)
+        for seed in (3, 2, 1, 0):  # The verdict races with the checkpoint, so a seed can pass.
+            run_schedule("severe_overload", seed)
     except ViolationError as error:
         if not str(error).startswith("overload:"):
             raise
