@@ -50,3 +50,6 @@ and has no independent check either.
 
 `test_cpu_that_another_program_fills_leaves_the_lowest_budget` asserted the cause of PROM-21's low budget. `test_starved_node_has_the_lowest_budget`
 keeps its assertion for a node whose CPU probe is late. This has no independent check.
+
+The tests of shifted version numbers in `tests/site/test_forked_sums.py` used records without models. Sites now compare values (SEC-37), so their
+successors there build the same histories with models. They assert the exact reported bases, where one asserted only membership. This has no independent check.
