@@ -10,4 +10,7 @@
   statistics. A higher least limit for all tensors would have undone WRONG-4.
 - **Test:** `test_only_site_that_feeds_a_batch_normalization_is_no_outlier` in `tests/protocol/test_outliers.py`.
 - **Cost:** A large buffer again hides a bug that is confined to a statistic, or to a small vector without a
-  parameter's name. A large buffer with an unknown name can still exclude its only user.
+  parameter's name.
+- **Open:** A large buffer with an unknown name can still exclude its only user. A bug in frozen weights sends the same
+  result (WRONG-27), and a model file does not mark buffers.
+  `test_only_user_of_a_large_buffer_with_an_unknown_name_is_no_outlier` is an expected failure.

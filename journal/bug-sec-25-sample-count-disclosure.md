@@ -1,16 +1,23 @@
-# SEC-25: the coordinator can learn a site's sample count (open)
+# SEC-25: the coordinator can learn a site's sample count (partly open)
 
 - **Found by:** a review of the code and documents, run by a model.
-- **How it showed:** A metric that exactly one site reports or omits gives the coordinator that site's count.
-  A lying coordinator can also search for it with size limits, in about 20 attempts.
-- **Cause:** The exact weighted mean over a metric's reporters needs the sum of their counts, and a withdrawal
-  is visible.
-- **Fix:** None. These were reasoned, not built. Random values from each site without the metric hide the sum,
-  but then one site's NaN removes the metric for all. Noisy weights make the mean wrong. Opening the sums only
-  for 3 or more reporters needs a third secret and reveal, and a committee that can verify the number of
-  reporters. Rounding the count before the comparison leaves it known within 3%, because coarser rounding does
-  not fit between the healthy 6,000-fold and the refused 10,000-fold. None of them would stop the coordinator
-  from solving counts from the exact totals of many rounds.
-- **Test:** `test_metric_of_one_site_does_not_give_the_coordinator_its_count` in
-  `tests/protocol/test_count_privacy.py` is an expected failure.
-- **Cost:** None.
+- **How it showed:** A metric that exactly one site reports or omits gave the coordinator that site's count. So does a
+  tensor that one site changes. A lying coordinator can also search for it with size limits, in about 20 attempts.
+- **Cause:** The weighted mean over a metric's reporters needs the sum of their weights, and a withdrawal is visible.
+- **Fix, for metrics:** The participants agree on a key that the coordinator does not know, within the shares phase, and
+  multiply the weights by a factor from it. Noise of 2^-52 keeps the total from being the mean's exact denominator.
+- **Tried and dropped:**
+  - Noise of 2^-30 also hid the denominator of float32 values, but changed the fourth digit of the mean of 1, -1 and 3e-7.
+  - Random roots from the sites that did not change a tensor hid its norm. They raised its limit, and were useless:
+    the exact weighted magnitudes of three rounds have the count as their common divisor.
+  - The key's offsets in the state record took 128 kB at 8,000 sites, which is all the room between the limits for opening
+    an attempt and for a checkpoint. They are a blob.
+- **Reasoned, not built:** Random values from each site without the metric hide the sum, but then one site's NaN removes the
+  metric for all. Rounding the count before the comparison with a limit leaves it known within 3%, because coarser
+  rounding does not fit between the healthy 6,000-fold and the refused 10,000-fold.
+- **Open:** Single-site tensors, metrics with few digits, a colluder who tells the key, and the search with limits.
+- **Test:** `tests/protocol/test_group_key.py`, and `test_metric_of_one_site_does_not_give_the_coordinator_its_count` in
+  `tests/protocol/test_count_privacy.py`. That file has expected failures for single-site tensors.
+- **Cost:** Up to 32 key exchanges and 528 bytes for each site, 316 bytes for each metric, and one more blob in each main run. The leader
+  needs 12 ms at 600 sites and 0.2 s at 8,000. Two gaps of 16 absent sites on the ring abort an attempt: about once in 1e8
+  attempts if a third of 8,000 sites is absent.

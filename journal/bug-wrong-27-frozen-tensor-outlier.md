@@ -8,4 +8,8 @@
 - **Test:** `test_large_buffer_does_not_hide_an_outlier_in_a_frozen_tensor` and
   `test_only_site_that_trains_a_head_on_unscaled_targets_is_no_outlier` in `tests/protocol/test_outliers.py`.
 - **Cost:** A head's only trainer is excluded if its update exceeds both 64 times the weights and thousands of
-  times the other tensors' updates. Only the whole norms limit a frozen constant or integer tensor.
+  times the other tensors' updates.
+- **Later:** The norm without statistics (WRONG-30) also limits a constant tensor with a parameter's name.
+- **Open:** Only the whole norms limit a statistic, a frozen integer tensor, and a constant tensor with another name. The only
+  healthy user of such a buffer sends the same result as a buggy site (PROM-32), so no rule on sizes separates them.
+  `test_buffer_does_not_hide_an_outlier_in_a_tensor_without_a_limit` is an expected failure.

@@ -1,13 +1,12 @@
-# WRONG-30: a buffer hid an update below a tensor's least limit (partly open)
+# WRONG-30: a buffer hid an update below a tensor's least limit
 
 - **Found by:** an independent test of `average`, run by a model (`average/outlier_below_least_limit`).
 - **How it showed:** A 30,000-fold update added noise of deviation 0.05 to weights of deviation 0.02.
-- **Cause:** The least limit permitted a change of every value by 4 times the largest one.
-- **Fix:** For large tensors that factor falls to 1, where the whole norm without statistics would refuse the
-  update too. **Open:** a smaller update still passes beside a buffer. A lower least limit would exclude the only
-  trainer of a head that the others decay (reasoned, not built).
-- **Test:** `test_buffer_does_not_hide_an_outlier_that_exceeds_the_largest_weight` in
-  `tests/protocol/test_outliers.py`. `test_buffer_does_not_hide_an_outlier_below_the_largest_weight` is an expected
-  failure.
-- **Cost:** A healthy site is excluded if it alone changes a large tensor by more than the largest weight, and by
-  thousands of times the others' updates.
+- **Cause:** The least limit permitted a change of every value by 4 times the largest one, and a buffer dominated
+  the whole norm.
+- **First attempt:** For large tensors that factor fell to 1. A smaller update still passed.
+- **Fix:** A fourth size, the norm of the floating-point tensors other than statistics, has its own limit. No tensor's
+  least limit exceeds it. A head's only trainer is still counted while its whole update is ordinary.
+- **Test:** `test_buffer_does_not_hide_an_outlier_below_the_largest_weight` and
+  `test_statistic_does_not_hide_a_small_outlier_in_many_tensors` in `tests/protocol/test_outliers.py`.
+- **Cost:** A healthy site whose weights change 2,500 times as much as the others' is excluded beside a buffer too.

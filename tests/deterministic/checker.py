@@ -147,6 +147,7 @@ class Checker:
 
     def _check_run(self, run):
         blobs = [run.key_table, run.mask_key_shares and run.mask_key_shares.blob]
+        blobs.append(run.group_key_offsets)
         for item in run.checkpoints:
             blobs += [item.partial_sum, *(table.blob for table in item.self_mask_shares)]
         for blob in filter(None, blobs):

@@ -92,6 +92,18 @@ def test_outlier_is_left_out_named_and_counted_again(train_versions, caplog, bug
     assert f"{BUGGY_SITE} stays out of the sum as an outlier: its {size_name}" in caplog.text
 
 
+@pytest.mark.parametrize("result", [(1e4, 2000), (1, 20_000_000)])
+def test_two_outliers_in_the_calibration_are_left_out(train_versions, result):
+    buggy_sites = [BUGGY_SITE, "site-07"]
+
+    deployment, absent_sites = train_versions(
+        2, lambda site_id, version: result if site_id in buggy_sites else (1, 2000)
+    )
+
+    assert absent_sites == [buggy_sites] * 2
+    assert len(list_aborts(deployment)) <= 1
+
+
 def test_skew_and_common_jump_are_counted(train_versions):
     def get_result(site_id, version):
         return [1, 1, 100, 100][version], 12_000_000 if site_id == BUGGY_SITE and version else 2000

@@ -7,7 +7,7 @@ import functools
 import io
 import random
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from fractions import Fraction
 
 import ml_dtypes
@@ -22,7 +22,7 @@ from secagg.protocol.vector.delta import apply_delta
 from secagg.protocol.vector.encoding import Encoding, UploadFormat
 from secagg.protocol.vector.error_bounds import decode_tensor_bounds
 from secagg.protocol.vector.masking import MaskedUpload
-from secagg.protocol.vector.outliers import NO_LIMITS, Sizes
+from secagg.protocol.vector.outliers import NO_LIMITS, Sizes, TypicalSizes
 from secagg.protocol.vector.planning import plan_encoding
 from secagg.protocol.vector.precision import Scales, plan_steps
 from secagg.protocol.vector.summation import PartialSum
@@ -48,7 +48,7 @@ def create_ending(upload_format, update, seeds, limits, vector_checksum):
     if upload_format.is_calibration:
         trailer = trailer_format.encode_calibration(update)
     else:
-        trailer = trailer_format.encode_update(update, vector_checksum, limits)
+        trailer = trailer_format.encode_update(update, vector_checksum, limits, group_key=bytes(16))
     return trailer_format.mask_trailer(trailer, seeds) + bytes(upload_format.bundle_size)
 
 
@@ -66,7 +66,7 @@ class Aggregation:
     """If set, the production planner chooses the encoding. Otherwise no tensor is wide."""
     limits: Sequence[Sizes] | None = None
     """For each position."""
-    max_size_limits: Sizes = NO_LIMITS
+    typical_sizes: TypicalSizes = field(default_factory=TypicalSizes)
 
     def __post_init__(self):
         size = len(self.results)
@@ -103,7 +103,7 @@ class Aggregation:
                 participant_count=len(self.results),
                 narrow_positions=self.narrow_positions,
                 follows_scale_abort=True,
-                max_size_limits=self.max_size_limits,
+                typical_sizes=self.typical_sizes,
             )
         steps = plan_steps(
             self.base,

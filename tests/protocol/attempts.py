@@ -71,7 +71,7 @@ class Federation:
             )
             self.outliers = []
             self._adopt_sizes(run, sample, totals)
-        run.max_size_limits = self.typical_sizes.limits
+        run.typical_sizes = self.typical_sizes
         run.limits = [self.typical_sizes.get_limits(index) for index in sample]
         run.survivors = [position for position in live if is_within_limits(run, position)]
         self.outliers = sorted(sample[item] for item in live if item not in run.survivors)

@@ -3,16 +3,20 @@
 Survivor sets are public, so two totals that differ by one site would give that site's count.
 """
 
+import math
 from fractions import Fraction
 
 import numpy as np
 import pytest
 
 from secagg.protocol.vector.delta import Delta
+from secagg.protocol.vector.metric_weights import compute_metric_weight
 from secagg.protocol.vector.model import BLOCK_VALUES
+from secagg.protocol.vector.outliers import TypicalSizes, derive_typical_sizes
 from secagg.protocol.wire import decode
 from secagg.site.training import TrainResult
 from tests.protocol.aggregation import Aggregation, create_gaussian_results
+from tests.protocol.membership_fixtures import seed_urandom
 
 
 def create_aggregation(site_count, value_count):
@@ -94,9 +98,6 @@ def test_metric_of_fewer_than_three_sites_is_not_published(reporter_count, expec
     assert Aggregation({"weight": np.zeros(2)}, results).aggregate().metrics == expected
 
 
-@pytest.mark.xfail(
-    strict=True, reason="SEC-25: the trailer sums the counts of a metric's reporters"
-)
 def test_metric_of_one_site_does_not_give_the_coordinator_its_count():
     results = [TrainResult({"weight": np.ones(2)}, 123_457, {"loss": 0.5})]
     results += [TrainResult({"weight": np.ones(2)}, 1000)] * 4
@@ -108,3 +109,66 @@ def test_metric_of_one_site_does_not_give_the_coordinator_its_count():
     )
 
     assert (123_457).to_bytes(10, "little") not in upload_format.trailer.to_bytes(trailer)
+
+
+def test_metric_weight_hides_the_magnitude_and_the_divisors_of_the_count():
+    with seed_urandom(0):
+        weights = [compute_metric_weight(123_457, bytes([item]) * 16, 0) for item in range(200)]
+
+    assert np.std([weight.bit_length() for weight in weights]) > 100
+    assert sum(weight % 123_457 == 0 for weight in weights) <= 1
+
+
+def test_noise_of_the_weights_keeps_seven_digits_of_a_mean_that_nearly_cancels():
+    values = (1.0, -1.0, 3e-7)
+    results = [TrainResult({"weight": np.ones(2)}, 1000, {"loss": item}) for item in values]
+
+    assert Aggregation({"weight": np.zeros(2)}, results).aggregate().metrics == {"loss": 1e-7}
+
+
+def test_only_a_calibration_sums_the_powers_of_healthy_counts():
+    base = {"weight": np.zeros(2), "counter": np.zeros(1, np.int64)}
+    results = [TrainResult({"weight": np.ones(2), "counter": np.array([5])}, 2000)] * 9
+    results.append(TrainResult({"weight": np.ones(2), "counter": np.array([30_000])}, 12_000_000))
+    aggregation = Aggregation(base, results, narrow_positions=[])
+    calibration = aggregation.compute_totals(aggregation.create_calibration_format())
+    aggregation.typical_sizes = derive_typical_sizes(
+        TypicalSizes(), calibration.sizes, aggregation.base, survivor_indexes=(), outlier_indexes=()
+    )
+
+    main = aggregation.compute_totals(aggregation.create_format(aggregation.compute_scales()))
+
+    assert all(total.power_sums for total in calibration.sizes)
+    expected = [
+        False,
+        True,
+        False,
+        True,
+        *(not item.is_integer for item in aggregation.base.tensors),
+    ]
+    assert [bool(total.power_sums) for total in main.sizes] == expected
+
+
+@pytest.mark.xfail(strict=True, reason="SEC-25: the exact magnitude is a multiple of the count")
+def test_float_tensor_of_one_site_does_not_give_the_coordinator_its_count():
+    base, products = {"head": np.ones(2, np.float32)}, []
+    for change in (0.0123, 0.0456, 0.0789):
+        results = [TrainResult({"head": base["head"] + np.float32(change)}, 1237)]
+        aggregation = Aggregation(base, results + [TrainResult(base, 1000)] * 4)
+        totals = aggregation.compute_totals(aggregation.create_format(aggregation.compute_scales()))
+        products.append(round(totals.magnitudes[0] * totals.sample_count * 2**23))
+
+    assert math.gcd(*products) % 1237
+
+
+@pytest.mark.xfail(strict=True, reason="SEC-25: the exact sum is a multiple of the count")
+def test_integer_tensor_of_one_site_does_not_give_the_coordinator_its_count():
+    base = {"counter": np.zeros(2, np.int64)}
+    results = [TrainResult({"counter": np.array([2, 3])}, 1237), *[TrainResult(base, 1000)] * 4]
+    aggregation = Aggregation(base, results)
+    upload_format = aggregation.create_format(aggregation.compute_scales())
+    total = aggregation.sum_uploads(upload_format)
+
+    aggregation.remove_masks(upload_format, total, range(5))
+
+    assert np.gcd.reduce(total.words) != 1237

@@ -10,7 +10,8 @@ import pytest
 
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.vector import outliers
-from secagg.protocol.vector.outliers import NO_LIMITS, SizeTotal, TypicalSizes
+from secagg.protocol.vector.outliers import NO_LIMITS, TypicalSizes
+from secagg.protocol.vector.size_totals import ROOT_POWERS, SizeTotal
 from secagg.site.training import TrainResult
 from tests.protocol.aggregation import Aggregation
 from tests.protocol.attempts import Federation
@@ -27,13 +28,15 @@ def seed_noise():
 
 
 def sum_sizes(sizes, limits=NO_LIMITS, *, is_calibration=False):
-    """Return the totals of sites whose three sizes are equal."""
+    """Return the totals of sites whose four sizes are equal."""
     terms = [
         outliers.list_size_terms([size], [size], limits, is_calibration=is_calibration)[0]
         for size in sizes
     ]
     count, root_sum, linear_sum = map(sum, zip(*terms, strict=True))
-    return (SizeTotal(int(count), root_sum, linear_sum),) * 3
+    powers = ROOT_POWERS if len(sizes) >= outliers.MIN_CLUSTERING_SAMPLE_SIZE else ()
+    power_sums = tuple(sum(root**power for _, root, _ in terms) for power in powers)
+    return (SizeTotal(int(count), root_sum, linear_sum, power_sums=power_sums),) * 4
 
 
 def derive_sizes(totals, previous=None, survivors=(), withdrawn=()):
@@ -70,17 +73,7 @@ def test_large_site_among_small_ones_is_no_possible_outlier(site_count):
         assert derive_sizes(totals).included_limits[0] > 12e6
 
 
-@pytest.mark.parametrize(
-    "site_count",
-    [
-        3,
-        4,
-        pytest.param(
-            7, marks=pytest.mark.xfail(strict=True, reason="PROM-31: the noise lowers the limit")
-        ),
-        32,
-    ],
-)
+@pytest.mark.parametrize("site_count", [3, 4, 5, 6, 7, 8, 9, 10, 32])
 def test_large_site_is_within_the_limit_of_a_calibration(site_count):
     """Only a calibration has no limit for the sample count."""
     sizes = [2000] * (site_count - 1) + [12e6]
@@ -355,7 +348,6 @@ def test_buffer_does_not_hide_an_outlier_that_exceeds_the_largest_weight():
     assert publish_changes(federation, rows.__getitem__, 2) == [0]
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-30: no tensor's limit is below its largest weight")
 def test_buffer_does_not_hide_an_outlier_below_the_largest_weight():
     federation = Federation(
         {"running_var": np.ones(8), "weight": np.linspace(-0.08, 0.08, 2000)}, 6
@@ -367,8 +359,117 @@ def test_buffer_does_not_hide_an_outlier_below_the_largest_weight():
     assert publish_changes(federation, rows.__getitem__, 3) == [0]
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-29: outliers raise a calibration's typical size")
 def test_two_buggy_sites_in_a_calibration_are_left_out():
     rows = [{"weight": 1e4}] * 2 + [{"weight": 1.0}] * 8
 
     assert publish_changes(Federation({"weight": np.zeros(2)}, 10), rows.__getitem__, 3) == [0, 1]
+
+
+@pytest.mark.parametrize(("site_count", "large_count"), [(7, 2), (10, 2), (10, 3), (60, 20)])
+@pytest.mark.parametrize("name", ["sample_count", "weight", "counter"])
+def test_calibration_separates_several_outliers_from_several_large_sites(
+    site_count, large_count, name
+):
+    model = {"weight": np.zeros(2), "counter": np.zeros(1, np.int64), "variance": np.ones(1)}
+    healthy = {"sample_count": 2000, "weight": 1.0, "counter": 10, "variance": 1e9}
+    buggy, large = healthy | {name: healthy[name] * 10_000}, healthy | {"sample_count": 12_000_000}
+    for changes, expected in ((buggy, list(range(large_count))), (large, [])):
+        federation = Federation(model, site_count)
+        rows = [changes] * large_count + [healthy] * (site_count - large_count)
+        for _ in range(2):
+            assert publish_changes(federation, rows.__getitem__, 1 + bool(expected)) == expected
+            assert AbortReason.POSSIBLE_OUTLIER not in federation.abort_reasons
+
+
+@pytest.mark.parametrize("largest_factor", [1e5, 1e6, 1e8, 1e12, 1e30, 1e200])
+def test_largest_outlier_does_not_hide_two_smaller_ones(largest_factor):
+    rows = [{"weight": item} for item in (1e4, 1e4, largest_factor, *[1.0] * 7)]
+
+    assert publish_changes(Federation({"weight": np.zeros(2)}, 10), rows.__getitem__, 3) == [
+        0,
+        1,
+        2,
+    ]
+
+
+@pytest.mark.parametrize("largest_factor", [10**5, 10**6, 10**8, 10**11])
+@pytest.mark.parametrize("name", ["sample_count", "counter"])
+def test_largest_count_does_not_hide_two_smaller_outliers(largest_factor, name):
+    federation = Federation({"weight": np.zeros(2), "counter": np.zeros(1, np.int64)}, 10)
+    factors = (10**4, 10**4, largest_factor, *[1] * 7)
+    rows = [{"weight": 1.0, name: 2000 * factor} for factor in factors]
+
+    assert publish_changes(federation, rows.__getitem__, 3) == [0, 1, 2]
+    assert not federation.typical_sizes.has_count_outlier
+
+
+@pytest.mark.parametrize("tiny_count", [1, 2, 3, 4])
+def test_outlier_and_tiny_sizes_together_do_not_exclude_healthy_sites(tiny_count):
+    assert 10 < get_limits([1e4] + [1e-40] * tiny_count + [1.0] * (9 - tiny_count))[1] < 1e4
+
+
+def test_large_sites_that_become_a_minority_are_no_possible_outlier():
+    federation = Federation({"weight": np.zeros(2)}, 10)
+    for count in (5, 3, 4, 2, 4, 1):
+        rows = [{"sample_count": 12_000_000}] * count + [{}] * (10 - count)
+
+        assert publish_changes(federation, rows.__getitem__) == []
+
+
+@pytest.mark.parametrize("name_format", ["layer{}.weight", "arr_{}"])
+@pytest.mark.parametrize("frozen_count", [0, 20])
+def test_statistic_does_not_hide_a_small_outlier_in_many_tensors(name_format, frozen_count):
+    names = [name_format.format(index) for index in range(40)]
+    model = dict.fromkeys(names, np.linspace(-0.08, 0.08, 16)) | {"running_var": np.ones(8)}
+    healthy, buggy = (
+        dict.fromkeys(names[frozen_count:], change) | {"running_var": 100.0}
+        for change in (1e-6, 1e-2)
+    )
+    federation = Federation(model, 10)
+    for changes, expected in ((buggy, [0]), (healthy, []), (buggy, [0])):
+        assert publish_changes(federation, [changes, *[healthy] * 9].__getitem__, 2) == expected
+
+
+@pytest.mark.parametrize("buggy_count", [1, 3])
+@pytest.mark.parametrize("healthy_version_count", [0, 1])
+@pytest.mark.parametrize(("name", "value"), [("norm.weight", 1.0), ("norm.bias", 0.0)])
+def test_statistic_does_not_hide_an_outlier_in_a_constant_parameter(
+    buggy_count, healthy_version_count, name, value
+):
+    model = {name: np.full(64, value), "head": np.linspace(-0.08, 0.08, 64), "variance": np.ones(8)}
+    federation, healthy = Federation(model, 10), {"variance": 1e5, "head": 1e-3}
+    for _ in range(healthy_version_count):
+        publish_changes(federation, lambda site: healthy)
+    rows = [healthy | {name: 10.0}] * buggy_count + [healthy] * (10 - buggy_count)
+
+    assert publish_changes(federation, rows.__getitem__, 2) == list(range(buggy_count))
+
+
+def list_outliers_after_single_change(name, values):
+    """Only site 0 changes tensor `name`, beside buffers whose updates dominate the whole norms."""
+    model = {"weight": np.linspace(-0.08, 0.08, 64), "variance": np.ones(8), name: values}
+    federation = Federation(model | {"total": np.zeros(1, np.int64)}, 10)
+    healthy = {"weight": 1e-3, "variance": 1e5, "total": 10**6}
+    publish_changes(federation, lambda site: healthy)
+    return publish_changes(federation, [healthy | {name: 10**5}, *[healthy] * 9].__getitem__, 3)
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-27: a buffer's only user sends the same result")
+@pytest.mark.parametrize(
+    ("name", "values"),
+    [("arr_1", np.ones(64)), ("position_ids", np.arange(64)), ("running_mean", np.zeros(8))],
+)
+def test_buffer_does_not_hide_an_outlier_in_a_tensor_without_a_limit(name, values):
+    assert list_outliers_after_single_change(name, values) == [0]
+
+
+@pytest.mark.xfail(strict=True, reason="PROM-32: a bug in frozen weights sends the same result")
+def test_only_user_of_a_large_buffer_with_an_unknown_name_is_no_outlier():
+    assert list_outliers_after_single_change("arr_1", np.eye(8)) == []
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-29: below 7 sites the trailer has no power sums")
+def test_two_buggy_sites_in_a_calibration_of_six_are_left_out():
+    rows = [{"weight": 1e4}] * 2 + [{"weight": 1.0}] * 4
+
+    assert publish_changes(Federation({"weight": np.zeros(2)}, 6), rows.__getitem__, 3) == [0, 1]

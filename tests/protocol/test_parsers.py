@@ -4,6 +4,7 @@ import contextlib
 import functools
 import json
 import math
+import random
 
 import numpy as np
 import pytest
@@ -180,7 +181,8 @@ def test_invalid_descriptor_is_refused(changes, site_changes, expected_message):
         RunContext(MEMBERSHIP.encode_descriptor(**changes), MEMBERSHIP.policy, roster)
 
 
-TRAILER = TrailerFormat(MODEL, ("loss", "accuracy"), bytes(16))
+TRAILER = TrailerFormat(MODEL, ("loss", "accuracy"), bytes(16), (), 65_535, has_count_powers=True)
+SMALL_TRAILER = TrailerFormat(MODEL, ("loss", "accuracy"), bytes(16), (), 4, has_count_powers=True)
 
 
 def create_update(value, sample_count, **metrics):
@@ -189,16 +191,24 @@ def create_update(value, sample_count, **metrics):
 
 
 @seeded
-@given(st.binary(min_size=TRAILER.size, max_size=TRAILER.size))
+@given(st.binary(min_size=SMALL_TRAILER.size, max_size=SMALL_TRAILER.size))
 def test_random_trailer_is_refused(data):
-    assert TRAILER.decode_totals(data) is None
+    assert SMALL_TRAILER.decode_totals(data) is None
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_random_trailer_with_power_sums_is_refused(seed):
+    """It exceeds the size of a Hypothesis example."""
+    assert TRAILER.decode_totals(random.Random(seed).randbytes(TRAILER.size)) is None
 
 
 def test_trailer_fields_hold_largest_sample_at_largest_values():
     limit = float(np.finfo(np.float32).max)
     update = create_update(limit, 2**48, loss=2.0**62, accuracy=-(2.0**62))
 
-    totals = TRAILER.decode_totals(TRAILER.to_bytes(65_535 * TRAILER.encode_update(update, 5)))
+    totals = TRAILER.decode_totals(
+        TRAILER.to_bytes(65_535 * TRAILER.encode_update(update, 5, group_key=b""))
+    )
 
     assert (totals.sample_count, totals.magnitudes) == (65_535 * 2**48, (limit,))
     assert totals.metrics == {"loss": 2.0**62, "accuracy": -(2.0**62)}
@@ -208,14 +218,16 @@ def test_metric_is_averaged_over_sites_with_finite_values():
     updates = [create_update(0, 1, loss=3.0)] * 3
     updates += [create_update(0, 9, loss=math.inf, accuracy=math.nan)] * 3
 
-    total = sum(TRAILER.encode_update(update, 0) for update in updates)
+    total = sum(TRAILER.encode_update(update, 0, group_key=b"") for update in updates)
 
     assert TRAILER.decode_totals(TRAILER.to_bytes(total)).metrics == {"loss": 3.0}
 
 
 def test_summed_checksum_does_not_reveal_carries_of_single_sites():
     def sum_trailers(*checksums):
-        return sum(TRAILER.encode_update(create_update(1, 1), item) for item in checksums)
+        return sum(
+            TRAILER.encode_update(create_update(1, 1), item, group_key=b"") for item in checksums
+        )
 
     totals = [sum_trailers(CHECKSUM_PRIME - 1, 3) for _ in range(10)]
 

@@ -7,6 +7,7 @@ import pytest
 
 from secagg.protocol.settings import Settings
 from secagg.protocol.vector.decoding import DecodedVersion
+from secagg.protocol.vector.outliers import TypicalSizes
 from secagg.protocol.vector.planning import plan_encoding
 from secagg.protocol.vector.precision import Scales
 from secagg.site.training import TrainResult
@@ -115,7 +116,7 @@ def test_large_tensors_are_wide_only_directly_after_the_second_scale_abort(
         participant_count=3,
         narrow_positions=[],
         follows_scale_abort=follows_scale_abort,
-        max_size_limits=(),
+        typical_sizes=TypicalSizes(),
     )
 
     assert encoding.wide == expected_bitmap

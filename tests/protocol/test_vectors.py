@@ -48,7 +48,8 @@ MEMBERSHIP = get_membership(4, 3)
 SECRET, OTHER_SECRET = bytes(range(32)), bytes(range(32, 64))
 VALUES, SAMPLE_COUNT, LOSS, STEP = [1.5, -2.25, 0.0, 1000.0], 300, 0.75, 0.375
 NORM = math.sqrt(sum(value**2 for value in VALUES))
-LIMITS = (1000.0, 1e6, 1.0, 1500.0)
+LIMITS = (1000.0, 1e6, 1.0, 3000.0, 1500.0)
+GROUP_KEY = bytes(range(64, 80))
 POSITION, MODULUS_BITS, DROPPED_BITS = 1, 24, 3
 DESCRIPTOR = encode(
     Descriptor(
@@ -95,7 +96,7 @@ def compute_production_values():
         trailer_format = upload_format.trailer
 
         def create_ending(checksum):
-            trailer = trailer_format.encode_update(update, checksum, LIMITS)
+            trailer = trailer_format.encode_update(update, checksum, LIMITS, group_key=GROUP_KEY)
             return trailer_format.mask_trailer(trailer, trailer_seeds) + bundle
 
         upload = MaskedUpload(
@@ -151,12 +152,12 @@ def create_reference_entries(committee, secret, kind):
     return b"".join(entry if member == 2 else bytes(60) for member in committee)
 
 
-def list_reference_size_fields(size, fraction_bits=1074, byte_count=265, *, is_tensor=False):
+def list_reference_size_fields(size, fraction_bits=1074, byte_count=265, *, has_noisy_value=False):
     noise_bits = 0.25 * (0x01010101 / 2**31 - 1)
     # Only the norm of the whole update is below a 64th of its limit.
-    factor = 1 if size == NORM and not is_tensor else 1 / 16
+    factor = 1 if size == NORM and not has_noisy_value else 1 / 16
     root = math.sqrt(math.sqrt(math.sqrt(size))) * math.exp2(factor * noise_bits / 8)
-    value = size * math.exp2(factor * (noise_bits + 0.25)) if is_tensor else size
+    value = size * math.exp2(factor * (noise_bits + 0.25)) if has_noisy_value else size
     return [
         (int(size > 0), 3),
         (math.ceil(root * 2 ** (fraction_bits // 8 + 34)), byte_count // 8 + 7),
@@ -167,6 +168,14 @@ def list_reference_size_fields(size, fraction_bits=1074, byte_count=265, *, is_t
 def create_reference_flag(is_set):
     residue = 1 + int.from_bytes(b"\x01" * 16, "little") % (PRIME - 1)
     return is_set * residue + PRIME * 0x010101010101, 16
+
+
+def compute_reference_metric_weight():
+    data = blake3(b"secagg/1/metric-factor\0" + GROUP_KEY + bytes(4)).digest(36)
+    weight = SAMPLE_COUNT
+    for start in range(0, 36, 9):
+        weight *= (int.from_bytes(data[start : start + 8], "little") | 2**63) * 2 ** data[start + 8]
+    return weight + weight * int.from_bytes(b"\x01" * 168, "little") // 2**1396
 
 
 def create_reference_upload(added_seed, trailer_seed, subtracted_seed, bundle):
@@ -187,17 +196,18 @@ def create_reference_upload(added_seed, trailer_seed, subtracted_seed, bundle):
         (SAMPLE_COUNT, 10),
         (SAMPLE_COUNT * 1000 * 2**149, 45),
         (1, 3),
-        (SAMPLE_COUNT, 10),
-        (SAMPLE_COUNT * int((Fraction(LOSS) + 2**1024) * 2**1074), 273),
+        (weight := compute_reference_metric_weight(), 168),
+        (weight * int((Fraction(LOSS) + 2**1024) * 2**1074), 431),
         *(
             create_reference_flag(size > fraction * limit)
-            for size, limit in zip((SAMPLE_COUNT, NORM, 0, NORM), LIMITS, strict=True)
+            for size, limit in zip((SAMPLE_COUNT, NORM, 0, NORM, NORM), LIMITS, strict=True)
             for fraction in (0.71, 0.5, 0.355, 0.25, 2**-3, 2**-4, 2**-8, 2**-16, 2**-24)
         ),
         *list_reference_size_fields(SAMPLE_COUNT),
         *list_reference_size_fields(NORM),
         *list_reference_size_fields(0),
-        *list_reference_size_fields(NORM, 149, 45, is_tensor=True),
+        *list_reference_size_fields(NORM, has_noisy_value=True),
+        *list_reference_size_fields(NORM, 149, 45, has_noisy_value=True),
         *[create_reference_flag(True)] * 3,
         (checksum % PRIME + blinding, 26),
     ]

@@ -130,6 +130,7 @@ class UploadRequest(Message, frozen=True):
     size_limits: Sizes = NO_LIMITS
     requires_same_result: bool = False
     """Whether an opened vector may hold the update that the site last sent on this base."""
+    group_key_offset: bytes = b""
 
 
 class ConfirmRequest(Message, frozen=True):
@@ -192,6 +193,7 @@ class KeysAnswer(Message, frozen=True):
 class SharesAnswer(Message, frozen=True):
     run: Digest
     bundle: bytes
+    group_key_links: bytes
     has_opened_vector: bool = False
     """Whether the site has revealed shares for a vector on this base, under this head."""
 

@@ -25,11 +25,13 @@ from secagg.protocol.messages import (
     SharesRequest,
     UploadRequest,
 )
+from secagg.protocol.sharing.group_key import create_links, derive_group_key
 from secagg.protocol.sharing.keys import (
     KEY_BYTES,
     SIGNED_KEYS_BYTES,
     MaskSeeds,
     PrivateKey,
+    derive_key,
     derive_pairwise_seeds,
     derive_self_seed,
 )
@@ -81,6 +83,7 @@ class Participant:
         self._identity_key, self._verify = identity_key, verify
         self._mask_key = PrivateKey(os.urandom(KEY_BYTES))
         self._share_key = PrivateKey(os.urandom(KEY_BYTES))
+        self._link_key = derive_key(self._share_key.secret, context.digest, "group-key")
         self._mask_keys: dict[int, bytes] = {}
         self._member_secrets: dict[int, bytes] = {}
         self._sender_secrets: dict[int, bytes] = {}
@@ -106,7 +109,7 @@ class Participant:
         context = self.context
         positions = context.list_positions(request.positions)
         rows = split_rows(request.signed_keys, len(positions), SIGNED_KEYS_BYTES, "key list")
-        mask_keys, member_secrets = {}, {}
+        mask_keys, share_keys, member_secrets = {}, {}, {}
         members = set(context.committee)
         for position, row in zip(positions, rows, strict=True):
             keys, signature = row[: 2 * KEY_BYTES], row[2 * KEY_BYTES :]
@@ -117,7 +120,7 @@ class Participant:
             own_keys = self._mask_key.public_key + self._share_key.public_key
             if position == self.position and keys != own_keys:
                 raise DuplicateIdentityError("another process posted keys")
-            mask_keys[position] = keys[:KEY_BYTES]
+            mask_keys[position], share_keys[position] = keys[:KEY_BYTES], keys[KEY_BYTES:]
             if position in members:
                 member_secrets[position] = self._exchange(keys[KEY_BYTES:])
         if len(member_secrets) < context.parameters.threshold:
@@ -129,7 +132,13 @@ class Participant:
         bundle = create_bundle(
             context, ShareKind.MASK_KEY, self.position, self._mask_key.secret, member_secrets
         )
-        self._shares = (request, SharesAnswer(context.digest, bundle))
+        links = create_links(
+            context,
+            self.position,
+            self._link_key,
+            lambda other: self._exchange(share_keys[other]) if other in share_keys else None,
+        )
+        self._shares = (request, SharesAnswer(context.digest, bundle, links))
         return self._shares[1]
 
     def accept_upload_request(self, request: UploadRequest) -> None:
@@ -181,13 +190,18 @@ class Participant:
         limits = self._upload_request.size_limits if is_main else NO_LIMITS
         validate_sizes(base_model.tensors, update, limits, self.context.policy)
         seeds, trailer_seeds, bundle = self._upload_secrets
-        trailer_format = upload_format.trailer
+        trailer_format, encoding, group_key = upload_format.trailer, upload_format.encoding, b""
+        if encoding.metric_names:
+            offset = self._upload_request.group_key_offset
+            group_key = derive_group_key(self._link_key, offset, encoding.group_key_digest)
 
         def create_ending(vector_checksum: int) -> bytes:
             if upload_format.is_calibration:
                 trailer = trailer_format.encode_calibration(update)
             else:
-                trailer = trailer_format.encode_update(update, vector_checksum, limits)
+                trailer = trailer_format.encode_update(
+                    update, vector_checksum, limits, group_key=group_key
+                )
             return trailer_format.mask_trailer(trailer, trailer_seeds) + bundle
 
         return MaskedUpload(

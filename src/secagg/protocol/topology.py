@@ -47,6 +47,14 @@ class Topology:
         ring_indexes = self._ring_indexes[position] + np.concatenate((-distances, distances))
         return np.sort(self._ring.take(ring_indexes, mode="wrap"))
 
+    def list_nearest_neighbors(self, position: int, max_distance: int) -> list[int]:
+        """Return the neighbors within `max_distance` on the ring, in ascending order."""
+        self._validate_position(position)
+        if not self.parameters.is_complete_graph:
+            max_distance = min(max_distance, self.parameters.half_degree)
+        ring_indexes = self._ring_indexes[position] + np.arange(-max_distance, max_distance + 1)
+        return sorted(set(self._ring.take(ring_indexes, mode="wrap").tolist()) - {position})
+
     def has_dense_windows(self, survivors: NDArray[np.bool_]) -> bool:
         """Return whether every window of the ring holds `min_window_survivors` survivors.
 

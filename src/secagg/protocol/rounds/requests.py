@@ -22,6 +22,7 @@ from secagg.protocol.messages import (
 )
 from secagg.protocol.rounds.state import Phase
 from secagg.protocol.rounds.view import RunView
+from secagg.protocol.sharing.group_key import get_links_size
 from secagg.protocol.sharing.keys import KEY_BYTES, SIGNED_KEYS_BYTES, PrivateKey
 from secagg.protocol.sharing.shamir import SHARE_BYTES
 from secagg.protocol.sharing.shares import COMMITMENT_BYTES, get_bundle_size
@@ -63,7 +64,13 @@ def build_requests(
         limits = view.get_size_limits(position)
         requests.append(
             UploadRequest(
-                run.digest, view.participant_bitmap, run.encoding, size, limits, is_revealed
+                run.digest,
+                view.participant_bitmap,
+                run.encoding,
+                size,
+                limits,
+                is_revealed,
+                group_key_offset=view.get_group_key_offset(position),
             )
         )
     member_index = context.topology.get_member_index(position)
@@ -111,6 +118,7 @@ def accept_answer(view: RunView, position: int, answer: Answer) -> bool:
         raise ProtocolError(f"site {site.site_id} answered {run.phase} without posting keys")
     elif isinstance(answer, SharesAnswer):
         _validate_size("bundle", answer.bundle, get_bundle_size(len(context.committee)))
+        _validate_size("group_key_links", answer.group_key_links, get_links_size(context, position))
         start = position * SIGNED_KEYS_BYTES
         if answer.bundle[:COMMITMENT_BYTES] != view.key_table[start : start + KEY_BYTES]:
             raise ProtocolError(f"bundle of site {site.site_id} does not commit to its mask key")

@@ -56,6 +56,8 @@ class Run(Document, frozen=True, kw_only=True):
     mask_key_shares: ShareTableRef | None = None
     """Its senders are the participant list."""
     encoding: bytes = b""
+    group_key_offsets: BlobRef | None = None
+    """None unless the encoding names metrics."""
     deferred: bytes = b""
     """Participants whose uploads nodes hold but do not add; see `survivor_search`."""
     revealed_positions: bytes = b""

@@ -180,9 +180,15 @@ def close_shares(
     *,
     deferred: Sequence[int] = (),
     revealed_positions: Sequence[int] = (),
+    group_key_offsets: bytes = b"",
 ) -> Proposal:
     table = encode_share_table([bundles[position] for position in sorted(bundles)])
     blob = create_blob_ref(view.attempt.number, table)
+    blobs: list[tuple[BlobRef, BytesLike]] = [(blob, table)]
+    offsets_blob = None
+    if group_key_offsets:
+        offsets_blob = create_blob_ref(view.attempt.number, group_key_offsets)
+        blobs.append((offsets_blob, group_key_offsets))
     state = _update_run(
         state,
         view,
@@ -190,11 +196,12 @@ def close_shares(
         phase_started_at=now,
         mask_key_shares=ShareTableRef(pack_positions(bundles, view.context.size), blob),
         encoding=encoding,
+        group_key_offsets=offsets_blob,
         deferred=pack_positions(deferred, view.context.size) if deferred else b"",
         revealed_positions=pack_positions(revealed_positions, view.context.size),
         exclusions={**view.state.exclusions, **exclusions},
     )
-    return Proposal(state, [(blob, table)])
+    return Proposal(state, blobs)
 
 
 def commit_checkpoint(view: StateView, checkpoint: Checkpoint) -> Proposal | None:

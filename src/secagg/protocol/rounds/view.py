@@ -9,6 +9,7 @@ from secagg.protocol.descriptor import RunContext
 from secagg.protocol.membership import Roster, verify_policy, verify_roster
 from secagg.protocol.rounds.pacing import Pacing
 from secagg.protocol.rounds.state import Attempt, ClusterState, Phase, Run, ShareTableRef
+from secagg.protocol.sharing.group_key import get_key_row
 from secagg.protocol.sharing.shares import RevealTables, ShareKind, ShareTable
 from secagg.protocol.vector.encoding import UploadFormat
 from secagg.protocol.vector.model import Model
@@ -34,6 +35,8 @@ def list_required_blobs(state: ClusterState) -> list[BlobRef]:
         blobs.append(state.attempt.roster)
         if run.key_table is not None:
             blobs.append(run.key_table)
+        if run.group_key_offsets is not None and run.phase is Phase.UPLOAD:
+            blobs.append(run.group_key_offsets)
         if run.certificate is not None:
             blobs += list_share_tables(run)
     return blobs
@@ -89,6 +92,11 @@ class RunView:
 
     def get_size_limits(self, position: int) -> Sizes:
         return self._typical_sizes.get_limits(self.context.sample[position])
+
+    def get_group_key_offset(self, position: int) -> bytes:
+        """Available in the upload phase."""
+        blob = self.state.group_key_offsets
+        return get_key_row(self._blobs[blob.digest], position) if blob else b""
 
     @cached_property
     def open_slots(self) -> Flags:

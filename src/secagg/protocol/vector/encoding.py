@@ -36,6 +36,10 @@ class Encoding(Document, frozen=True, kw_only=True):
     """The bits that a high word adds."""
     max_size_limits: Sizes = NO_LIMITS
     """For the trailer's limit flags. With a limit for each site, they could describe just one."""
+    has_count_powers: bool = False
+    """Whether a main run's trailer sums the powers of counts, as a calibration's does."""
+    group_key_digest: bytes = b""
+    """Of the key that scales the weights of `metric_names`."""
 
 
 def estimate_upload_size(parameter_count: int, modulus_bits: int, *, is_narrow: bool) -> int:
@@ -80,7 +84,12 @@ class UploadFormat:
         seeds = blake3(b"secagg/1/checksum\0" + self.run + self.encoding_digest).digest()
         self.checksum_seed = seeds[:SEED_BYTES]
         self.trailer = TrailerFormat(
-            base_model, encoding.metric_names, seeds[SEED_BYTES:], encoding.max_size_limits
+            base_model,
+            encoding.metric_names,
+            seeds[SEED_BYTES:],
+            encoding.max_size_limits,
+            context.size,
+            has_count_powers=self.is_calibration or encoding.has_count_powers,
         )
         self.bundle_size = get_upload_bundle_size(len(context.committee))
         flags = unpack_flags(encoding.wide, len(encoding.steps)) if encoding.wide else ()

@@ -1,6 +1,6 @@
 """Limits that keep one site's absurd update or sample count out of the sum.
 
-A site's sizes are its sample count, two norms of its whole update, and the norm of each tensor's.
+A site's sizes are its sample count, three norms of its update, and the norm of each tensor's.
 The trailer sums the eighth root of each, whose mean gives a typical size that one tiny or very
 large site moves little. The next run's limits are multiples of it, and a site that exceeds one
 withdraws. docs/outliers.md derives the constants.
@@ -19,23 +19,35 @@ from functools import cached_property
 from secagg.errors import SecaggError
 from secagg.protocol.membership import Policy
 from secagg.protocol.vector.model import Model, Tensor
+from secagg.protocol.vector.size_totals import (
+    MAX_CLUSTER_FRACTION,
+    ROOT_DEGREE,
+    SizeTotal,
+    compute_root,
+)
 from secagg.protocol.vector.update import Update
 from secagg.protocol.wire import Document, pack_indexes, unpack_indexes
 
 Sizes = tuple[float, ...]
 """One entry for each of `SIZE_NAMES`, then one for each tensor. A missing limit is infinite."""
-SIZE_NAMES = ("sample_count", "update norm", "integer update norm")
-NO_LIMITS: Sizes = (math.inf, math.inf, math.inf)
+SIZE_NAMES = (
+    "sample_count",
+    "update norm",
+    "integer update norm",
+    "update norm without statistics",
+)
+NO_LIMITS: Sizes = (math.inf,) * len(SIZE_NAMES)
+_WEIGHT_NORM_INDEX = 3
 
 LIMIT_FRACTIONS = (0.71, 0.5, 0.355, 0.25, 2.0**-3, 2.0**-4, 2.0**-8, 2.0**-16, 2.0**-24)
 """The trailer tells whether any site exceeds each of these fractions of its limit."""
 
-_ROOT_DEGREE = 8
 _NORM_RATIO, _COUNT_RATIO = 2500.0, 7750.0
 """Counts, and counters that grow with them, may differ 6,000-fold between healthy sites."""
 _REFUSED_RATIO = 10_000.0
 """No published version holds a site whose size is this multiple of the others' typical size."""
-_NOISE_BITS, _CALIBRATION_NOISE_BITS = 0.25, 0.5
+_NOISE_BITS, _CALIBRATION_NOISE_BITS = 0.25, 0.36
+"""No draw can move `_COUNT_RATIO` below 6,000 or above 10,000."""
 _NOISE_MARGIN_BITS = 0.8
 """Divided by the root of the site count: about four deviations of the typical size's noise."""
 _MAX_NOISE_MARGIN_BITS = 0.3
@@ -44,6 +56,8 @@ _NEAR_LIMIT_FRACTION, _NEAR_LIMIT_NOISE_FACTOR = 1 / 64, 1 / 16
 _MIN_SITE_COUNT = 3
 _RELIABLE_SITE_COUNT = 7
 """In a calibration of fewer sites, the ratios of counts grow to absorb its larger noise."""
+MIN_CLUSTERING_SAMPLE_SIZE = 7
+"""In a smaller sample, `SizeTotal.power_sums` could be solved for every survivor's size."""
 _MIN_LIMIT_RATIO, _MAX_WEIGHT_MAGNITUDE = 4.0, 0.25
 _RARE_UPDATE_LIMIT_FACTOR = 16.0
 """Multiplies the minimum limit of a tensor that fewer than `_MIN_SITE_COUNT` sites change."""
@@ -54,44 +68,6 @@ _MIN_WEIGHTS_PER_FEATURE = 16
 
 class OutlierError(SecaggError):
     """The message names the size and the limit, never the site's own value."""
-
-
-def _compute_root(value: float) -> float:
-    """Return the root of `_ROOT_DEGREE`. IEEE 754 fixes every bit of `sqrt`, but not of `pow`."""
-    return math.sqrt(math.sqrt(math.sqrt(value)))
-
-
-@dataclass(frozen=True, repr=False)
-class SizeTotal:
-    """Sums of one size over the survivors of a run."""
-
-    site_count: int
-    """The sites whose size is not zero."""
-    root_sum: float
-    linear_sum: float
-    """At least the sum of `select_reported_sizes`; zero in a calibration."""
-    limit_fraction: float = 1.0
-    """No site exceeds this fraction of its limit."""
-
-    def get_limit(self, ratio: float, *, is_included: bool) -> float:
-        """Return the size that is `ratio` times the typical size of the other sites.
-
-        `is_included`: whether these sums already hold the size that is compared with the limit.
-        """
-        count = self.site_count
-        if count <= is_included:
-            return math.inf
-        root_ratio = _compute_root(ratio)
-        root = self.root_sum * root_ratio / (count - 1 + root_ratio if is_included else count)
-        return math.prod([root] * _ROOT_DEGREE)  # Unlike a power, this overflows to infinity.
-
-    def get_limits(self, ratio: float) -> tuple[float, float]:
-        """Return the limits of a site that these sums omit, and of one that they hold."""
-        limit = self.get_limit(ratio, is_included=False)
-        included_limit = min(limit, self.get_limit(ratio, is_included=True))
-        # A sum that large could pass for one outlier. With the higher limit in force,
-        # `find_possible_outlier` would refuse the same healthy sizes in every attempt.
-        return included_limit if self.linear_sum > included_limit else limit, included_limit
 
 
 class TypicalSizes(Document, frozen=True, kw_only=True):
@@ -106,6 +82,8 @@ class TypicalSizes(Document, frozen=True, kw_only=True):
     """The sites that withdrew an update which they had already sent on this base."""
     outlier_limits: Sizes = NO_LIMITS
     """These never rise, or such a site could leave and enter the sum in alternate attempts."""
+    has_count_outlier: bool = False
+    """Whether a run on this base held a count or a counter above its next limit."""
 
     @cached_property
     def _limits_by_site(self) -> dict[int, Sizes]:
@@ -145,6 +123,8 @@ class _SizeRule:
     """Otherwise the size keeps its previous limit."""
     default_limit: float = math.inf
     """For a size that has neither a typical size nor a previous limit."""
+    may_be_buffer: bool = False
+    """If set, the norm without statistics gets at least this tensor's limit."""
 
 
 def _list_statistic_flags(tensors: Sequence[Tensor]) -> list[bool]:
@@ -156,7 +136,7 @@ def _list_statistic_flags(tensors: Sequence[Tensor]) -> list[bool]:
     max_size = max((tensor.size for tensor in tensors), default=0) / _MIN_WEIGHTS_PER_FEATURE
     return [
         not tensor.is_integer
-        and not _PARAMETER_NAME_PATTERN.search(tensor.name.lower())
+        and not _has_parameter_name(tensor)
         and (
             bool(_STATISTIC_NAME_PATTERN.search(tensor.name.lower()))
             or max(tensor.shape, default=1) == tensor.size <= max_size
@@ -165,67 +145,81 @@ def _list_statistic_flags(tensors: Sequence[Tensor]) -> list[bool]:
     ]
 
 
-def _tighten_large_tensor_rules(
-    rules: dict[int, _SizeRule], tensor_totals: Sequence[SizeTotal], base: Model
-) -> dict[int, _SizeRule]:
-    """Lower `min_limit` toward the limit that the whole norm would have without statistics."""
-    indexes = [index for index, rule in rules.items() if rule.has_typical_size]
-    norm_limit = math.hypot(
-        *(tensor_totals[index].get_limit(_NORM_RATIO, is_included=False) for index in indexes)
-    )
-    return {
-        index: replace(rules[index], min_limit=max(min_limit / _MIN_LIMIT_RATIO, norm_limit))
-        for index in indexes
-        if (min_limit := rules[index].min_limit) > norm_limit
-        and _is_large_tensor(base.tensors[index].size, base)
-    }
+def _has_parameter_name(tensor: Tensor) -> bool:
+    return bool(_PARAMETER_NAME_PATTERN.search(tensor.name.lower()))
+
+
+def _list_weight_flags(tensors: Sequence[Tensor]) -> list[bool]:
+    """Return whether each tensor is floating-point and no statistic."""
+    pairs = zip(tensors, _list_statistic_flags(tensors), strict=True)
+    return [not (tensor.is_integer or is_statistic) for tensor, is_statistic in pairs]
 
 
 def _create_float_rules(
-    tensor_totals: Sequence[SizeTotal], base: Model, ratio: float
+    weight_total: SizeTotal, tensor_totals: Sequence[SizeTotal], base: Model, ratio: float
 ) -> dict[int, _SizeRule]:
     """Return the rule of each floating-point tensor, by tensor index."""
     min_limits, statistic_flags = _list_min_tensor_limits(base), _list_statistic_flags(base.tensors)
+    weight_limit = math.inf
+    if weight_total.site_count >= _MIN_SITE_COUNT:
+        weight_limit = weight_total.get_limit(_NORM_RATIO, is_included=not weight_total.linear_sum)
     rules, rare_indexes, value_limits = {}, [], []
     for index, (tensor, total) in enumerate(zip(base.tensors, tensor_totals, strict=True)):
         if tensor.is_integer:
             continue
+        # Several buggy sites must not set the typical size of a frozen parameter.
+        is_rare_parameter = (
+            _has_parameter_name(tensor)
+            and total.site_count <= MAX_CLUSTER_FRACTION * weight_total.site_count
+        )
         if statistic_flags[index] or not tensor.size:
             # A statistic has the scale of one site's inputs, which may be zero at all other sites.
             rules[index] = _SizeRule(ratio, math.inf, has_typical_size=False)
-        elif total.site_count >= _MIN_SITE_COUNT:
-            rules[index] = _SizeRule(ratio, min_limits[index], has_typical_size=True)
+        elif total.site_count >= _MIN_SITE_COUNT and not is_rare_parameter:
+            min_limit = min(min_limits[index], weight_limit)
+            rules[index] = _SizeRule(ratio, min_limit, has_typical_size=True)
             value_limits.append(total.get_limit(ratio, is_included=True) / math.sqrt(tensor.size))
         else:
             rare_indexes.append(index)
-    rules |= _tighten_large_tensor_rules(rules, tensor_totals, base)
     value_limit = statistics.median_low(value_limits or [0.0])
     for index in rare_indexes:
-        min_limit = max(
-            _RARE_UPDATE_LIMIT_FACTOR * min_limits[index],
-            value_limit * math.sqrt(base.tensors[index].size),
+        tensor = base.tensors[index]
+        default_limit = min_limit = min(
+            max(
+                _RARE_UPDATE_LIMIT_FACTOR * min_limits[index], value_limit * math.sqrt(tensor.size)
+            ),
+            weight_limit,
         )
-        # A constant initial value has no scale, so the first update sets this tensor's limit.
         smallest, largest = base.magnitude_ranges[index]
-        first_limit = tensor_totals[index].get_limit(ratio, is_included=False)
-        default_limit = first_limit if smallest == largest else min_limit
+        if smallest == largest and not _has_parameter_name(tensor):
+            # A buffer's constant initial value has no scale, so its first update sets the limit.
+            default_limit = tensor_totals[index].get_limit(ratio, is_included=False)
         rules[index] = _SizeRule(
-            ratio, min_limit, has_typical_size=False, default_limit=default_limit
+            ratio,
+            min_limit,
+            has_typical_size=False,
+            default_limit=default_limit,
+            may_be_buffer=not _has_parameter_name(tensor),
         )
     return rules
 
 
-def _list_rules(totals: Sequence[SizeTotal], base: Model) -> list[_SizeRule]:
+def _list_rules(
+    totals: Sequence[SizeTotal], previous_limits: Sizes, base: Model
+) -> list[_SizeRule]:
     tensor_limits = _list_min_tensor_limits(base)
-    count_total, _, integer_total, *tensor_totals = totals
+    count_total, _, integer_total, weight_total, *tensor_totals = totals
     # A single floating-point tensor may be a counter. A calibration is too noisy to allow for that.
     count_ratio = tensor_ratio = _COUNT_RATIO
     if not count_total.linear_sum:
-        count_ratio *= max(1.0, _RELIABLE_SITE_COUNT / count_total.site_count) ** 2
         tensor_ratio = _NORM_RATIO
+        if not count_total.power_sums:
+            # The noise of a large site's root cannot be separated from the others' roots.
+            count_ratio *= max(1.0, _RELIABLE_SITE_COUNT / count_total.site_count) ** 2
     count_limit = count_total.get_limit(_COUNT_RATIO, is_included=False)
     # One or two sites are a weak reference, so the model and the counts serve as a second one.
-    references = (0.0, math.hypot(*tensor_limits), count_limit)
+    norm_reference = math.hypot(*tensor_limits)
+    references = (0.0, norm_reference, count_limit, norm_reference)
     rules = [
         _SizeRule(
             ratio,
@@ -235,15 +229,24 @@ def _list_rules(totals: Sequence[SizeTotal], base: Model) -> list[_SizeRule]:
             default_limit=ratio * reference,
         )
         for total, ratio, reference in zip(
-            totals, (count_ratio, _NORM_RATIO, count_ratio), references, strict=False
+            totals, (count_ratio, _NORM_RATIO, count_ratio, _NORM_RATIO), references, strict=False
         )
     ]
-    float_rules = _create_float_rules(tensor_totals, base, tensor_ratio)
+    float_rules = _create_float_rules(weight_total, tensor_totals, base, tensor_ratio)
     for index, (total, min_limit) in enumerate(zip(tensor_totals, tensor_limits, strict=True)):
         # Counters of a category that most sites lack can differ more than the sample counts do.
         is_rare_counter = 2 * total.site_count <= integer_total.site_count
         has_typical_size = total.site_count >= _MIN_SITE_COUNT and not is_rare_counter
         rules.append(float_rules.get(index) or _SizeRule(count_ratio, min_limit, has_typical_size))
+    buffer_limits = [
+        previous_limit if previous_limit < math.inf else rule.default_limit
+        for rule, previous_limit in zip(rules, _pad_limits(previous_limits), strict=False)
+        if rule.may_be_buffer
+    ]
+    weight_rule = rules[_WEIGHT_NORM_INDEX]
+    rules[_WEIGHT_NORM_INDEX] = replace(
+        weight_rule, min_limit=max([weight_rule.min_limit, *buffer_limits])
+    )
     return rules
 
 
@@ -261,7 +264,7 @@ def derive_typical_sizes(
 ) -> TypicalSizes:
     """Return the limits after a run under `previous`, from which `outlier_indexes` withdrew."""
     limits, included_limits = [], []
-    rules = _list_rules(totals, base)
+    rules = _list_rules(totals, previous.limits, base)
     for total, rule, previous_limit in zip(
         totals, rules, _pad_limits(previous.limits), strict=False
     ):
@@ -275,12 +278,16 @@ def derive_typical_sizes(
     if outliers:
         earlier = map(_pad_limits, (previous.included_limits, previous.outlier_limits))
         outlier_limits = tuple(min(items) for items in zip(included_limits, *earlier, strict=False))
+    pairs = zip(totals, included_limits, strict=True)
+    count_pairs = itertools.compress(pairs, list_count_flags(base.tensors))
     return TypicalSizes(
         limits=tuple(limits),
         site_indexes=pack_indexes(sorted(survivor_indexes)),
         included_limits=tuple(included_limits),
         outlier_indexes=pack_indexes(sorted(outliers)),
         outlier_limits=outlier_limits,
+        has_count_outlier=previous.has_count_outlier
+        or any(total.min_largest_size > limit for total, limit in count_pairs),
     )
 
 
@@ -288,8 +295,22 @@ def measure_sizes(tensors: Sequence[Tensor], update: Update) -> Sizes:
     norms: dict[bool, list[float]] = {False: [], True: []}
     for tensor, norm in zip(tensors, update.norms, strict=True):
         norms[tensor.is_integer].append(norm)
-    norm, integer_norm = (min(math.hypot(*item), sys.float_info.max) for item in norms.values())
-    return float(update.sample_count), norm, integer_norm, *update.norms
+    groups = (*norms.values(), itertools.compress(update.norms, _list_weight_flags(tensors)))
+    group_norms = (min(math.hypot(*group), sys.float_info.max) for group in groups)
+    return float(update.sample_count), *group_norms, *update.norms
+
+
+def clear_statistic_sizes(sizes: Sizes, tensors: Sequence[Tensor]) -> Sizes:
+    """Replace by zero the norm of each statistic, which has no limit."""
+    pairs = zip(sizes[len(SIZE_NAMES) :], _list_statistic_flags(tensors), strict=True)
+    return *sizes[: len(SIZE_NAMES)], *(
+        0.0 if is_statistic else norm for norm, is_statistic in pairs
+    )
+
+
+def list_count_flags(tensors: Sequence[Tensor]) -> list[bool]:
+    """Return whether each size is the sample count, or of integers that may grow with it."""
+    return [True, False, True, False, *(tensor.is_integer for tensor in tensors)]
 
 
 def select_reported_sizes(sizes: Sizes, base: Model) -> Sizes:
@@ -314,11 +335,13 @@ def list_size_terms(
     terms, exponent = [], 0.0
     for index, (size, limit) in enumerate(zip(sizes, _pad_limits(limits), strict=False)):
         if index <= len(SIZE_NAMES):
-            exponent = noise_bits * (int.from_bytes(os.urandom(4), "little") / 2**31 - 1)
+            draw = int.from_bytes(os.urandom(4), "little") / 2**31 - 1
+            # The cube root raises the variance within the same bounds.
+            exponent = noise_bits * (math.cbrt(draw) if is_calibration else draw)
         factor = _NEAR_LIMIT_NOISE_FACTOR if size > _NEAR_LIMIT_FRACTION * limit else 1.0
-        root = _compute_root(size) * math.exp2(factor * exponent / _ROOT_DEGREE)
+        root = compute_root(size) * math.exp2(factor * exponent / ROOT_DEGREE)
         linear = 0.0 if is_calibration else reported_sizes[index]
-        if index >= len(SIZE_NAMES):
+        if index >= _WEIGHT_NORM_INDEX:
             # With the weighted magnitude, the exact norm of a tensor's only site gives its count.
             linear = min(linear * math.exp2(factor * (exponent + noise_bits)), sys.float_info.max)
         terms.append((float(size > 0), root, linear))
@@ -365,11 +388,17 @@ def find_possible_outlier(totals: Sequence[SizeTotal], limits: Sizes, base: Mode
 
     That needs a typical size that fell after `limits`, the highest of the run, were set.
     """
-    names, rules = _list_size_names(base.tensors), _list_rules(totals, base)
+    names, rules = _list_size_names(base.tensors), _list_rules(totals, limits, base)
     for name, rule, total, limit in zip(names, rules, totals, _pad_limits(limits), strict=False):
         if rule.has_typical_size:
             bits = min(_MAX_NOISE_MARGIN_BITS, _NOISE_MARGIN_BITS / math.sqrt(total.site_count))
-            refused_size = total.get_limit(_REFUSED_RATIO / math.exp2(bits), is_included=True)
+            ratio = _REFUSED_RATIO / math.exp2(bits)
+            refused_size = total.get_untrimmed_limit(ratio, is_included=True)
+            if cluster := total.upper_cluster:
+                trimmed_size = ratio * cluster.typical_other_size
+                # `max_size` is too loose a bound for several healthy large sites.
+                is_healthy = cluster.size <= _COUNT_RATIO * cluster.typical_other_size
+                refused_size = max(refused_size, trimmed_size) if is_healthy else trimmed_size
             max_size = min(limit * total.limit_fraction, total.linear_sum)
             if max_size > max(refused_size, rule.min_limit):
                 return name

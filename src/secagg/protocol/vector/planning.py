@@ -8,7 +8,7 @@ from secagg.protocol.settings import Settings
 from secagg.protocol.vector import precision
 from secagg.protocol.vector.encoding import Encoding, get_max_wide_shift
 from secagg.protocol.vector.model import Model
-from secagg.protocol.vector.outliers import Sizes
+from secagg.protocol.vector.outliers import TypicalSizes
 from secagg.protocol.vector.precision import Scales
 from secagg.protocol.wire import pack_positions
 
@@ -25,7 +25,7 @@ def plan_encoding(
     participant_count: int,
     narrow_positions: Collection[int],
     follows_scale_abort: bool,
-    max_size_limits: Sizes,
+    typical_sizes: TypicalSizes,
 ) -> Encoding:
     """`follows_scale_abort`: the last attempt ended with `update_scale_changed`.
 
@@ -60,5 +60,7 @@ def plan_encoding(
         metric_names=settings.metrics,
         wide=pack_positions(wide_indexes, len(base.tensors)),
         wide_shift=wide_shift,
-        max_size_limits=max_size_limits,
+        max_size_limits=typical_sizes.limits,
+        # The largest outlier of a calibration may have hidden smaller ones.
+        has_count_powers=typical_sizes.has_count_outlier,
     )

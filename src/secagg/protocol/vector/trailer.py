@@ -17,20 +17,24 @@ from blake3 import blake3
 from secagg.protocol.kernel import CHECKSUM_PRIME, sum_wide_masks
 from secagg.protocol.parameters import MIN_SAMPLE_SIZE
 from secagg.protocol.sharing.keys import MaskSeeds
+from secagg.protocol.vector.metric_weights import METRIC_WEIGHT_BYTES, compute_metric_weight
 from secagg.protocol.vector.model import Model, Tensor
 from secagg.protocol.vector.outliers import (
     LIMIT_FRACTIONS,
+    MIN_CLUSTERING_SAMPLE_SIZE,
     NO_LIMITS,
     SIZE_NAMES,
     Sizes,
-    SizeTotal,
+    clear_statistic_sizes,
     get_limit_fraction,
+    list_count_flags,
     list_limit_flags,
     list_size_terms,
     measure_sizes,
     select_reported_sizes,
 )
 from secagg.protocol.vector.signs import Signs
+from secagg.protocol.vector.size_totals import ROOT_POWERS, SizeTotal, compute_power
 from secagg.protocol.vector.update import Update
 from secagg.protocol.wire import BytesLike
 
@@ -43,7 +47,7 @@ _CHECKSUM_BYTES = 8 + _BLINDING_BYTES + 2
 _METRIC_FRACTION_BITS = 1074
 _METRIC_BIAS = 2**1024
 _FLAG_BYTES = 3
-_METRIC_WIDTHS = (_FLAG_BYTES, _COUNT_BYTES, 263 + _COUNT_BYTES)
+_METRIC_WIDTHS = (_FLAG_BYTES, METRIC_WEIGHT_BYTES, 263 + METRIC_WEIGHT_BYTES)
 """For each metric: whether the site reports it, its weight, and the weighted value."""
 _BLINDED_FLAG_BYTES = 16
 _FLAG_BLINDING_BYTES = 6
@@ -78,9 +82,15 @@ def _get_magnitude_format(tensor: Tensor) -> tuple[int, int]:
     return fraction_bits, math.ceil((fraction_bits + integer_bits) / 8) + _COUNT_BYTES
 
 
-def _get_root_format(fraction_bits: int, width: int) -> tuple[int, int]:
-    """Return the format for the eighth roots of the values that the given format holds."""
-    return fraction_bits // 8 + _ROOT_PRECISION_BITS, width // 8 + 7
+def _list_size_formats(
+    fraction_bits: int, width: int, powers: Sequence[int]
+) -> list[tuple[int, int]]:
+    """Return the formats of a size's flag, eighth root and value, and of that root's `powers`."""
+    root_format, *power_formats = (
+        (power * fraction_bits // 8 + _ROOT_PRECISION_BITS, power * width // 8 + 7)
+        for power in (1, *powers)
+    )
+    return [(0, _FLAG_BYTES), root_format, (fraction_bits, width), *power_formats]
 
 
 def sum_trailer_masks(trailer_size: int, seeds: MaskSeeds) -> int:
@@ -96,38 +106,52 @@ class TrailerFormat:
     """Fields: sample count, magnitudes, metrics, limit flags, sizes, signs and two checksums."""
 
     def __init__(
-        self, base: Model, metric_names: Sequence[str], seed: bytes, max_limits: Sizes = NO_LIMITS
+        self,
+        base: Model,
+        metric_names: Sequence[str],
+        seed: bytes,
+        max_limits: Sizes,
+        sample_size: int,
+        *,
+        has_count_powers: bool,
     ) -> None:
+        """Power sums of the counts in two runs give close estimates of a site that one lacks."""
         self._base, tensors = base, base.tensors
         formats = [_get_magnitude_format(tensor) for tensor in tensors]
         self._fraction_bits = [fraction_bits for fraction_bits, _ in formats]
         self._tensors, self._metric_names = tensors, metric_names
         self._seed, self._max_limits = seed, max_limits
         size_formats = [_FLOAT64_FORMAT] * len(SIZE_NAMES) + formats
-        size_fields = [((0, _FLAG_BYTES), _get_root_format(*item), item) for item in size_formats]
-        self._size_fraction_bits = [[bits for bits, _ in fields] for fields in size_fields]
+        powers = ROOT_POWERS if sample_size >= MIN_CLUSTERING_SAMPLE_SIZE else ()
+        self._size_formats = [
+            _list_size_formats(*item, powers if has_count_powers or not is_count else ())
+            for item, is_count in zip(size_formats, list_count_flags(tensors), strict=True)
+        ]
         self._widths = [
             _COUNT_BYTES,
             *(width for _, width in formats),
             *_METRIC_WIDTHS * len(metric_names),
             *[_BLINDED_FLAG_BYTES] * (_LIMIT_GROUP_COUNT * len(LIMIT_FRACTIONS)),
-            *(width for fields in size_fields for _, width in fields),
+            *(width for fields in self._size_formats for _, width in fields),
             *[_BLINDED_FLAG_BYTES] * (len(Signs) * len(tensors)),
             _CHECKSUM_BYTES,
             _CHECKSUM_BYTES,
         ]
         self.size = 4 * math.ceil(sum(self._widths) / 4)
 
-    def encode_update(self, update: Update, vector_checksum: int, limits: Sizes = NO_LIMITS) -> int:
+    def encode_update(
+        self, update: Update, vector_checksum: int, limits: Sizes = NO_LIMITS, *, group_key: bytes
+    ) -> int:
         fields = self._encode_scales(update)
-        for name in self._metric_names:
+        for index, name in enumerate(self._metric_names):
             value = update.metrics.get(name, math.nan)
             if math.isfinite(value):
                 biased = round((Fraction(value) + _METRIC_BIAS) * 2**_METRIC_FRACTION_BITS)
-                fields += (1, update.sample_count, update.sample_count * biased)
+                weight = compute_metric_weight(update.sample_count, group_key, index)
+                fields += (1, weight, weight * biased)
             else:
                 fields += (0, 0, 0)
-        sizes = measure_sizes(self._tensors, update)
+        sizes = self._measure_sizes(update)
         reported_sizes = select_reported_sizes(sizes, self._base)
         fields += map(_blind_flag, list_limit_flags(reported_sizes, self._max_limits))
         fields += self._encode_sizes(
@@ -145,7 +169,7 @@ class TrailerFormat:
         fields = [value + (value * factor >> 64) for value in self._encode_scales(update)]
         fields += [0] * (len(_METRIC_WIDTHS) * len(self._metric_names))
         fields += [0] * (_LIMIT_GROUP_COUNT * len(LIMIT_FRACTIONS))
-        sizes = measure_sizes(self._tensors, update)
+        sizes = self._measure_sizes(update)
         fields += self._encode_sizes(list_size_terms(sizes, sizes, NO_LIMITS, is_calibration=True))
         fields += [0] * (len(Signs) * len(self._tensors))
         return self._join_fields([*fields, 0])
@@ -193,15 +217,18 @@ class TrailerFormat:
             get_limit_fraction([_read_flag(fields) for _ in LIMIT_FRACTIONS])
             for _ in range(_LIMIT_GROUP_COUNT)
         ]
-        return tuple(
-            SizeTotal(
-                next(fields),
-                _divide(next(fields), 1 << root_bits),
-                _divide(next(fields), 1 << linear_bits),
-                limit_fractions[min(index, len(SIZE_NAMES))],
+        totals = []
+        for index, formats in enumerate(self._size_formats):
+            count, root_sum, linear_sum, *sums = (
+                _divide(next(fields), 1 << bits) for bits, _ in formats
             )
-            for index, (_, root_bits, linear_bits) in enumerate(self._size_fraction_bits)
-        )
+            fraction = limit_fractions[min(index, len(SIZE_NAMES))]
+            power_sums = tuple(sums) if all(sums) else ()
+            totals.append(SizeTotal(int(count), root_sum, linear_sum, fraction, power_sums))
+        return tuple(totals)
+
+    def _measure_sizes(self, update: Update) -> Sizes:
+        return clear_statistic_sizes(measure_sizes(self._tensors, update), self._tensors)
 
     def _encode_scales(self, update: Update) -> list[int]:
         return [
@@ -214,12 +241,12 @@ class TrailerFormat:
             ),
         ]
 
-    def _encode_sizes(self, terms: Sequence[Sequence[float]]) -> list[int]:
-        return [
-            field
-            for values, fraction_bits in zip(terms, self._size_fraction_bits, strict=True)
-            for field in map(_convert_to_fixed_point, values, fraction_bits)
-        ]
+    def _encode_sizes(self, terms: Sequence[tuple[float, float, float]]) -> list[int]:
+        fields: list[int] = []
+        for (flag, root, linear), formats in zip(terms, self._size_formats, strict=True):
+            values = (flag, root, linear, *(compute_power(root, power) for power in ROOT_POWERS))
+            fields += map(_convert_to_fixed_point, values, (bits for bits, _ in formats))
+        return fields
 
     def _compute_checksum(self, fields: Sequence[int]) -> int:
         coefficients = _expand_integers(self._seed, len(fields))

@@ -3,6 +3,8 @@
 import dataclasses
 import random
 
+from msgspec.structs import replace
+
 from secagg.protocol.descriptor import RunKind
 from secagg.protocol.messages import KeysAnswer, SharesAnswer
 from secagg.protocol.operations import AbortReason, Exclusion
@@ -17,6 +19,7 @@ from secagg.protocol.rounds.survivor_search import select_deferred_sites
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import RunView, StateView
 from secagg.protocol.rounds.waivers import remove_waived_sums
+from secagg.protocol.sharing.group_key import combine_links
 from secagg.protocol.vector.encoding import Encoding
 from secagg.protocol.vector.planning import plan_encoding
 from secagg.protocol.wire import encode, pack_indexes, pack_positions, unpack_indexes
@@ -63,16 +66,21 @@ class SetupPlanner(PhasePlanner):
                 # A revert to this base may come after the sites have evicted their records.
                 records=create_known_sum_records(state, reported_sums),
             )
-        bundles = {
-            item: answer.bundle for item, answer in self._select_answers(SharesAnswer).items()
-        }
+        shares = self._select_answers(SharesAnswer)
+        bundles = {item: answer.bundle for item, answer in shares.items()}
+        encoding, offsets = self._plan_encoding(view), b""
+        if encoding.metric_names:
+            links = {item: answer.group_key_links for item, answer in shares.items()}
+            digest, offsets = combine_links(run.context, links)
+            encoding = replace(encoding, group_key_digest=digest)
         return transitions.close_shares(
             view.state,
             run,
             bundles,
             exclusions,
-            encode(self._plan_encoding(view)),
+            encode(encoding),
             now,
+            group_key_offsets=offsets,
             deferred=self._select_deferred_positions(view),
             revealed_positions=self._list_revealed_positions(view),
         )
@@ -168,5 +176,5 @@ class SetupPlanner(PhasePlanner):
             participant_count=len(collection.answers),
             narrow_positions=narrow_positions,
             follows_scale_abort=transitions.follows_scale_abort(view.state),
-            max_size_limits=view.state.typical_sizes.limits,
+            typical_sizes=view.state.typical_sizes,
         )
