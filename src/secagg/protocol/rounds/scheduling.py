@@ -5,6 +5,7 @@ import random
 from collections import Counter
 from collections.abc import Collection, Iterable, Set
 
+from secagg.protocol.operations import Exclusion
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.attempt_numbers import skip_used_attempts
 from secagg.protocol.rounds.presence import Presence
@@ -14,6 +15,8 @@ from secagg.protocol.rounds.survivor_search import select_deferred_sites, select
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import StateView
 from secagg.protocol.settings import Settings
+from secagg.protocol.vector.precision import MAX_SINGLE_WORD_ATTEMPTS
+from secagg.protocol.wire import unpack_indexes
 
 _MIN_ARRIVAL_GRACE_SECONDS = 5.0
 _MAX_ARRIVAL_GRACE_COUNT = 8
@@ -72,6 +75,24 @@ def select_permitted_sample(
             if candidate and known_set.issubset(candidate) and rule.is_permitted(known_set):
                 return candidate
     return sample
+
+
+def list_repeated_sample(state: ClusterState) -> list[int]:
+    """Return the last sample if the next attempt must keep its update sizes, or else no site.
+
+    A tensor that few sites train can differ between samples by more than any step's range. After
+    dropouts a new sample is better, as the retry rule can refuse a set that lacks only a few sites.
+    """
+    record, scales = state.last_attempt, state.scales
+    if (
+        record is None
+        or scales is None
+        or scales.abort_count < MAX_SINGLE_WORD_ATTEMPTS
+        or not (transitions.follows_scale_abort(state) and state.trailer_sets)
+        or record.exclusions.keys() - {Exclusion.RETRY_RULE, Exclusion.OUTLIER}
+    ):
+        return []
+    return list(unpack_indexes(b"".join((state.trailer_sets[-1], *record.exclusions.values()))))
 
 
 def get_opening_time(state: ClusterState) -> float:
@@ -193,6 +214,12 @@ class Scheduler:
                 f"organizations, expected at least min_survivors={policy.min_survivors} and "
                 f"min_organizations={policy.min_organizations}"
             )
+        repeated = list_repeated_sample(view.state)
+        if repeated and all(index in connected for index in repeated):
+            # A changed policy or roster may no longer admit these sites as a sample.
+            candidate = draw_sample(view, self._generator, connected, repeated)
+            if candidate == sorted(repeated):
+                sample = candidate
         return select_permitted_sample(view, self._generator, connected, sample)
 
     def _find_unprepared_sites(
