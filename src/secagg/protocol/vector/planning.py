@@ -14,6 +14,8 @@ from secagg.protocol.wire import pack_positions
 
 _FIRST_WIDE_SHIFT = 18
 """More precision would only help to solve the total sample count from the means."""
+_MAX_WIDE_MODEL_VALUES = 2**15
+"""Their high words take 128 KiB, which adds little to a transfer's latency."""
 
 
 def plan_encoding(
@@ -26,6 +28,7 @@ def plan_encoding(
     narrow_positions: Collection[int],
     follows_scale_abort: bool,
     typical_sizes: TypicalSizes,
+    has_varying_sample: bool = False,
 ) -> Encoding:
     """`follows_scale_abort`: the last attempt ended with `update_scale_changed`.
 
@@ -34,7 +37,10 @@ def plan_encoding(
     """
     modulus_bits, narrow_count = settings.modulus_bits, len(narrow_positions)
     wide_indexes = precision.select_small_tensors(base)
-    if follows_scale_abort and scales.abort_count >= precision.MAX_SINGLE_WORD_ATTEMPTS:
+    # The total count of a small sample can fall by more than a single word's precision allows.
+    is_wide_model = has_varying_sample and base.parameter_count <= _MAX_WIDE_MODEL_VALUES
+    is_wide_retry = follows_scale_abort and scales.abort_count >= precision.MAX_SINGLE_WORD_ATTEMPTS
+    if is_wide_model or is_wide_retry:
         wide_indexes = frozenset(range(len(base.tensors)))
     wide_shift = get_max_wide_shift(modulus_bits, sample_size)
     if not scales.abort_count:

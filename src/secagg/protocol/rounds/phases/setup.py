@@ -177,4 +177,5 @@ class SetupPlanner(PhasePlanner):
             narrow_positions=narrow_positions,
             follows_scale_abort=transitions.follows_scale_abort(view.state),
             typical_sizes=view.state.typical_sizes,
+            has_varying_sample=context.size < len(context.roster.sites),
         )

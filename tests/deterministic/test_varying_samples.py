@@ -1,0 +1,22 @@
+"""Samples that differ in their total count cost a small model no attempt."""
+
+import dataclasses
+
+from tests.deterministic.federation import Layout
+from tests.deterministic.world import open_world
+
+
+def test_total_count_may_differ_a_hundredfold_between_samples():
+    layout = Layout(site_count=8, sample_size=4, min_survivors=3, parameter_count=2000)
+    with open_world(0, layout) as world:
+        create_result = world.workload.create_result
+
+        def create_skewed_result(site_index, version, base_values):
+            result = create_result(site_index, version, base_values)
+            return dataclasses.replace(result, sample_count=100 if site_index else 40_000)
+
+        world.workload.create_result = create_skewed_result
+
+        world.wait_for_version(8, 8 * layout.round_seconds)
+
+        assert [record.abort_reason for record in world.checker.attempts] == [None] * 8
