@@ -122,6 +122,16 @@ def test_keys_that_were_issued_after_the_backup_can_be_revoked(scenario):
     assert all(map(scenario.is_revoked, certificates))
 
 
+def test_adopted_aggregator_keeps_the_address_that_a_renewal_certifies(scenario):
+    node = add_aggregator(scenario.federation.path, "later", host="127.0.0.2:9000")
+    scenario.restore_backup()
+
+    scenario.synchronize_cluster()
+
+    address = scenario.authority.read_state().nodes["later"].config.address
+    assert address.endpoint == node.config.address.endpoint
+
+
 @pytest.mark.parametrize("command", ["revoke", "revoke_offline", "replace"])
 def test_revocation_before_the_first_sync_covers_the_successor(scenario, command):
     successor = scenario.replace_node("successor")
