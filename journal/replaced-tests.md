@@ -53,3 +53,12 @@ keeps its assertion for a node whose CPU probe is late. This has no independent 
 
 The tests of shifted version numbers in `tests/site/test_forked_sums.py` used records without models. Sites now compare values (SEC-37), so their
 successors there build the same histories with models. They assert the exact reported bases, where one asserted only membership. This has no independent check.
+
+## SEC-33
+
+These have no independent check yet.
+
+| Test | Replacement |
+| --- | --- |
+| `test_replacement_revokes_a_key_that_both_backups_lack`, an expected failure, required the lost certificate's serial number in a revocation. No party has that number. | `test_revocation_covers_a_key_that_both_backups_lack` requires that a node refuses the certificate, and `test_revocation_covers_keys_that_both_backups_lack` does so on real processes. etcd's ports remain under SEC-19 and its expected failure. |
+| `test_connected_node_without_a_recorded_key_is_not_confirmed_as_revoked` required that the command refuses. | The command now revokes that key, which the same two tests require. |

@@ -1,10 +1,12 @@
 """An authority directory from a backup loses no revocation, key, renewal or policy."""
 
 import asyncio
+import time
 from datetime import timedelta
 from unittest.mock import AsyncMock
 
 import pytest
+from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec.structs import replace
 
 from secagg.administration.authority import Authority
@@ -13,6 +15,7 @@ from secagg.administration.credentials import revoke_keys
 from secagg.administration.failover import MissingFileError
 from secagg.administration.membership import (
     Decision,
+    approve_requests,
     change_policy,
     renew_certificates,
     revoke_sites,
@@ -25,11 +28,11 @@ from secagg.administration.synchronization import (
     synchronize_cluster,
 )
 from secagg.errors import ConfigurationError
-from secagg.identity.certificates import compute_key_digest, load_certificate
+from secagg.identity.certificates import compute_key_digest, generate_key, load_certificate
 from secagg.identity.issuance import CertificateRequest
 from secagg.identity.renewal import sign_renewal
+from secagg.identity.revocations import RevocationSet
 from secagg.protocol.credentials import sign_renewals, verify_renewals, verify_revocation
-from secagg.protocol.operations import NodeStatus
 from tests.support.commands import run_command
 from tests.support.federations import create_small_federation
 from tests.support.mock_replica import MockReplica, run_operation, serve_replicas
@@ -86,6 +89,13 @@ class Scenario:
         decision = renew_certificates(self.authority, self.authority.read_state(), [], ["node"])
         self.authority.write_state(decision.state)
         return decision.certificates[0]
+
+    def is_refused(self, certificate):
+        """On the ports other than etcd's, by a node that has the cluster's revocations."""
+        revocations = RevocationSet(self.replica.node)
+        for entry in self.replica.signed_revocations:
+            revocations.apply_entry(entry)
+        return revocations.describe_refusal(certificate.public_bytes(Encoding.DER)) is not None
 
     def is_revoked(self, certificate):
         """By both key and serial number, in the cluster."""
@@ -156,15 +166,6 @@ def test_new_certificate_of_a_revoked_node_key_is_revoked_by_serial_number(scena
 
     assert scenario.is_revoked(certificate)
     assert successor in state.certificates
-
-
-def test_connected_node_without_a_recorded_key_is_not_confirmed_as_revoked(scenario):
-    scenario.commit_change(revoke_keys, [], ["node"])
-    scenario.replica.nodes = (
-        NodeStatus(name="node", is_replica=False, is_connected=True, site_count=0),
-    )
-    with pytest.raises(ConfigurationError, match="node is connected with a key that neither"):
-        scenario.commit_change(lambda _, state: Decision(state, keyless_names=[("node", "node")]))
 
 
 @pytest.mark.parametrize("field_name", ["signed_roster", "signed_renewals"])
@@ -277,17 +278,67 @@ def test_renew_refuses_a_clock_that_is_ahead_of_the_cluster(scenario):
     assert scenario.authority.read_state().signed_renewals == expected
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="SEC-33: a key that both backups lack stays valid"
-)
-def test_replacement_revokes_a_key_that_both_backups_lack(scenario):
+def issue_unrecorded_key(scenario):
+    """Return the certificate of a successor that both the authority and the cluster have lost."""
     signed_renewals = scenario.synchronize_cluster().signed_renewals
     successor = scenario.replace_node("successor")
     scenario.restore_backup()
     scenario.replica.signed_renewals = signed_renewals
+    return successor
+
+
+@pytest.mark.parametrize("has_recorded_key", [False, True])
+@pytest.mark.parametrize("command", ["replace", "revoke"])
+def test_revocation_covers_a_key_that_both_backups_lack(scenario, command, has_recorded_key):
+    successor = issue_unrecorded_key(scenario)
+    if has_recorded_key:
+        scenario.replica.signed_revocations = ()
+    scenario.synchronize_cluster()
+    assert not scenario.is_refused(successor)
+
+    if command == "replace":
+        newest = scenario.replace_node("newest")
+    else:
+        scenario.commit_change(revoke_keys, [], ["node"])
     scenario.synchronize_cluster()
 
-    scenario.replace_node("newest")
-    scenario.synchronize_cluster()
+    assert scenario.is_refused(successor)
+    assert command != "replace" or not scenario.is_refused(newest)
 
-    assert scenario.is_revoked(successor)
+
+@pytest.mark.parametrize("is_renewed_offline", [False, True])
+def test_later_backup_does_not_renew_a_key_that_was_revoked_by_time(scenario, is_renewed_offline):
+    signed_renewals = scenario.synchronize_cluster().signed_renewals
+    certificate = scenario.replace_node("successor")
+    later_backup = (state_path := scenario.authority.path / "state.bin").read_bytes()
+    scenario.restore_backup()
+    scenario.replica.signed_renewals = signed_renewals
+    scenario.commit_change(revoke_keys, [], ["node"])
+    state_path.write_bytes(later_backup)
+    if is_renewed_offline:
+        certificate = scenario.renew_node()
+
+    assert scenario.synchronize_cluster().nodes["node"].certificate is None
+    assert scenario.is_revoked(certificate)
+
+
+def test_revocation_on_a_clock_that_was_ahead_covers_no_later_key(scenario, monkeypatch):
+    create_operator(scenario.federation, "alice")
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time_ns", lambda: int((time.time() + 1e8) * 1e9))
+        scenario.commit_change(revoke_keys, ["alice"], ["node"])
+    request = CertificateRequest("node", "node", generate_key("node").public_key())
+
+    def approve_node(authority, state):
+        return approve_requests(authority, state, [request], [], {}, replace_key=True)
+
+    create_operator(scenario.federation, "alice")
+    successor = scenario.replace_node("successor")
+    assert not any(map(scenario.is_refused, scenario.synchronize_cluster().certificates))
+    scenario.commit_change(approve_node)
+    scenario.renew_node()
+    state = scenario.synchronize_cluster()
+
+    assert state.nodes["node"].certificate and "alice" in state.operators
+    assert not any(map(scenario.is_refused, state.certificates))
+    assert scenario.is_refused(successor)

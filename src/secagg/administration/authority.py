@@ -74,8 +74,6 @@ class AuthorityState(wire.Document, frozen=True, kw_only=True):
     signed_renewals: bytes | None = None
     sufficient_renewals_digests: tuple[bytes | None, ...] = ()
     """Of earlier values of `signed_renewals` that lack no certificate that a holder waits for."""
-    revocation_times: dict[str, float] = {}  # noqa: RUF012
-    """When a key was last revoked here, in Unix seconds by `format_holder`."""
     roster_digests: dict[int, bytes] = {}  # noqa: RUF012
     policy_digests: dict[int, bytes] = {}  # noqa: RUF012
     """By serial number, of the signed documents that this record descends from."""
@@ -95,6 +93,11 @@ class AuthorityState(wire.Document, frozen=True, kw_only=True):
     def revocations(self) -> list[Revocation]:
         key = self.operator_config.authority_key
         return [verify_revocation(key, entry) for entry in self.signed_revocations]
+
+    def get_min_issue_time_ns(self, role: str, name: str) -> int:
+        """Each certificate of this holder with an earlier time of issue is revoked."""
+        entries = (item for item in self.revocations if (item.role, item.name) == (role, name))
+        return max((item.issued_before_ns for item in entries), default=0)
 
     def list_revoked_names(self, role: str) -> list[str]:
         return [revocation.name for revocation in self.revocations if revocation.role == role]

@@ -135,6 +135,10 @@ class ClusterClient:
     async def get_storage_status(self, endpoint: Endpoint) -> StorageStatus:
         return wire.decode(await self._get_body(endpoint, "/v1/storage"), StorageStatus)
 
+    async def confirm_vote(self, endpoint: Endpoint) -> None:
+        """Raise `UnavailableError` unless the replica is a voter in a running quorum."""
+        await self._get_body(endpoint, "/v1/vote")
+
     async def get_replica_addresses(self, excluded_name: str) -> tuple[NodeAddress, ...] | None:
         """Return the addresses in the `node.json` of any other replica that answers at once."""
         answers = []

@@ -1,5 +1,6 @@
 """The authority's record of operators' and nodes' keys, and their revocation."""
 
+import secrets
 import time
 from collections.abc import Collection, Iterable
 from typing import Literal
@@ -10,9 +11,9 @@ from msgspec.structs import replace
 from secagg.administration.authority import Authority, AuthorityState, NodeRecord
 from secagg.errors import ConfigurationError
 from secagg.identity.certificates import compute_key_digest, parse_subject
-from secagg.protocol.credentials import Revocation, format_holder, sign_revocation
+from secagg.protocol.credentials import Revocation, sign_revocation
 from secagg.protocol.operations import NodeStatus
-from secagg.protocol.wire import format_fingerprint
+from secagg.protocol.wire import DIGEST_BYTES, format_fingerprint
 
 _SYNC_HINT = "A restored authority learns later names from `secagg authority sync`"
 
@@ -41,36 +42,30 @@ def append_revocation(
     return replace(state, signed_revocations=(*state.signed_revocations, signed_revocation))
 
 
-def _record_revocation_time(state: AuthorityState, role: str, name: str) -> AuthorityState:
-    """`adopt_certificates` then also revokes the holder's keys that a restored record lacks."""
-    times = {**state.revocation_times, format_holder(role, name): time.time()}
-    return replace(state, revocation_times=times)
-
-
 def _add_revocation(
     authority: Authority,
     state: AuthorityState,
     role: Literal["operator", "node"],
     name: str,
-    certificate_pem: bytes,
+    certificate_pem: bytes | None,
     earlier_serial_numbers: Iterable[str] = (),
 ) -> AuthorityState:
-    certificate = x509.load_pem_x509_certificate(certificate_pem)
-    revocation = Revocation(
-        role,
-        name,
-        compute_key_digest(certificate.public_key()),
-        (*earlier_serial_numbers, f"{certificate.serial_number:x}"),
-    )
+    """Also revoke the holder's keys that this record lacks, as it does after a restore."""
+    time_ns = max(time.time_ns(), state.get_min_issue_time_ns(role, name) + 1)
+    if certificate_pem is None:
+        key_digest = secrets.token_bytes(DIGEST_BYTES)
+        revocation = Revocation(role, name, key_digest, (), time_ns, has_key=False)
+    else:
+        certificate = x509.load_pem_x509_certificate(certificate_pem)
+        serial_numbers = (*earlier_serial_numbers, f"{certificate.serial_number:x}")
+        key_digest = compute_key_digest(certificate.public_key())
+        revocation = Revocation(role, name, key_digest, serial_numbers, time_ns)
     return append_revocation(authority, state, revocation)
 
 
 def revoke_node(authority: Authority, state: AuthorityState, name: str) -> AuthorityState:
-    """The name stays, for a replacement. A node without a key is left as it is."""
+    """The name stays, for a replacement."""
     record = get_node_record(state, name)
-    state = _record_revocation_time(state, "node", name)
-    if record.certificate is None:
-        return state
     state = _add_revocation(
         authority, state, "node", name, record.certificate, record.earlier_serial_numbers
     )
@@ -78,12 +73,9 @@ def revoke_node(authority: Authority, state: AuthorityState, name: str) -> Autho
 
 
 def revoke_operator(authority: Authority, state: AuthorityState, name: str) -> AuthorityState:
-    state = _record_revocation_time(state, "operator", name)
-    if name not in state.operators and name in state.list_revoked_names("operator"):
-        return state
-    state = _add_revocation(
-        authority, state, "operator", name, get_operator_certificate(state, name)
-    )
+    is_revoked = name not in state.operators and name in state.list_revoked_names("operator")
+    certificate_pem = None if is_revoked else get_operator_certificate(state, name)
+    state = _add_revocation(authority, state, "operator", name, certificate_pem)
     return replace(
         state, operators={key: pem for key, pem in state.operators.items() if key != name}
     )
@@ -148,6 +140,7 @@ def describe_keys(state: AuthorityState) -> list[tuple[str, str, str, str]]:
     return rows + [
         (entry.role, entry.name, format_fingerprint(entry.key_digest), "revoked")
         for entry in state.revocations
+        if entry.has_key
     ]
 
 

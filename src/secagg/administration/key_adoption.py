@@ -13,15 +13,15 @@ from cryptography import x509
 from msgspec.structs import replace
 
 from secagg.administration.authority import Authority, AuthorityState, NodeRecord
-from secagg.administration.credentials import append_revocation
+from secagg.administration.credentials import adopt_revocations, append_revocation
 from secagg.administration.nodes import create_node_config
 from secagg.administration.ports import LOOPBACK_HOST, allocate_loopback_address, parse_address
 from secagg.administration.renewals import list_node_and_operator_certificates
 from secagg.configuration import NodeConfig
 from secagg.identity.certificates import compute_key_digest, encode_certificate, parse_subject
-from secagg.identity.issuance import BACKDATING, read_node_address
+from secagg.identity.issuance import get_issue_time_ns, read_node_address
 from secagg.identity.renewal import rank_certificate
-from secagg.protocol.credentials import Revocation, format_holder
+from secagg.protocol.credentials import Revocation
 from secagg.protocol.wire import format_fingerprint
 
 _Key = tuple[Literal["operator", "node"], str, bytes]
@@ -49,19 +49,20 @@ def adopt_certificates(
         description = f"key {format_fingerprint(key_digest)} of {role} {name}"
         recorded = [item for item in state.certificates if _identify_key(item)[:2] == key[:2]]
         revocations = [item for item in state.revocations if item.key_digest == key_digest]
-        issued_at = (certificates[-1].not_valid_before_utc + BACKDATING).timestamp()
-        revoked_at = state.revocation_times.get(format_holder(role, name), 0)
+        is_covered = min(map(get_issue_time_ns, certificates)) < state.get_min_issue_time_ns(
+            role, name
+        )
         serial_numbers = {f"{item.serial_number:x}" for item in certificates}.difference(
             *(item.serial_numbers for item in revocations)
         )
-        if recorded and _identify_key(recorded[0]) == key:
+        if recorded and _identify_key(recorded[0]) == key and not is_covered:
             state = _record_certificates(state, key, recorded + certificates)
-        elif not (recorded or revocations) and issued_at > revoked_at:
+        elif not (recorded or revocations or is_covered):
             state = _record_certificates(state, key, certificates)
             notes.append(f"Adopted {description} from the cluster.")
         elif not revocations or (role == "node" and serial_numbers):
             revocation = Revocation(*key, tuple(sorted(serial_numbers)))
-            state = append_revocation(load_authority(), state, revocation)
+            state = adopt_revocations(append_revocation(load_authority(), state, revocation), ())
             notes.append(f"Revoked every certificate of the superseded {description}.")
     return state
 

@@ -320,16 +320,22 @@ def _read_public_key(certificate_pem: bytes) -> PublicKey:
 def _issue_certificates(
     authority: Authority, state: AuthorityState, requests: Iterable[CertificateRequest]
 ) -> Decision:
+    """A certificate for another key of a node revokes the previous key."""
     certificates = []
     for request in requests:
+        ca, host, site_port = authority.client_ca, None, None
         if request.role == "node":
-            address = get_node_record(state, request.name).config.address
-            certificate = authority.node_ca.issue_certificate(
-                request, address.host, site_port=address.ports.site
-            )
-            state = _record_node_certificate(authority, state, request.name, certificate)
-        else:
-            certificate = authority.client_ca.issue_certificate(request)
+            record = get_node_record(state, request.name)
+            if record.certificate and _read_public_key(record.certificate) != request.public_key:
+                state = revoke_node(authority, state, request.name)
+            address = record.config.address
+            ca, host, site_port = authority.node_ca, address.host, address.ports.site
+        time_ns = state.get_min_issue_time_ns(request.role, request.name)
+        certificate = ca.issue_certificate(
+            request, host, site_port=site_port, min_issue_time_ns=time_ns
+        )
+        if request.role == "node":
+            state = _record_node_certificate(state, request.name, certificate)
         if request.role == "operator":
             operators = {**state.operators, request.name: encode_certificate(certificate)}
             state = replace(state, operators=operators)
@@ -338,15 +344,11 @@ def _issue_certificates(
 
 
 def _record_node_certificate(
-    authority: Authority, state: AuthorityState, name: str, certificate: x509.Certificate
+    state: AuthorityState, name: str, certificate: x509.Certificate
 ) -> AuthorityState:
-    """A certificate for another key revokes the previous key."""
     record, serial_numbers = state.nodes[name], []
     if record.certificate is not None:
         previous = x509.load_pem_x509_certificate(record.certificate)
-        if previous.public_key() == certificate.public_key():
-            serial_numbers = [*record.earlier_serial_numbers, f"{previous.serial_number:x}"]
-        else:
-            state = revoke_node(authority, state, name)
+        serial_numbers = [*record.earlier_serial_numbers, f"{previous.serial_number:x}"]
     record = NodeRecord(record.config, encode_certificate(certificate), tuple(serial_numbers))
     return replace(state, nodes={**state.nodes, name: record})

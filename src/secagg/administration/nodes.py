@@ -76,6 +76,7 @@ def write_node_directory(
     genesis: bytes,
     *,
     has_key: bool,
+    min_issue_time_ns: int = 0,
 ) -> NodeRecord:
     """Write everything except `data/`. Without `has_key`, the node must enroll by request."""
     directory.path.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -90,7 +91,10 @@ def write_node_directory(
         write_durably(directory.key_path, encode_private_key(key))
         request = CertificateRequest("node", config.name, key.public_key())
         certificate = authority.node_ca.issue_certificate(
-            request, config.address.host, site_port=config.address.ports.site
+            request,
+            config.address.host,
+            site_port=config.address.ports.site,
+            min_issue_time_ns=min_issue_time_ns,
         )
         public_files[directory.certificate_path] = encode_certificate(certificate)
     for path, data in public_files.items():
@@ -201,6 +205,7 @@ def _create_node(
             config,
             state.genesis,
             has_key=not enroll_by_request,
+            min_issue_time_ns=state.get_min_issue_time_ns("node", config.name),
         )
         revocation_directory = NodeDirectory(staging_path).revocation_directory
         store_revocations(revocation_directory, state.signed_revocations)

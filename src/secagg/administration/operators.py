@@ -57,7 +57,10 @@ def create_operator(
             state = revoke_operator(authority, state, name)
         key = generate_key("operator")
         request = CertificateRequest("operator", name, key.public_key())
-        certificate = encode_certificate(authority.client_ca.issue_certificate(request))
+        time_ns = state.get_min_issue_time_ns("operator", name)
+        certificate = encode_certificate(
+            authority.client_ca.issue_certificate(request, min_issue_time_ns=time_ns)
+        )
         state = replace(state, operators={**state.operators, name: certificate})
         config = replace(state.operator_config, name=name)
 

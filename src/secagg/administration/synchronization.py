@@ -110,23 +110,9 @@ async def commit_decision(
                 ) from None
             if current_state != state:
                 decision = decide(authority, current_state)
-            _require_disconnected_nodes(decision, status)
             state = authority.write_state(decision.state)
             await _send_documents(client, status, state)
         return dataclasses.replace(decision, state=state, notes=[*notes, *decision.notes])
-
-
-def _require_disconnected_nodes(decision: Decision, status: ClusterStatus) -> None:
-    """A node that stays connected although all its recorded keys are revoked has another key."""
-    if not set(decision.state.signed_revocations) <= set(status.signed_revocations):
-        return
-    for node in status.nodes:
-        if node.is_connected and ("node", node.name) in decision.keyless_names:
-            raise ConfigurationError(
-                f"{node.name} is connected with a key that neither this authority nor the cluster "
-                "has recorded. Nothing was changed. Run `secagg coordinator request` on that node, "
-                "approve the request, and revoke the node again"
-            )
 
 
 async def synchronize_cluster(

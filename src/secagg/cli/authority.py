@@ -106,12 +106,11 @@ def send_missing_revocation(directory: Path, node_name: str, timeout_seconds: fl
 
 
 def check_node_revocation(directory: Path, names: Sequence[str], timeout_seconds: float) -> None:
-    """Without a leader, there is no majority that a revocation could end."""
-    from secagg.administration.credentials import require_running_majority
+    from secagg.administration.running_majority import check_running_majority
 
-    with contextlib.suppress(UnavailableError):
-        status = run_with_client(directory, timeout_seconds, lambda client: client.get_status())
-        require_running_majority(status.nodes, names)
+    run_with_client(
+        directory, timeout_seconds, lambda client: check_running_majority(client, names)
+    )
 
 
 def register_key(directory: Path, name: str, timeout_seconds: float, *, is_offline: bool) -> None:
@@ -348,7 +347,10 @@ def revoke_enrollment(
     holder_names = (*(operator_names or ()), *(node_names or ()))
     if names := list_site_ids(state) + [name for name in holder_names if name not in keyless_names]:
         print_line(f"Revoked {', '.join(names)}.")
-    print_notes(f"Every recorded key of {name} was revoked earlier." for name in keyless_names)
+    print_notes(
+        f"Every recorded key of {name} was revoked earlier. Any other key is now revoked too."
+        for name in keyless_names
+    )
     print_notes(
         f"The cluster lacks a replica until `secagg coordinator replace {quote_path(directory)} "
         f"{name}` has created its successor, and that runs."

@@ -5,6 +5,8 @@ constraints and a key usage extension on the CA.
 """
 
 import ipaddress
+import secrets
+import time
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from functools import cached_property
@@ -35,6 +37,19 @@ CA_LIFETIME = timedelta(days=7300)
 LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 _SITE_PORT_PREFIX = "urn:secagg:site-port:"
 """Of the alternative name that states the port on which sites reach a node."""
+_SERIAL_PART_BITS = 64
+"""A serial number is the time of issue in Unix nanoseconds, followed by this many random bits."""
+
+
+def get_issue_time_ns(certificate: x509.Certificate) -> int:
+    """Return 0 for a certificate of 0.1.0 or 0.2.0, whose serial number is 159 random bits."""
+    time_ns = certificate.serial_number >> _SERIAL_PART_BITS
+    return time_ns if time_ns.bit_length() <= _SERIAL_PART_BITS else 0
+
+
+def _create_serial_number(min_issue_time_ns: int) -> int:
+    time_ns = max(time.time_ns(), min_issue_time_ns)
+    return time_ns << _SERIAL_PART_BITS | secrets.randbits(_SERIAL_PART_BITS)
 
 
 @dataclass(frozen=True)
@@ -58,6 +73,7 @@ class CertificateAuthority:
         key = ec.generate_private_key(ec.SECP256R1())
         subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
         builder = _create_builder(subject, subject, key.public_key(), CA_LIFETIME, is_ca=True)
+        builder = builder.serial_number(x509.random_serial_number())
         return cls(key, builder.sign(key, hashes.SHA256()))
 
     @cached_property
@@ -71,8 +87,12 @@ class CertificateAuthority:
         lifetime: timedelta = CERTIFICATE_LIFETIME,
         *,
         site_port: int | None = None,
+        min_issue_time_ns: int = 0,
     ) -> x509.Certificate:
-        """`host` is given for a node, whose certificate serves both ends of a connection."""
+        """`host` is given for a node, whose certificate serves both ends of a connection.
+
+        `min_issue_time_ns` keeps the certificate outside a revocation from a clock that was ahead.
+        """
         builder = _create_builder(
             create_subject(request.role, request.name),
             self.certificate.subject,
@@ -80,6 +100,7 @@ class CertificateAuthority:
             lifetime,
             is_ca=False,
         ).add_extension(self._key_identifier, critical=False)
+        builder = builder.serial_number(_create_serial_number(min_issue_time_ns))
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
         if host is not None:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
@@ -126,7 +147,6 @@ def _create_builder(
         .subject_name(subject)
         .issuer_name(issuer)
         .public_key(key)
-        .serial_number(x509.random_serial_number())
         .not_valid_before(now - BACKDATING)
         .not_valid_after(now + lifetime)
         .add_extension(x509.BasicConstraints(is_ca, 0 if is_ca else None), critical=True)

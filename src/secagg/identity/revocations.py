@@ -19,7 +19,13 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from secagg.configuration import ClientDirectory, NodeDirectory
 from secagg.errors import ConfigurationError, ProtocolError
-from secagg.identity.certificates import PUBLIC_FILE_MODE, compute_key_digest, load_certificate
+from secagg.identity.certificates import (
+    PUBLIC_FILE_MODE,
+    compute_key_digest,
+    create_subject,
+    load_certificate,
+)
+from secagg.identity.issuance import get_issue_time_ns
 from secagg.logs import warn_once
 from secagg.protocol.credentials import Revocation, verify_revocation
 from secagg.protocol.membership import read_unverified_payload
@@ -45,6 +51,7 @@ class RevocationSet:
         self._site_keys: set[bytes] = set()
         self.unstored_site_keys: set[bytes] = set()
         self._refusal_by_key: dict[bytes, str] = {}
+        self._latest_entry_by_subject: dict[x509.Name, Revocation] = {}
         self._file_names: set[str] = set()
         self._connections: weakref.WeakKeyDictionary[Any, tuple[bytes, Disconnect]] = (
             weakref.WeakKeyDictionary()
@@ -126,6 +133,10 @@ class RevocationSet:
             revocation = verify_revocation(self._directory.config.authority_key, signed_revocation)
             self.entries[signed_revocation] = revocation
             self.unstored_entries.add(signed_revocation)
+            subject = create_subject(revocation.role, revocation.name)
+            latest = self._latest_entry_by_subject.setdefault(subject, revocation)
+            if revocation.issued_before_ns > latest.issued_before_ns:
+                self._latest_entry_by_subject[subject] = revocation
             self._refuse_keys([revocation.key_digest], revocation.describe_refusal())
 
     def _refuse_keys(self, key_digests: Iterable[bytes], refusal: str) -> None:
@@ -148,6 +159,9 @@ class RevocationSet:
         return None
 
     def _describe_revocation(self, certificate: x509.Certificate) -> str | None:
+        latest = self._latest_entry_by_subject.get(certificate.subject)
+        if latest and get_issue_time_ns(certificate) < latest.issued_before_ns:
+            return latest.describe_refusal()
         return self._refusal_by_key.get(compute_key_digest(certificate.public_key()))
 
     def admit_connection(

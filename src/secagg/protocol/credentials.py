@@ -16,13 +16,17 @@ Renewals = dict[str, bytes]
 
 
 class Revocation(Document, frozen=True):
-    """Applies to every certificate of one key."""
+    """Applies to every certificate of one key, and to the holder's earlier certificates."""
 
     role: Literal["operator", "node"]
     name: str
     key_digest: Digest
     serial_numbers: tuple[str, ...] = ()
     """In hexadecimal, of the key's recorded certificates. etcd cannot refuse by key."""
+    issued_before_ns: int = 0
+    """Covers the holder's keys that a restored authority has no record of. In Unix nanoseconds."""
+    has_key: bool = True
+    """False if the authority had no unrevoked key of the holder. `key_digest` is then random."""
 
     def describe_refusal(self) -> str:
         return f"the authority has revoked this key of {self.role} {self.name}"

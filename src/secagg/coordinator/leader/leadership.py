@@ -63,6 +63,7 @@ class Leadership:
             web.get(LINK_PATH, self._hub.handle_link),
             web.get("/v1/records", self.send_records),
             web.get("/v1/status", self.send_status),
+            web.get("/v1/vote", self.confirm_vote),
             web.get("/v1/audit", self.send_audit_records),
             web.post("/v1/commands", self.execute_command),
             web.post("/v1/checkpoints", self.commit_checkpoint),
@@ -88,6 +89,11 @@ class Leadership:
             get_audit_key(start), get_audit_key(_MAX_SEQUENCE_NUMBER), limit=_AUDIT_PAGE_SIZE
         )
         return create_response([decode(record.value, AuditRecord) for record in records])
+
+    async def confirm_vote(self, request: web.Request) -> web.Response:
+        """A learner, a stopped member and a member without a quorum serve no linearizable read."""
+        await read_state(self._store)
+        return create_response(None)
 
     def _get_driver(self) -> Driver:
         if self._driver is None:

@@ -78,6 +78,7 @@ class QueryHandlers:
             web.get("/v1/status", _pace_queries(self.send_status)),
             web.get("/v1/storage", _pace_queries(self.send_storage_status)),
             web.get("/v1/replicas", self.send_replicas),
+            web.get("/v1/vote", self.confirm_vote),
             web.get("/v1/audit", _pace_queries(self.send_audit_records)),
             web.get("/v1/credentials", self.send_credentials),
             web.post("/v1/commands", self.forward_command),
@@ -218,6 +219,12 @@ class QueryHandlers:
     async def send_replicas(self, request: web.Request) -> web.Response:
         _require_operator(request)
         return create_response(self._services.config.replicas)
+
+    async def confirm_vote(self, request: web.Request) -> web.Response:
+        _require_operator(request)
+        peers = self._services.peers
+        core = peers.get_core_endpoint(self._services.config.address)
+        return web.Response(body=await peers.client.request(core, "GET", request.path))
 
     async def forward_command(self, request: web.Request) -> web.Response:
         _require_operator(request)

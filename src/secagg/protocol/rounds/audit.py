@@ -69,7 +69,11 @@ def _describe_values(view: StateView, command: OperatorCommand) -> dict[str, obj
             ]
             if revocations:
                 values["revoked"] = _limit_names(
-                    [f"{r.role} {r.name} {format_fingerprint(r.key_digest)}" for r in revocations]
+                    [
+                        f"{r.role} {r.name} "
+                        + (format_fingerprint(r.key_digest) if r.has_key else "(earlier keys)")
+                        for r in revocations
+                    ]
                 )
             if command.signed_renewals:
                 renewals = verify_renewals(view.authority_key, command.signed_renewals)

@@ -1,0 +1,100 @@
+"""Revocations on running nodes, after a restore and without a spare replica."""
+
+import shutil
+from pathlib import Path
+
+import psutil
+import pytest
+
+from secagg.administration.authority import read_authority_state
+from secagg.administration.directories import FederationDirectory
+from secagg.cluster.etcd_binary import require_etcd
+from secagg.identity.certificates import generate_key
+from secagg.identity.issuance import encode_request
+from tests.cli.steps import INIT, wait_for_status
+from tests.support.commands import read_error_output, run_command
+from tests.support.replica_group import wait_until
+
+FEDERATION = FederationDirectory(Path("federation"))
+
+
+def test_revocation_covers_keys_that_both_backups_lack(start_command):
+    run_command(*INIT, "--sites", 3, "--replicas", 1)
+    [node] = FEDERATION.node_directories
+    process = start_command("coordinator", "run", node.path)
+    run_command("authority", "add-operator", "federation", "alice")
+    run_command("aggregator", "add", "federation", "extra")
+    run_command("authority", "sync", "federation", "--timeout", 60)
+    run_command("backup", "federation", "backup")
+    shutil.copytree(FEDERATION.authority_path, "authority-backup")
+    run_command(
+        "authority", "add-operator", "federation", "alice", "--replace-key", "--output", "alice"
+    )
+    run_command("coordinator", "replace", "federation", "extra", "--output", "extra")
+    process.terminate()
+    process.wait(60)
+    shutil.rmtree(node.data_directory)
+    shutil.copytree("authority-backup", FEDERATION.authority_path, dirs_exist_ok=True)
+    run_command("restore", "backup", node.path, "--yes")
+    start_command("coordinator", "run", node.path)
+    aggregator = start_command("coordinator", "run", "extra")
+    run_command("authority", "sync", "federation", "--timeout", 60)
+    run_command("pause", "alice")
+
+    def wait_for_node_count(count):
+        wait_for_status(
+            lambda report: sum(item["state"] != "unreachable" for item in report["nodes"]) == count
+        )
+
+    wait_for_node_count(2)
+    run_command("authority", "revoke", "federation", "--operator", "alice")
+    run_command("coordinator", "replace", "federation", "extra", "--output", "newest")
+
+    assert "revoked this key of operator alice" in read_error_output("resume", "alice")
+    wait_for_node_count(1)
+    aggregator.terminate()
+    aggregator.wait(60)
+    start_command("coordinator", "run", "newest")
+    wait_for_node_count(2)
+
+
+def find_etcd_process(supervisor):
+    children = psutil.Process(supervisor.pid).children(recursive=True)
+    return next(child for child in children if child.name() == "etcd")
+
+
+@pytest.mark.parametrize("has_leader", [False, True])
+def test_revocation_needs_a_majority_of_other_voters(start_command, monkeypatch, has_leader):
+    """The etcd member of replica-1 cannot start again, but its other processes keep running."""
+    run_command(*INIT, "--sites", 3, "--set", "worker_count=1")
+    first, *others = FEDERATION.node_directories
+    executable = Path("etcd").absolute()
+    condition = f'[ -e {executable}.broken ] && [ "$1" != --version ]'
+    executable.write_text(f'#!/bin/sh\n{condition} && exit 1\nexec {require_etcd()} "$@"\n')
+    executable.chmod(0o755)
+    processes = [start_command("coordinator", "run", node.path) for node in others]
+    with monkeypatch.context() as patch:
+        patch.setenv("SECAGG_ETCD", str(executable))
+        supervisor = start_command("coordinator", "run", first.path)
+    wait_for_status(lambda report: all(node["head_version"] == 0 for node in report["nodes"]))
+    Path("etcd.broken").touch()
+    find_etcd_process(supervisor).kill()
+    if has_leader:
+        wait_for_status(lambda report: report["leader"] != "replica-1")
+        wait_for_status(lambda report: report["nodes"][0]["state"] != "unreachable")
+    else:
+        processes[1].kill()
+        wait_until(
+            lambda: run_command("status", "federation", expected_exit_code=None).returncode,
+            "no replica leads",
+        )
+    Path("request.csr").write_bytes(encode_request("node", "replica-2", generate_key("node")))
+
+    for command in (
+        ("coordinator", "replace", "federation", "replica-2", "--allow-loss", "--output", "new"),
+        ("authority", "revoke", "federation", "--node", "replica-2"),
+        ("authority", "approve", "federation", "request.csr", "--replace-key"),
+    ):
+        assert "and no successor could join" in read_error_output(*command, "--timeout", 10)
+
+    assert not read_authority_state(FEDERATION.authority_path).revocations
