@@ -4,7 +4,9 @@
 - **Symptom:** `approve requests/ --replace-key` admitted the revoked key and locked out its successor.
 - **Cause:** Only the site's current roster entry was compared, and the replacement had overwritten it.
 - **Fix:** The signed roster lists `replaced_keys`, which no site ID can use. A restored authority adopts them with the
-  roster.
-- **Test:** `tests/administration/test_authority_state.py`, `test_replaced_site_key_never_returns`.
-- **Cost:** 34 bytes of roster for each replaced key. Keys that 0.1.0 or 0.2.0 replaced are not in that list, so their
-  request files must be deleted.
+  roster. An authority from 0.1.0 or 0.2.0 reads the cluster's earlier rosters once, before it sends anything, and refuses
+  the keys that left them.
+- **Test:** `test_replaced_site_key_never_returns` and `test_site_key_that_an_earlier_release_replaced_is_refused`. The
+  second was repeated on real processes, with keys that each installed release had replaced.
+- **Cost:** 34 bytes of roster for each replaced key, and one download of every roster after an upgrade. A key that an
+  earlier release replaced and that is in no remaining roster cannot be told from a new key, because no record of it exists.

@@ -62,3 +62,6 @@ These have no independent check yet.
 | --- | --- |
 | `test_replacement_revokes_a_key_that_both_backups_lack`, an expected failure, required the lost certificate's serial number in a revocation. No party has that number. | `test_revocation_covers_a_key_that_both_backups_lack` requires that a node refuses the certificate, and `test_revocation_covers_keys_that_both_backups_lack` does so on real processes. etcd's ports remain under SEC-19 and its expected failure. |
 | `test_connected_node_without_a_recorded_key_is_not_confirmed_as_revoked` required that the command refuses. | The command now revokes that key, which the same two tests require. |
+
+`test_restore_keeps_the_command_log_and_undoes_no_revocation` expected the backup's log after a restore, which was PROM-25. It now
+expects the whole log from before the restore. This has no independent check.

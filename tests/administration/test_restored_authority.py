@@ -33,6 +33,7 @@ from secagg.identity.issuance import CertificateRequest
 from secagg.identity.renewal import sign_renewal
 from secagg.identity.revocations import RevocationSet
 from secagg.protocol.credentials import sign_renewals, verify_renewals, verify_revocation
+from secagg.protocol.membership import sign_document
 from tests.support.commands import run_command
 from tests.support.federations import create_small_federation
 from tests.support.mock_replica import MockReplica, run_operation, serve_replicas
@@ -342,3 +343,49 @@ def test_revocation_on_a_clock_that_was_ahead_covers_no_later_key(scenario, monk
     assert state.nodes["node"].certificate and "alice" in state.operators
     assert not any(map(scenario.is_refused, state.certificates))
     assert scenario.is_refused(successor)
+
+
+def test_sync_does_not_overwrite_a_policy_that_an_earlier_restore_lacked(scenario):
+    replica, first_policy = scenario.replica, scenario.replica.signed_policy
+    expected = scenario.commit_change(change_policy, {"min_survivors": 4}).signed_policy
+    scenario.restore_backup()
+    first_roster, replica.signed_policy, replica.min_serial = (
+        replica.signed_roster,
+        first_policy,
+        1000,
+    )
+    scenario.synchronize_cluster()
+    replica.signed_roster, replica.signed_policy, replica.min_serial = first_roster, expected, 2000
+
+    with pytest.raises(ConfigurationError, match="which an earlier restore lacked"):
+        scenario.synchronize_cluster()
+
+    assert replica.signed_policy == expected
+    scenario.commit_change(change_policy, {"min_survivors": 4}, is_offline=True)
+    assert scenario.synchronize_cluster().policy.min_survivors == 4
+
+
+@pytest.mark.parametrize("is_offline", [False, True])
+def test_site_key_that_an_earlier_release_replaced_is_refused(scenario, is_offline):
+    site = scenario.federation.get_site_directory("site-1")
+
+    def replace_key(authority, state, key):
+        requests = [CertificateRequest("site", "site-1", key)]
+        return approve_requests(authority, state, requests, [], {}, replace_key=True).state
+
+    def replace_key_without_record(authority, state):
+        state = replace_key(authority, state, generate_key("site").public_key())
+        roster = replace(state.roster, replaced_keys=())
+        signed_roster = sign_document(authority.signing_key, roster)
+        return replace(state, signed_roster=signed_roster, earlier_site_keys=None)
+
+    expected = scenario.commit_change(replace_key_without_record).signed_roster
+    old_key = load_certificate(site.certificate_path).public_key()
+
+    with pytest.raises(
+        ConfigurationError, match="replaced earlier" if is_offline else "is revoked"
+    ):
+        scenario.commit_change(replace_key, old_key, is_offline=is_offline)
+        scenario.synchronize_cluster()
+
+    assert scenario.replica.signed_roster == expected

@@ -109,10 +109,10 @@ def test_restore_keeps_the_command_log_and_undoes_no_revocation(start_command):
     )
     run_command("pause", "alice", "--timeout", 60)
     run_command("backup", "federation", "backup")
-    records = read_json_output("audit", "federation")
     shutil.copytree(FEDERATION.operator_directory.path, "stolen")
     run_command("authority", "add-operator", "federation", "operator", "--replace-key")
     assert "revoked this key of operator operator" in read_error_output("resume", "stolen")
+    records = read_json_output("audit", "federation")
     process.terminate()
     process.wait(60)
 
@@ -120,7 +120,9 @@ def test_restore_keeps_the_command_log_and_undoes_no_revocation(start_command):
     start_command("coordinator", "run", node.path)
 
     assert read_json_output("audit", "federation", "--timeout", 60) == records
-    assert [(item["operator"], item["values"]) for item in records] == [("alice", {"paused": True})]
+    [first_record, later_record] = records  # Only the replaced store has the later one.
+    assert (first_record["operator"], first_record["values"]) == ("alice", {"paused": True})
+    assert later_record["command"] == "ChangeCredentials"
     assert "revoked" in read_error_output("resume", "stolen")
     run_command("authority", "sync", "federation")
     run_command("resume", "federation")

@@ -16,7 +16,6 @@ from secagg.coordinator.core import repair, scrub
 from secagg.coordinator.core.compaction import ModelCompactor
 from secagg.coordinator.worker.main import list_blob_routes
 from secagg.errors import UnavailableError
-from secagg.protocol.wire import encode
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import read_intact_blob
 from secagg.transport.errors import RequestError
@@ -37,8 +36,7 @@ class Replica:
         state = self.services.follower.state
         _, state.roster, state.renewals, base = self.state_blobs
         state.signed_base, state.attempt = SimpleNamespace(model=base), None
-        rosters = [encode(blob) for blob in self.state_blobs[:2]]
-        self.services.catalog.list_records = mock.AsyncMock(return_value=rosters)
+        self.services.catalog.list_rosters = mock.AsyncMock(return_value=self.state_blobs[:2])
         self.services.blobs._fetch = self._fetch_blob
         self.services.blobs.fetch_batch = mock.AsyncMock(side_effect=lambda blobs: blobs)
         self.stalled_blobs, self.requested_blobs = set(), set()

@@ -23,7 +23,7 @@ class MockReplica:
         self.manifests, self.models = [genesis.manifest], {}
         self.evidence, self.repair = [b""], RepairStatus()
         self.signed_revocations, self.signed_renewals, self.nodes = (), None, ()
-        self.commands, self.range_starts = [], []
+        self.commands, self.range_starts, self._rosters = [], [], {}
         self.is_paused, self.accepts_commands, self.max_response_bytes = False, True, None
 
     def publish_version(self, model, evidence=b"", survivor_count=0):
@@ -42,6 +42,7 @@ class MockReplica:
     async def handle_request(self, request):
         if self.is_paused:
             await asyncio.Event().wait()
+        self._rosters[wire.compute_digest(self.signed_roster).hex()] = self.signed_roster
         match request.path.split("/")[2:]:
             case ["head"]:
                 return web.Response(body=wire.encode(self.manifests[-1]))
@@ -52,8 +53,11 @@ class MockReplica:
                     free_bytes=1, bytes_per_version=1, seconds_until_full=None, repair=self.repair
                 )
                 return web.Response(body=wire.encode(storage))
-            case ["rosters", _]:
-                return web.Response(body=self.signed_roster)
+            case ["rosters"]:
+                blobs = [wire.create_blob_ref(0, item) for item in self._rosters.values()]
+                return web.Response(body=wire.encode(blobs))
+            case ["rosters", digest]:
+                return web.Response(body=self._rosters.get(digest, self.signed_roster))
             case ["renewals", _]:
                 return web.Response(body=self.signed_renewals)
             case ["versions" | "evidence" as kind]:

@@ -77,6 +77,10 @@ class AuthorityState(wire.Document, frozen=True, kw_only=True):
     roster_digests: dict[int, bytes] = {}  # noqa: RUF012
     policy_digests: dict[int, bytes] = {}  # noqa: RUF012
     """By serial number, of the signed documents that this record descends from."""
+    skipped_policy_serials: tuple[tuple[int, int], ...] = ()
+    """Open intervals. Only another copy of this record can have signed a serial within one."""
+    earlier_site_keys: frozenset[bytes] | None = None
+    """Replaced by 0.1.0 or 0.2.0, whose rosters list none. None until read from the cluster."""
 
     @cached_property
     def renewals(self) -> Renewals:

@@ -258,6 +258,12 @@ class ClusterClient:
 
         return await self._get_document(f"{path}/{digest.hex()}", verify_digest)
 
+    async def list_rosters(self) -> list[wire.BlobRef]:
+        """Return every roster that the cluster has installed."""
+        return await self._get_document(
+            "/v1/rosters", lambda data: wire.decode(data, list[wire.BlobRef])
+        )
+
     async def get_signed_roster(self, digest: bytes) -> bytes:
         return await self._get_by_digest("/v1/rosters", digest, "roster")
 

@@ -119,8 +119,10 @@ def raise_serials(authority: Authority, state: AuthorityState, min_serial: int) 
             return signed_document
         return sign_document(authority.signing_key, replace(document, serial=min_serial))
 
+    skipped = [(state.policy.serial, min_serial)] if state.policy.serial < min_serial else []
     return replace(
         state,
+        skipped_policy_serials=(*state.skipped_policy_serials, *skipped),
         signed_roster=sign_again(state.roster, state.signed_roster),
         signed_policy=sign_again(state.policy, state.signed_policy),
     )
@@ -265,7 +267,7 @@ def _enroll_sites(
             )
         if old_entry.identity_key != key and not replace_key:
             raise _create_key_conflict_error(site_id)
-        if key in state.roster.revoked_keys:
+        if key in state.roster.revoked_keys or key in (state.earlier_site_keys or ()):
             raise ConfigurationError(
                 f"this key of {site_id} is revoked; leave out its request. The site must create "
                 "one in a new directory, which --replace-key approves"

@@ -123,6 +123,7 @@ def create_federation(
             policy_values=policy_values,
             invited_sites={row.site_id: row.organization for row in rows if enroll_by_request},
             nodes=nodes,
+            earlier_site_keys=frozenset(),
             operators={
                 operator_config.name: staging.operator_directory.certificate_path.read_bytes()
             },

@@ -6,6 +6,7 @@ Sites refuse an attempt number that they have seen and nodes refuse an older sta
 jump past every value that the lost history can have used.
 """
 
+import contextlib
 import itertools
 import shutil
 import time
@@ -34,13 +35,13 @@ from secagg.cluster.guarded_disk import GuardedDisk, lock_node_directory
 from secagg.cluster.override import check_override, fetch_peer_generation
 from secagg.configuration import Genesis, NodeDirectory
 from secagg.coordinator.leader.state_store import read_state
-from secagg.errors import ConfigurationError
+from secagg.errors import ConfigurationError, SecaggError
 from secagg.identity.revocations import load_revocations
 from secagg.protocol import wire
 from secagg.protocol.chain import get_survivor_indexes, verify_link
 from secagg.protocol.descriptor import Descriptor, RunKind
 from secagg.protocol.manifest import Evidence, Manifest, Statement
-from secagg.protocol.operations import AttemptRecord
+from secagg.protocol.operations import AttemptRecord, AuditRecord
 from secagg.protocol.rounds.known_sums import KnownSums
 from secagg.protocol.rounds.state import (
     STATE_KEY,
@@ -331,10 +332,12 @@ async def restore_backup(
         items, head = items[: version + 1], items[version].manifest
         records = {get_version_key(item.manifest.version): item.data for item in items}
         records |= {get_roster_key(blob.digest): wire.encode(blob) for blob in rosters}
-        records |= {
-            get_audit_key(item.sequence_number): wire.encode(item) for item in index.audit_records
-        }
         peers = await check_override(node, index.head_version)
+        for item in (*await _read_audit_records(node), *index.audit_records):
+            records[get_audit_key(item.sequence_number)] = wire.encode(item)
+            state = replace(
+                state, sequence_number=max(state.sequence_number, item.sequence_number + 1)
+            )
         with stage_replacement(node) as staged:
             _require_free_bytes(staged.path, sum(blob.size for blob in (*blobs, head.model)))
             async with open_staged_store(node, staged, peers.generation) as store:
@@ -357,6 +360,18 @@ async def restore_backup(
     return RestoreReport(
         items[-1], replaced_path, peers.unreachable_names, backup_damage=verified.damage
     )
+
+
+async def _read_audit_records(node: NodeDirectory) -> list[AuditRecord]:
+    """Return the command log in the node's own store, as far as that is still readable."""
+    records: list[AuditRecord] = []
+    if list_store_paths(node):
+        with stage_replacement(node) as staged, contextlib.suppress(SecaggError, OSError):
+            copy_store(node, staged)
+            async with open_staged_store(node, staged) as store:
+                for item in await _list_records(store, get_audit_key(0), get_audit_key(2**62)):
+                    records.append(wire.decode(item.value, AuditRecord))
+    return records
 
 
 def _require_free_bytes(path: Path, required_bytes: int) -> None:

@@ -22,6 +22,7 @@ from secagg.administration.authority import (
 from secagg.administration.client import ClusterClient
 from secagg.administration.credentials import adopt_revocations
 from secagg.administration.directories import FederationDirectory
+from secagg.administration.earlier_site_keys import adopt_earlier_site_keys
 from secagg.administration.failover import MissingFileError
 from secagg.administration.key_adoption import adopt_certificates
 from secagg.administration.membership import Decision, raise_serials
@@ -158,6 +159,7 @@ async def _adopt_later_documents(
     await _resend_lost_documents(client, status, state)
     state = adopt_revocations(state, status.signed_revocations)
     state = await _adopt_membership(client, status, state, notes)
+    state = await adopt_earlier_site_keys(client, state)
     if min(state.roster.serial, state.policy.serial) < status.min_serial:
         if status.roster_digest != compute_digest(state.signed_roster):
             # Restored versions can name this digest, which a new serial number would change.
@@ -240,6 +242,13 @@ async def _adopt_membership(
             raise ConfigurationError(
                 f"the recorded {name} undoes a change of the cluster's; {_FORK_REMEDY}"
             )
+    is_skipped = any(start < policy.serial < end for start, end in state.skipped_policy_serials)
+    if is_skipped and replace(policy, serial=state.policy.serial) != state.policy:
+        raise ConfigurationError(
+            f"the recorded policy undoes a change of the cluster's policy {policy.serial}, which "
+            "an earlier restore lacked. Restore the authority's backup from before that restore "
+            "again, and run `secagg authority sync`; or set the cluster's values with --offline"
+        )
     if roster.serial > state.roster.serial:
         state = replace(state, signed_roster=signed_roster)
         notes.append(f"Adopted roster {roster.serial} from the cluster.")

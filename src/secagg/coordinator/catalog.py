@@ -110,6 +110,16 @@ class Catalog:
             raise RequestError(ErrorCode.NOT_FOUND, f"version {version} is not published")
         return decode(manifests[0], Manifest)
 
+    async def list_rosters(self) -> list[BlobRef]:
+        rosters: list[BlobRef] = []
+        start, end = get_roster_key(b""), get_roster_key(b"") + "g"
+        while True:
+            page = await self.list_records(start, end, MAX_PAGE_SIZE)
+            rosters += (decode(record, BlobRef) for record in page)
+            if len(page) < MAX_PAGE_SIZE:
+                return rosters
+            start = get_roster_key(rosters[-1].digest) + "0"
+
     async def get_roster_blob(self, digest: bytes) -> BlobRef:
         state = self._follower.state
         if state is not None and state.roster.digest == digest:

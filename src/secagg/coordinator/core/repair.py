@@ -9,7 +9,6 @@ from typing import NoReturn
 from aiohttp import web
 
 from secagg.concurrency import get_monotonic_time, repeat_forever, run_until_first_raises
-from secagg.coordinator.catalog import MAX_PAGE_SIZE
 from secagg.coordinator.core.compaction import ModelCompactor
 from secagg.coordinator.core.scrub import BlobScrubber
 from secagg.coordinator.http import create_response
@@ -17,10 +16,9 @@ from secagg.coordinator.models import ModelReader
 from secagg.coordinator.services import NodeServices
 from secagg.errors import SecaggError, UnavailableError
 from secagg.protocol.manifest import Manifest
-from secagg.protocol.rounds.state import get_roster_key
 from secagg.protocol.rounds.view import list_share_tables
 from secagg.protocol.storage_status import RepairStatus
-from secagg.protocol.wire import BlobRef, decode
+from secagg.protocol.wire import BlobRef
 from secagg.storage.history import RECENT_VERSION_COUNT, list_stored_blobs
 
 logger = logging.getLogger(__name__)
@@ -170,7 +168,7 @@ class BlobRepairer:
         if (state := self._follower.state) is None:
             return {}
         if state.roster not in self._rosters:
-            self._rosters = await self._list_rosters()
+            self._rosters = await self._services.catalog.list_rosters()
         blobs = {blob: f"roster {blob.digest.hex()[:16]}" for blob in self._rosters}
         if state.renewals:
             blobs[state.renewals] = "the renewed certificates"
@@ -208,16 +206,6 @@ class BlobRepairer:
             await asyncio.to_thread(self._local.write_known_blob, manifest.model, data)
             return True
         return False
-
-    async def _list_rosters(self) -> list[BlobRef]:
-        rosters: list[BlobRef] = []
-        start, end = get_roster_key(b""), get_roster_key(b"") + "g"
-        while True:
-            page = await self._services.catalog.list_records(start, end, MAX_PAGE_SIZE)
-            rosters += (decode(record, BlobRef) for record in page)
-            if len(page) < MAX_PAGE_SIZE:
-                return rosters
-            start = get_roster_key(rosters[-1].digest) + "0"
 
     async def _fetch_missing(self, blobs: list[BlobRef]) -> set[BlobRef]:
         """Return the blobs that are still missing."""

@@ -72,6 +72,7 @@ class QueryHandlers:
             web.get("/v1/catch-ups/{base}/{version}", self.send_catch_up),
             web.get("/v1/catch-ups/{base}/{version}/{digest}", self.send_catch_up),
             web.get("/v1/evidence", _pace_queries(self.send_evidence_page)),
+            web.get("/v1/rosters", self.send_roster_list),
             web.get("/v1/rosters/{digest}", self.send_roster),
             web.get("/v1/renewals/{digest}", self.send_renewals),
             web.get("/v1/attempts", _pace_queries(self.send_attempts)),
@@ -169,6 +170,10 @@ class QueryHandlers:
         return create_response(
             await asyncio.gather(*map(repair_if_corrupt, manifests, blobs, contents))
         )
+
+    async def send_roster_list(self, request: web.Request) -> web.Response:
+        _require_operator(request)
+        return create_response(await self._catalog.list_rosters())
 
     async def send_roster(self, request: web.Request) -> web.StreamResponse:
         blob = await self._catalog.get_roster_blob(parse_digest(request, "digest"))
