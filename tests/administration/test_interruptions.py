@@ -14,11 +14,11 @@ from msgspec.structs import replace
 
 from secagg.administration import restore
 from secagg.administration.authority import read_authority_state
-from secagg.administration.offline_store import copy_store, open_staged_store
 from secagg.administration.watermark import Watermark
 from secagg.cluster.data_replacement import finish_replacement, stage_replacement
 from secagg.cluster.etcd_process import runs_etcd_member
 from secagg.cluster.guarded_disk import GuardedDisk
+from secagg.cluster.offline_store import copy_store, open_staged_store
 from secagg.coordinator.leader.state_store import read_state
 from secagg.errors import ConfigurationError
 from secagg.protocol.rounds.state import STATE_KEY, get_revealed_set_key, get_version_key

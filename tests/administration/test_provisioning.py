@@ -172,8 +172,8 @@ def test_allocation_avoids_the_ephemeral_range(
     if ephemeral_range:
         range_path.write_text(ephemeral_range)
     monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
-    monkeypatch.setattr("secagg.administration.ports._EPHEMERAL_RANGE_PATH", range_path)
-    monkeypatch.setattr("secagg.administration.ports._is_port_free", lambda port: True)
+    monkeypatch.setattr("secagg.transport.loopback_ports._EPHEMERAL_RANGE_PATH", range_path)
+    monkeypatch.setattr("secagg.transport.loopback_ports._is_port_free", lambda port: True)
 
     assert set(allocate_ports(len(expected_ports))) == expected_ports
 
@@ -181,7 +181,7 @@ def test_allocation_avoids_the_ephemeral_range(
 def test_allocation_skips_bound_port(monkeypatch, tmp_path):
     [port] = allocate_ports(1)
     monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
-    monkeypatch.setattr("secagg.administration.ports._LOOPBACK_PORTS", range(port, port + 1))
+    monkeypatch.setattr("secagg.transport.loopback_ports._LOOPBACK_PORTS", range(port, port + 1))
     assert allocate_ports(1) == [port]
     with (
         socket.create_server(("127.0.0.1", port)),

@@ -99,7 +99,7 @@ def is_admitted(nodes, index, reachable_sets):
         admission.decide_without_quorum(
             names[index], names, {names[peer]: reports[peer] for peer in (index, *reachable)}
         ).action
-        is not Action.WAIT
+        is Action.RESUME
         for reachable in reachable_sets
     )
 
@@ -171,6 +171,22 @@ def can_lose_entry(nodes):
     return False
 
 
+def list_last_voters(nodes):
+    """Return who overrides the others by itself. The search from an override covers the rest."""
+    reports = {str(index): create_report(nodes, index) for index in range(len(nodes))}
+    return [int(name) for name in reports if admission.is_last_voter(name, reports, reports)]
+
+
+def can_override_lose_entry(nodes):
+    """The last voter must hold every entry, and the other members must be no quorum."""
+    members = list_members(nodes)
+    return any(
+        nodes[index].log_index < len(nodes[index].is_member) - 1
+        or len(set(members) - {index}) >= get_quorum_size(len(members))
+        for index in list_last_voters(nodes)
+    )
+
+
 def can_resume(nodes):
     """Return whether a quorum starts once all supervisors reach each other.
 
@@ -227,7 +243,7 @@ def search_schedules(
 
     visited, pending = {nodes}, [nodes]
     for nodes in pending:
-        if can_lose_entry(nodes) or is_deadlocked(nodes):
+        if can_lose_entry(nodes) or can_override_lose_entry(nodes) or is_deadlocked(nodes):
             return nodes, len(visited)
         for successor in list_successors(nodes):
             if (state := tuple(sorted(successor))) not in visited:

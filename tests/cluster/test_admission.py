@@ -9,7 +9,12 @@ from msgspec.structs import replace
 
 from secagg.cluster import admission
 from secagg.cluster.admission import Action, DiskCondition, GuardState, Report
-from tests.cluster.admission_model import can_lose_entry, is_deadlocked, search_schedules
+from tests.cluster.admission_model import (
+    can_lose_entry,
+    can_override_lose_entry,
+    is_deadlocked,
+    search_schedules,
+)
 
 OLD_POSITION, NEW_POSITION = (2, 10), (2, 11)
 EXTRA_ENTRY_COUNT = int(os.environ.get("SECAGG_TEST_EXTRA_ENTRY_COUNT", "0"))
@@ -203,11 +208,45 @@ def test_two_replicas_start_if_etcd_cannot_run_on_the_longest_log():
     assert select_starters("abc", create_reports_with_one_longer_log()) >= set("bc")
 
 
-@pytest.mark.xfail(strict=True, reason="HANG-49: the only remaining voter needs an override")
 def test_two_intact_disks_resume_after_a_removal_and_a_lost_disk():
-    assert "a" in select_starters(
-        "abc", create_reports_after_removal() | {"b": create_empty_report("b")}
-    )
+    reports = create_reports_after_removal() | {"b": create_empty_report("b")}
+    assert select_starters("abc", reports) == {"a"}
+    assert admission.decide_without_quorum("a", "abc", reports).action is Action.OVERRIDE
+
+
+@pytest.mark.parametrize(
+    ("name", "changes"),
+    [
+        pytest.param("b", None, id="other_voter_is_absent"),
+        pytest.param("c", None, id="removed_replica_is_absent"),
+        pytest.param("c", {"condition": DiskCondition.UNUSABLE}, id="two_disks_are_lost"),
+        pytest.param("c", {"log_position": (3, 12)}, id="removed_replica_has_a_longer_log"),
+        pytest.param("a", {"condition": DiskCondition.COPIED}, id="own_disk_is_a_copy"),
+        pytest.param("a", {"condition": DiskCondition.DAMAGED}, id="own_record_is_damaged"),
+    ],
+)
+def test_last_voter_waits_unless_its_disk_must_have_every_write(name, changes):
+    reports = create_reports_after_removal() | {"b": create_empty_report("b")}
+    report = reports.pop(name)
+    if changes:
+        reports[name] = replace(report, **changes)
+    assert select_starters("abc", reports) == set()
+
+
+def test_search_detects_an_override_by_a_replica_that_lacks_an_entry(monkeypatch):
+    def is_any_disk_empty(name, replica_names, reports):
+        return len(reports) == 3 and any(not report.log_position for report in reports.values())
+
+    monkeypatch.setattr(admission, "is_last_voter", is_any_disk_empty)
+    assert can_override_lose_entry(search_schedules(3, 1)[0])
+
+
+@pytest.mark.xfail(strict=True, reason="HANG-49: neither remaining voter is in every quorum")
+def test_three_intact_disks_of_five_resume_after_a_removal_and_two_lost_disks():
+    record = {"member_names": frozenset("abcd"), "voter_count": 4, "barrier_position": NEW_POSITION}
+    reports = {name: create_report(name, NEW_POSITION, **record) for name in "ab"}
+    reports |= {name: create_empty_report(name) for name in "cd"} | {"e": create_report("e")}
+    assert select_starters("abcde", reports)
 
 
 @pytest.mark.xfail(strict=True, reason="HANG-50: 0.2.0 has not removed the absent member")

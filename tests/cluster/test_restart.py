@@ -17,6 +17,7 @@ from secagg.errors import UnavailableError
 from tests.support.replica_group import (
     OBSERVATION_SECONDS,
     SHORT_ABSENCE_PREAMBLE,
+    assert_all_are_voters,
     close_on_exit,
     create_replicas,
     kill_replicas,
@@ -81,6 +82,25 @@ def test_two_replicas_resume_while_the_third_is_down(replicas, restart_count, si
         "it rejoins",
     )
     assert sum(not member.is_learner for member in absent.list_members()) == 3
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_last_voter_forms_a_new_cluster_after_a_removal_and_a_lost_disk(replicas, is_restarted):
+    removed, survivor, wiped = replicas
+    start_replicas(*replicas, preamble=SHORT_ABSENCE_PREAMBLE)
+    removed.kill()
+    wait_until_removed(removed, survivor, wiped)
+    wiped.write_value("key", b"acknowledged")
+    wiped.kill()
+    wiped.wipe_disk()
+    if is_restarted:
+        survivor.kill()
+        survivor.start()
+
+    start_replicas(removed, wiped)
+
+    assert_all_are_voters(replicas, {"key": b"acknowledged"})
+    assert survivor.log_path.read_text().count("forming a new cluster") == 1
 
 
 def test_one_of_five_restarts_while_two_are_down(tmp_path):

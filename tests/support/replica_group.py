@@ -14,13 +14,13 @@ import psutil
 
 from secagg.administration.authority import Authority
 from secagg.administration.nodes import write_node_directory
-from secagg.administration.offline_store import copy_store, open_staged_store
 from secagg.administration.ports import allocate_loopback_address
 from secagg.cluster.data_replacement import commit_replacement, stage_replacement
 from secagg.cluster.etcd_process import create_local_gateway_context, get_local_gateway_url
 from secagg.cluster.guarded_disk import GuardedDisk, lock_node_directory, prepare_first_boot
 from secagg.cluster.local_store import open_local_store
 from secagg.cluster.membership import list_members
+from secagg.cluster.offline_store import copy_store, open_staged_store
 from secagg.cluster.status import read_supervisor_status
 from secagg.configuration import NodeConfig, NodeDirectory, encode_config
 from secagg.errors import UnavailableError

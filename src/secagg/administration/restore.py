@@ -20,7 +20,6 @@ from secagg.administration.backup import Backup
 from secagg.administration.backup_verification import verify_backup
 from secagg.administration.client import EncodedManifest
 from secagg.administration.launcher import validate_node
-from secagg.administration.offline_store import copy_store, list_store_paths, open_staged_store
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.administration.renewals import select_latest_renewals
 from secagg.cluster.data_replacement import (
@@ -32,6 +31,7 @@ from secagg.cluster.data_replacement import (
 from secagg.cluster.etcd_binary import find_version_conflict
 from secagg.cluster.etcd_process import runs_etcd_member
 from secagg.cluster.guarded_disk import GuardedDisk, lock_node_directory
+from secagg.cluster.offline_store import copy_store, list_store_paths, open_staged_store
 from secagg.cluster.override import check_override, fetch_peer_generation
 from secagg.configuration import Genesis, NodeDirectory
 from secagg.coordinator.leader.state_store import read_state

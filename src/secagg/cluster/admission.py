@@ -30,8 +30,8 @@ _ABSENCE_REMEDY = (
 )
 _LOSS_REMEDY = "Follow 'Quorum loss' in docs/operations.md"
 _LAST_QUORUM_REMEDY = (
-    "Start the unreachable replicas. If a member is lost for good, the others are no quorum, even "
-    f"with its successor. {_LOSS_REMEDY} in that case"
+    "Start the unreachable replicas, and the successor of one that is lost for good. If the "
+    f"cluster then still waits, the remaining members are no quorum. {_LOSS_REMEDY} in that case"
 )
 _HOLDER_REMEDY = (
     "If etcd cannot run there, repair that machine, or stop it and start its successor from "
@@ -119,6 +119,8 @@ class Action(enum.Enum):
     WAIT = enum.auto()
     BOOTSTRAP = enum.auto()
     RESUME = enum.auto()
+    OVERRIDE = enum.auto()
+    """Become a cluster of one, which the others join. See `is_last_voter`."""
 
 
 @dataclass(frozen=True)
@@ -297,6 +299,28 @@ def can_restart(name: str, replica_names: Collection[str], reports: Mapping[str,
     )
 
 
+def is_last_voter(name: str, replica_names: Collection[str], reports: Mapping[str, Report]) -> bool:
+    """Return whether `name` is in every quorum, and the other members have all lost their disks.
+
+    No quorum can then run to add a member. With a majority of the disks intact, that of `name` is
+    among them and has every write, so its override loses none.
+    """
+    majority_size = get_quorum_size(len(replica_names))
+    current = select_current_history(len(replica_names), reports)
+    membership = get_membership(replica_names, reports)
+    usable = {peer: r for peer, r in reports.items() if not _find_unusable_cause(r, current)}
+    own_position = reports[name].log_position or (0, 0)
+    return (
+        len(reports) == len(replica_names)
+        and len(membership.names) == membership.quorum_size == majority_size
+        and membership.names & usable.keys() == {name}
+        and not find_disk_error(reports[name], current)
+        and not predates_majority(reports[name], len(replica_names))
+        and sum(not _find_rollback_evidence(r, current) for r in usable.values()) >= majority_size
+        and all((report.log_position or (0, 0)) <= own_position for report in usable.values())
+    )
+
+
 def _precedes_first_election(report: Report) -> bool:
     return (
         not report.state.history_id
@@ -327,6 +351,8 @@ def decide_without_quorum(
         _precedes_first_election(report) for report in reports.values()
     ):
         return _decide_first_boot(replica_names, reports)
+    if is_last_voter(name, replica_names, reports):
+        return Decision(Action.OVERRIDE)
 
     majority_size = get_quorum_size(len(replica_names))
     current = select_current_history(len(replica_names), reports)

@@ -9,15 +9,17 @@ from dataclasses import dataclass
 
 from secagg.cluster import admission, membership
 from secagg.cluster.admission import Action, DiskCondition, GuardState, Report, get_quorum_size
+from secagg.cluster.data_replacement import finish_replacement
 from secagg.cluster.etcd_binary import find_version_conflict
 from secagg.cluster.etcd_process import get_peer_url, probe_etcd
 from secagg.cluster.guarded_disk import GuardedDisk
+from secagg.cluster.offline_store import override_with_own_log
 from secagg.cluster.override import find_override_delay
 from secagg.cluster.peers import BarrierReply, PeerClient
 from secagg.cluster.reports import ReportExchange
 from secagg.cluster.status import StatusWriter, SupervisorState
 from secagg.configuration import NodeDirectory
-from secagg.errors import UnavailableError
+from secagg.errors import ConfigurationError, UnavailableError
 from secagg.storage.etcd_gateway import EtcdGateway
 
 logger = logging.getLogger(__name__)
@@ -101,6 +103,7 @@ class LaunchPlanner:
             len(self.gateways),
             self.exchange,
         )
+        finish_replacement(self.directory)  # A disk error may have interrupted `_override_cluster`.
         await self.disk.reload_state()
         reports = await exchange.collect_reports()
         if conflict := (
@@ -159,6 +162,8 @@ class LaunchPlanner:
                 return decision.reason
         if decision.action is Action.RESUME:
             return Launch()
+        if decision.action is Action.OVERRIDE:
+            return await self._override_cluster()
         await asyncio.sleep(BOOTSTRAP_STAGGER_SECONDS * sorted(reports).index(name))
         await asyncio.to_thread(self.disk.discard_log)
         self.disk.condition = DiskCondition.PRESENT
@@ -166,6 +171,18 @@ class LaunchPlanner:
             replica.name: get_peer_url(replica) for replica in self.directory.config.replicas
         }
         return Launch(membership.format_join_flags(peer_urls, "new"))
+
+    async def _override_cluster(self) -> str:
+        """Return the reason to request admission again. A failure raises `UnavailableError`."""
+        reason = f"{self.directory.config.name} is the last voter with a usable disk"
+        logger.warning("forming a new cluster from the local log: %s", reason)
+        self.status.set_status(SupervisorState.WAITING, f"{reason}, and forms a new cluster")
+        await self.stop_children()
+        try:
+            await override_with_own_log(self.directory)
+        except (ConfigurationError, UnavailableError, OSError) as error:
+            raise UnavailableError(f"{reason}, but cannot form a new cluster: {error}") from None
+        return f"{reason}, and has formed a new cluster"
 
     async def _prepare_rejoin(self, voter: Report, disk_error: str) -> Launch | str:
         """Replace the member with a learner. A quorum without it has just passed a barrier."""

@@ -16,7 +16,12 @@ from typing import Any, NoReturn
 from msgspec.structs import replace
 
 from secagg.cluster import membership
-from secagg.cluster.admission import DiskCondition, get_quorum_size, list_verified_peers
+from secagg.cluster.admission import (
+    DiskCondition,
+    get_quorum_size,
+    is_last_voter,
+    list_verified_peers,
+)
 from secagg.cluster.etcd_process import (
     EtcdProcess,
     build_etcd_command,
@@ -205,11 +210,14 @@ class ReplicaMember:
     async def _watch_peers(self) -> Restart:
         """Keep the peers' reports current. Return once this disk must no longer be used."""
         while True:
-            for report in (await self._exchange.collect_reports()).values():
+            reports = await self._exchange.collect_reports()
+            for report in reports.values():
                 if report.state.generation > self._disk.state.generation:
                     return Restart(f"{report.name} has adopted an operator override")
             if self._exchange.is_override_rejected:
                 return Restart("its override was rejected")
+            if is_last_voter(self._config.name, self._gateways, reports):
+                return Restart("the other voters have lost their disks")
             with contextlib.suppress(OSError):  # A failed read says nothing about the files.
                 if self._exchange.is_verified and not await self._disk.is_unchanged():
                     return Restart("the data directory was changed by another program")

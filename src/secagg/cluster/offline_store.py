@@ -8,7 +8,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from secagg.administration.ports import LOOPBACK_HOST, allocate_loopback_address
+from secagg.cluster.data_replacement import commit_replacement, stage_replacement
 from secagg.cluster.etcd_process import (
     MIN_ELECTION_MILLISECONDS,
     build_etcd_command,
@@ -32,6 +32,7 @@ from secagg.protocol.rounds.state import STATE_KEY
 from secagg.storage.etcd_gateway import EtcdGateway
 from secagg.storage.files import TEMPORARY_SUFFIX
 from secagg.storage.store import Store
+from secagg.transport.loopback_ports import LOOPBACK_HOST, allocate_loopback_address
 
 _START_TIMEOUT_SECONDS = 120.0
 
@@ -80,6 +81,16 @@ async def open_staged_store(
         accept_local_state(staged, generation, version_count, source_order)
     else:
         invalidate_receipts(staged)
+
+
+async def override_with_own_log(node: NodeDirectory) -> None:
+    """Make the member a cluster of one with unchanged records. The caller must lock `node`."""
+    with stage_replacement(node) as staged:
+        await asyncio.to_thread(copy_store, node, staged)
+        async with open_staged_store(node, staged):
+            pass
+        # Not on a thread: a cancellation would delete the staged files during their commit.
+        commit_replacement(node, [path.name for path in list_store_paths(node)])
 
 
 @contextlib.asynccontextmanager
