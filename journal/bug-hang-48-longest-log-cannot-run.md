@@ -15,3 +15,6 @@ safely needs a transfer of A's log without its etcd, which was not attempted.
 **Change.** The reason says to repair that machine or to start its successor.
 
 **Tests.** `test_wait_for_the_longest_log_names_a_step_that_ends_it`. `test_two_replicas_start_if_etcd_cannot_run_on_the_longest_log` is expected to fail.
+
+**Review.** A second model checked the two histories. They exclude every rule that starts B and C on their own logs, and nothing more:
+a transfer of A's files remains possible, and was not built.

@@ -1,22 +1,24 @@
-# HANG-49: after a removal, one lost disk needs an override (open)
+# HANG-49: after a removal, lost disks need an override (fixed for three replicas, open for five)
 
 **Found by.** An independent test of the disk guard, run by a model (`guard/removed_replica_then_lost_disk`).
 
-**How it showed.** C was down for 75 s, B lost its disk, and both returned. The cluster waited, where 0.2.0 healed. While B was down,
-the reason advised a successor, which does not end the wait.
+**How it showed.** C was down for 75 s, B lost its disk, and both returned. The cluster waited, where 0.2.0 healed.
 
 **Cause.** After C's removal, etcd's voters are A and B, and a change of members needs both. Safety does not force this wait,
-because A holds every write. But resuming needs an automatic `--force-new-cluster`, and running today's override unattended is unsafe.
-With B unreachable, A and C cannot distinguish these histories:
+because A holds every write. But resuming needs `--force-new-cluster`, which was unsafe to run unattended while a snapshot could
+repeat an override (LOSS-43). [disk-guard-rule.md](disk-guard-rule.md) says why absent members are removed.
 
-1. A has just become a cluster of one, and nobody has joined it.
-2. B joined it and both published. A was then rolled back to the state of the first history.
+**Fix.** A member overrides the others by itself if every replica answers, it is in every quorum, the other members have no usable disk,
+and a majority of the disks, its own included, shows no loss. It uses the staged store of `recover`, and changes no record. The search
+checks in every state that such a member holds every entry.
 
-The rule starts A in both (`test_snapshot_from_the_moment_of_an_override_forms_no_cluster_of_one`), which in the second would lose
-versions without an operator. An automatic override would need a second rule, which requires every replica until one has joined,
-and a search that models it. That may be possible, and was not built. [disk-guard-rule.md](disk-guard-rule.md) says why absent members are removed.
+**Still open.** Of five replicas, one is removed and two others lose their disks. Two voters of four remain, and neither is in every quorum.
+If the two disks return while one voter prepares its override, the other three resume, and the override could discard their writes. That needs
+an agreement of both voters before the override, which was not built. `recover` on the more recent of the two loses nothing.
 
-**Change.** If the other members are no quorum without the absent one, the reason names "Quorum loss". `recover` on A loses nothing.
+**Tests.** `test_last_voter_forms_a_new_cluster_after_a_removal_and_a_lost_disk`, `test_two_intact_disks_resume_after_a_removal_and_a_lost_disk`
+and `test_last_voter_waits_unless_its_disk_must_have_every_write`.
+`test_three_intact_disks_of_five_resume_after_a_removal_and_two_lost_disks` is expected to fail.
 
-**Tests.** `test_wait_for_an_absent_member_advises_a_successor_only_if_that_ends_it`.
-`test_two_intact_disks_resume_after_a_removal_and_a_lost_disk` is expected to fail.
+**Cost.** A copy of the store stays in `data/replaced-TIME`. If A's disk was also rolled back without evidence, two of three disks are
+lost, and the cluster now resumes at A's state instead of waiting for the operator. Sites that have seen a later version refuse it.

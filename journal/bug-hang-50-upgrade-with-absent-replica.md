@@ -15,3 +15,6 @@ etcd does not enforce them. So A must wait in the first too. Only a removal of C
 **Change.** docs/upgrade.md no longer says that any upgraded majority resumes. The reason already names the step: start C or its successor.
 
 **Test.** `test_upgraded_replica_resumes_while_another_is_absent` is expected to fail.
+
+**Review.** A second model checked the two histories. B's own observations do not separate them either: in the second, B is cut off only
+for the interval in which A restarts in the first. Only a bound on time could exclude a commit in that interval.

@@ -19,3 +19,6 @@ published version. Reads of an explicitly named version would be safe in both, b
 **Test.** `test_survivor_answers_local_reads_after_a_restart_without_a_quorum` is an expected failure.
 
 **Cost.** Nothing is lost.
+
+**Review.** A second model checked the two histories, which hold for reads of the newest version. Reads by number are not safe in a third:
+B and C were recovered at an earlier version while A was down, and published that number again. Only reads by digest would be.

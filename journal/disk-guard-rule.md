@@ -29,7 +29,7 @@ can lag, and the argument above restarts only one.
 | --- | --- | --- |
 | A replica restarts after another died for good | Resumed after about 3 s of absence | Resumes after 60 s of absence. Sooner, it needs the other's successor. |
 | One is down, a second fails, the first returns | Resumed | Waits for the second or its successor |
-| The same after the first was removed, and the second's disk is lost | Resumed | Needs `recover` on the third, which loses nothing |
+| The same after the first was removed, and the second's disk is lost | Resumed | The third overrides the others once all run (HANG-49) |
 | A replica returns after more than 60 s | Resumed | Rejoins as a learner |
 | Five replicas lose power | Four sufficed | All five |
 | First boot | A majority | All |
@@ -50,8 +50,11 @@ the voters of an older log.
 | 3 | 4 | 173,712 | 251,808 | `SECAGG_TEST_EXTRA_ENTRY_COUNT=1`, 1 minute |
 | 5 | 2 | 355,107 | 1,485,923 | The same, 12 minutes |
 
-It does not model terms, uncommitted entries, overrides, or the announcement that orders two simultaneous starts. Tests on real
-processes cover the last two.
+A third search starts from an override (LOSS-43). For three replicas it visits 8,669 states with 3 entries, in the test suite, and 78,383 with 4.
+For five, the first write is the fourth entry, and that search did not finish in 20 minutes. Only tests on real processes cover five.
+
+It does not model terms, uncommitted entries, abandoned learners, placeholders, the rejection of an override, or the announcement that orders
+two simultaneous starts. Tests on real processes cover the last four.
 
 ## Planned restarts
 

@@ -67,6 +67,30 @@ def test_degraded_leader_resigns_only_once_a_commit_fails(monkeypatch):
     assert gateway.call_method.await_count == 3
 
 
+def test_timeout_stays_short_if_the_disk_recovers_before_a_restart_is_possible(monkeypatch):
+    fsync_seconds = [0.01] * 5 + [7.0] * 10
+
+    async def get_status():
+        if not fsync_seconds:
+            raise StopAsyncIteration
+        return MemberStatus(header={"member_id": 1})
+
+    monkeypatch.setattr(election_timeout, "PROBE_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr(election_timeout, "measure_fsync_seconds", lambda _: fsync_seconds.pop())
+    monkeypatch.setattr(restart_causes, "EtcdRevocationList", lambda *_: None)
+    directory = SimpleNamespace(config=SimpleNamespace(name="a"))
+    gateways = {"a": SimpleNamespace(get_status=get_status)}
+    exchange = SimpleNamespace(is_verified=False)
+    causes = RestartCauses(directory, gateways, SimpleNamespace(path=Path()), exchange)
+    causes._can_restart = AsyncMock(side_effect=[False] * 8 + [True])  # The slow probes 3 to 10.
+    monkeypatch.setattr(restart_causes, "_RESIGNATION_POLL_SECONDS", 0)
+
+    with contextlib.suppress(StopAsyncIteration):
+        asyncio.run(causes._wait_for_new_timeout())
+
+    assert causes.election_timeout.milliseconds == 500
+
+
 def run_probes(monkeypatch, milliseconds, fsync_seconds, names_with_leader):
     """Return the election timeout of member "a" after at most `MAX_PROBE_COUNT` probes."""
     monkeypatch.setattr(election_timeout, "PROBE_INTERVAL_SECONDS", 0)
@@ -87,7 +111,7 @@ def run_probes(monkeypatch, milliseconds, fsync_seconds, names_with_leader):
     timeout = ElectionTimeout("a", {name: create_gateway(name) for name in "abc"}, None)
     timeout.milliseconds = milliseconds
     with contextlib.suppress(StopAsyncIteration):
-        asyncio.run(timeout.wait_for_change())
+        asyncio.run(timeout.wait_for_change(AsyncMock(return_value=True)))
     return timeout.milliseconds
 
 
@@ -99,6 +123,7 @@ def run_probes(monkeypatch, milliseconds, fsync_seconds, names_with_leader):
         pytest.param(500, 0.01, "", 500, id="fast_disk_without_a_quorum"),
         pytest.param(20_000, 5.0, "abc", 20_000, id="still_slow"),
         pytest.param(20_000, 0.01, "abc", 500, id="recovered"),
+        pytest.param(20_000, 0.01, "", 500, id="recovered_without_a_leader"),
     ],
 )
 def test_election_timeout_is_long_only_while_an_election_needs_it(

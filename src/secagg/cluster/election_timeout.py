@@ -8,7 +8,7 @@ start-up flag, so a change restarts etcd.
 
 import asyncio
 import contextlib
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
 
 from secagg.cluster.etcd_process import MIN_ELECTION_MILLISECONDS
@@ -37,9 +37,12 @@ class ElectionTimeout:
         self._probe_path = probe_path
         self._terms: dict[str, int] = {}
 
-    async def wait_for_change(self) -> str:
+    async def wait_for_change(self, can_restart: Callable[[], Awaitable[bool]]) -> str:
         """Return after changing `milliseconds`: upwards if a slow disk leaves the whole cluster
-        without a stable leader, and back to the minimum, on a follower, once the disk is fast."""
+        without a stable leader, and back to the minimum, except on a leader, once the disk is fast.
+
+        The probes continue until `can_restart`, so that no change outlasts its cause.
+        """
         stalled_count = recovered_count = 0
         # Members whose disks recover together restart one after the other.
         required_recovered_count = PROBE_COUNT * (1 + sorted(self._gateways).index(self._name))
@@ -58,11 +61,13 @@ class ElectionTimeout:
                 MAX_ELECTION_MILLISECONDS, round(1000 * FSYNCS_PER_ELECTION_TIMEOUT * fsync_seconds)
             )
             is_stalled = not is_stable and required > 1.5 * self.milliseconds
-            stalled_count = stalled_count + 1 if is_stalled else max(0, stalled_count - 1)
+            stalled_count = min(PROBE_COUNT, max(0, stalled_count + (1 if is_stalled else -1)))
             is_follower = status is not None and status.leader != status.member_id
-            is_fast = is_follower and required <= MIN_ELECTION_MILLISECONDS
-            recovered_count = recovered_count + 1 if is_fast else 0
-            if stalled_count >= PROBE_COUNT or recovered_count >= required_recovered_count:
+            is_fast = required <= MIN_ELECTION_MILLISECONDS < self.milliseconds
+            is_recovered = is_fast and (is_follower or not is_stable)
+            recovered_count = recovered_count + 1 if is_recovered else 0
+            is_due = stalled_count >= PROBE_COUNT or recovered_count >= required_recovered_count
+            if is_due and await can_restart():
                 self.milliseconds = max(required, MIN_ELECTION_MILLISECONDS)
                 return f"election timeout changed to {self.milliseconds} ms"
 

@@ -91,9 +91,14 @@ class RestartCauses:
         return await run_until_first_returns(*causes)
 
     async def _wait_for_new_timeout(self) -> Restart:
-        reason = await self.election_timeout.wait_for_change()
-        while not (position := await self._append_log_entry()) and not await self._can_restart():
-            await asyncio.sleep(_RESIGNATION_POLL_SECONDS)
+        position: LogPosition | None = None
+
+        async def prepare_restart() -> bool:
+            nonlocal position
+            position = await self._append_log_entry()
+            return position is not None or await self._can_restart()
+
+        reason = await self.election_timeout.wait_for_change(prepare_restart)
         return Restart(reason, min_log_position=position)
 
     async def _wait_for_revocation(self) -> Restart:
