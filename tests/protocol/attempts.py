@@ -15,7 +15,11 @@ from secagg.protocol.vector.outliers import (
     find_possible_outlier,
     validate_sizes,
 )
-from secagg.protocol.vector.precision import Scales, derive_calibrated_scales
+from secagg.protocol.vector.precision import (
+    MAX_SINGLE_WORD_ATTEMPTS,
+    Scales,
+    derive_calibrated_scales,
+)
 from tests.protocol.aggregation import Aggregation
 
 POLICY = SimpleNamespace(max_sample_count=None, max_update_norm=None)
@@ -23,7 +27,7 @@ POLICY = SimpleNamespace(max_sample_count=None, max_update_norm=None)
 
 @dataclass
 class Federation:
-    """Each attempt draws a new sample and new dropouts. Sites train once for each base."""
+    """Each attempt has new dropouts, and a sample as in `scheduling`. Sites train once a base."""
 
     model: dict
     site_count: int
@@ -36,6 +40,8 @@ class Federation:
     abort_reasons: list = field(default_factory=list)
     outliers: list = field(default_factory=list)
     """These two describe the last version."""
+    complete_sample: list | None = None
+    """The last attempt's sample, if no site dropped out of it."""
 
     def publish_version(self, train, max_attempt_count=3):
         """`train(model, site_index)` returns a `TrainResult`. The version's accuracy is checked."""
@@ -52,10 +58,17 @@ class Federation:
     def _run_attempt(self, results, previous_magnitudes):
         size = self.sample_size or self.site_count
         sample = self.generator.permutation(self.site_count)[:size].tolist()
+        if (
+            self.abort_reasons[-1:] == [AbortReason.UPDATE_SCALE_CHANGED]
+            and self.scales
+            and self.scales.abort_count >= MAX_SINGLE_WORD_ATTEMPTS
+        ):
+            sample = self.complete_sample or sample
         min_survivors = max(3, math.ceil(2 * size / 3))
         live = range(
             max(min_survivors, size - self.generator.binomial(size, self.dropout_fraction))
         )
+        self.complete_sample = sample if len(live) == size else None
         narrow_positions = [item for item in range(size) if sample[item] in self.slow_sites]
         run = Aggregation(
             self.model,
