@@ -2,12 +2,18 @@
 
 import dataclasses
 
+import pytest
+
 from tests.deterministic.federation import Layout
 from tests.deterministic.world import open_world
 
 
-def test_total_count_may_differ_a_hundredfold_between_samples():
-    layout = Layout(site_count=8, sample_size=4, min_survivors=3, parameter_count=2000)
+@pytest.mark.parametrize(
+    "parameter_count",
+    [2000, pytest.param(40_000, marks=pytest.mark.xfail(strict=True, reason="PROM-48: one word"))],
+)
+def test_total_count_may_differ_a_hundredfold_between_samples(parameter_count):
+    layout = Layout(site_count=8, sample_size=4, min_survivors=3, parameter_count=parameter_count)
     with open_world(0, layout) as world:
         create_result = world.workload.create_result
 
@@ -17,6 +23,6 @@ def test_total_count_may_differ_a_hundredfold_between_samples():
 
         world.workload.create_result = create_skewed_result
 
-        world.wait_for_version(8, 8 * layout.round_seconds)
+        world.wait_for_version(20, 20 * layout.round_seconds)
 
-        assert [record.abort_reason for record in world.checker.attempts] == [None] * 8
+        assert [record.abort_reason for record in world.checker.attempts] == [None] * 20

@@ -75,7 +75,9 @@ def test_version_follows_within_three_attempts(seed):
     assert max(map(len, run_random_federation(seed))) <= 2
 
 
-@pytest.mark.xfail(strict=True, reason="HANG-46: samples differ by more than a wide tensor's range")
+@pytest.mark.xfail(
+    strict=True, reason="HANG-46: after dropouts, the third attempt has a new sample"
+)
 def test_version_follows_within_three_attempts_if_samples_differ_1e10_fold():
     assert max(map(len, run_random_federation(41))) <= 2
 
