@@ -143,10 +143,23 @@ def test_new_leader_continues_the_leases_of_the_previous_one(
     previous.disconnect_site("link", SITE, Departure.LOST, departed_at)
     presence = Presence(create_state(Phase.UPLOAD, attempt_count=1), takeover_at)
 
-    presence.adopt_leases(previous.get_lease_ends([SITE, SITE + 1]), takeover_at)
+    presence.adopt_leases(previous.get_lease_ends([SITE, SITE + 1], takeover_at), takeover_at)
 
     assert_lease_expires_at(presence, expected_time)
     assert presence.is_awaited(SITE + 1, takeover_at + 16.9)
+
+
+@pytest.mark.parametrize(
+    ("takeover_at", "expected_time"), [(110.0, 127.0), (120.0, 117.0)], ids=["running", "expired"]
+)
+def test_second_takeover_gives_an_unseen_site_a_whole_failover(takeover_at, expected_time):
+    state = create_state(Phase.UPLOAD, attempt_count=1)
+    previous, presence = Presence(state, 100.0), Presence(state, takeover_at)
+
+    presence.adopt_leases(previous.get_lease_ends([SITE], takeover_at), takeover_at)
+
+    assert presence.is_awaited(SITE, expected_time - 0.01)
+    assert not presence.is_awaited(SITE, expected_time + 0.01)
 
 
 def reconnect_repeatedly(presence, departure):

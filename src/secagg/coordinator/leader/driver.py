@@ -304,7 +304,8 @@ class Driver:
     def _broadcast_hints(self) -> None:
         collection, now = self.leader.collection, self._get_time()
         if collection and now >= self._leases_read_at + self._services.follower.tick_seconds:
-            self._lease_ends = self.leader.presence.get_lease_ends(collection.view.context.sample)
+            sample = collection.view.context.sample
+            self._lease_ends = self.leader.presence.get_lease_ends(sample, now)
             self._leases_read_at = now
         self._hub.set_hints(
             Hints(

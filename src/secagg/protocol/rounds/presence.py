@@ -101,7 +101,10 @@ class Presence:
         self._unknown_site_lease = _Lease(self._all_suspended_at, _NEVER)
         self._extend_for_failover(self._unknown_site_lease, self._all_suspended_at, now)
 
-    def get_lease_ends(self, indexes: Iterable[int]) -> dict[int, float]:
+    def get_lease_ends(self, indexes: Iterable[int], now: float) -> dict[int, float]:
+        """Omit the awaited sites that this leader has never seen, because they have not left."""
+        if now < self._unknown_site_lease.ends_at:
+            indexes = (index for index in indexes if index in self._leases)
         disconnected = (index for index in indexes if index not in self._links_by_site)
         return {index: self._get_lease(index).ends_at for index in disconnected}
 
