@@ -7,4 +7,7 @@
   quarter was 245.4, 249.1, 253.5 and 255.3 MiB, so it still rose. Open files grew by 2.
 - **The suspected cause** was that a busy process does not trim its heap. Processes were busy in 23% of their checks, for at most 23 checks in
   a row. The trim after three or more released 2.2 MiB on average, and no trim more than 9.2. That can move a sample, but does not accumulate.
+- **After [bounding the connections](bug-hang-34-connections-after-a-pause.md):** The same soak, with 192 faults, had 240.4, 244.2, 249.6 and 249.3 MiB, and
+  a constant number of files. That is within the limit, but the rise has another cause than connections. One attempt aborted with
+  `update_scale_changed`, without a change of the updates, which failed the run.
 - **Fix and test:** None. No cause was found, and no test can show these events. The single events got no further investigation.
