@@ -9,6 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from secagg.cluster import etcd_wal
+from secagg.cluster.crc32c import update_crc32c
 from secagg.cluster.etcd_wal import read_log_position
 from secagg.cluster.guarded_disk import GuardedDisk
 from tests.support.replica_group import (
@@ -129,6 +130,47 @@ def test_override_keeps_the_write_before_a_torn_entry(tmp_path, lost_byte_count,
         assert [replica.read_value("key") for replica in replicas] == [b"acknowledged"] * 3
         assert leader.read_value("torn") is None
         assert torn_position < intact_position
+
+
+@pytest.mark.parametrize("damage", ["zeroed_sector", "padding_flag"])
+def test_position_ends_where_etcd_truncates_a_damaged_log(tmp_path, damage):
+    """The damaged replica must not count as a holder, and elect a leader with the lagging one."""
+    with create_replicas(tmp_path) as replicas:
+        damaged, holder, lagging = replicas
+        start_replicas(*replicas)
+        for size in range(8):  # Some of these records have padding.
+            lagging.write_value(f"early{size}", b"e" * (4000 + size))
+        lagging.kill()
+        damaged.write_value("key", b"acknowledged")
+        kill_replicas(damaged, holder)
+        etcd_directory = GuardedDisk(damaged.directory).etcd_directory
+        (path,) = etcd_directory.glob("member/wal/*.wal")
+        data = bytearray(path.read_bytes())
+        offset = data.index(next(f for f in split_frames(data) if b"e" * 4000 in f and f[7]))
+        if damage == "zeroed_sector":
+            offset = (offset // 512 + 2) * 512
+            data[offset : offset + 512] = bytes(512)
+        else:
+            data[offset + 7] ^= 0x80
+        path.write_bytes(data)
+        (etcd_directory / "member/snap/db").unlink()
+
+        lagging_position = read_log_position(GuardedDisk(lagging.directory).etcd_directory)
+        assert read_log_position(etcd_directory) <= lagging_position
+        start_replicas(*replicas)
+        assert [replica.read_value("key") for replica in replicas] == [b"acknowledged"] * 3
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.integers(0, 2**32 - 1), st.integers(0, 3000), st.randoms(use_true_random=True))
+def test_checksum_equals_the_bitwise_definition(checksum, byte_count, generator):
+    data, register = generator.randbytes(byte_count), checksum ^ 0xFFFFFFFF
+    for byte in data:
+        register ^= byte
+        for _ in range(8):
+            register = register >> 1 ^ (0x82F63B78 if register & 1 else 0)
+    assert update_crc32c(checksum, data) == register ^ 0xFFFFFFFF
+    assert update_crc32c(0, b"123456789") == 0xE3069283
 
 
 def split_frames(segment):

@@ -1,8 +1,11 @@
 """The end of an etcd member's write-ahead log, read without starting the member.
 
 A segment is a sequence of frames: a little-endian 64-bit header (record length in the low 56 bits,
-padding length in the next 3), a protobuf `Record{1: type, 2: crc, 3: data}` and the padding.
-A zero header marks the preallocated remainder. etcd itself verifies the checksums when it starts.
+padding length in the next 3 if the highest is set), a protobuf `Record{1: type, 2: crc, 3: data}`
+and the padding. A zero header marks the preallocated remainder.
+
+Invariant: an etcd that starts on the log has at least the reported position. It exits at an invalid
+record, unless that record looks torn. It then truncates the log there, however much follows.
 
 Segments are not memory-mapped: etcd may truncate one at any time, which would raise SIGBUS.
 """
@@ -12,6 +15,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import BinaryIO
+
+from secagg.cluster.crc32c import update_crc32c
 
 LogPosition = tuple[int, int]
 """The term and the index of the last entry. Raft orders logs by this pair."""
@@ -33,8 +38,8 @@ class _LogEnd:
     vote: int = 0
     offset: int = 0
     checksum: int = 0
-    unsynced_frames: list[tuple[int, int]] = field(default_factory=list)
-    """The offset and the preceding checksum of each frame that a crash may have torn."""
+    frames: list[tuple[int, int]] = field(default_factory=list)
+    """The offset and the preceding checksum of each frame."""
     is_torn: bool = False
 
 
@@ -79,7 +84,7 @@ def _read_frame_header(file: BinaryIO, offset: int) -> tuple[int, int]:
     file.seek(offset)
     header = int.from_bytes(file.read(_HEADER_BYTES), "little")
     length = header & (1 << 56) - 1
-    return length, length + (header >> 56 & 7)
+    return length, length + (header >> 56 & 7 if header >> 63 else 0)
 
 
 def _iterate_frames(file: BinaryIO, stop: int) -> Iterator[tuple[bytes, int]]:
@@ -94,12 +99,9 @@ def _iterate_frames(file: BinaryIO, stop: int) -> Iterator[tuple[bytes, int]]:
 
 
 def _scan_frames(file: BinaryIO, stop: int) -> _LogEnd:
-    end, record_type = _LogEnd(), 0
+    end = _LogEnd()
     for prefix, next_offset in _iterate_frames(file, stop):
-        # A state record ends a batch, whose entries etcd fsyncs before it writes the next one.
-        if record_type == _STATE_RECORD:
-            end.unsynced_frames.clear()
-        end.unsynced_frames.append((end.offset, end.checksum))
+        end.frames.append((end.offset, end.checksum))
         try:
             record, payload = _decode_message(prefix)
             record_type, checksum = record[1], record[2]
@@ -128,7 +130,7 @@ def _is_frame_torn(file: BinaryIO, offset: int, previous_checksum: int) -> bool:
         return False
     try:
         record, payload = _decode_message(data[:length])
-        return record[2] != _update_crc32c(previous_checksum, payload)
+        return record[2] != update_crc32c(previous_checksum, payload)
     except (IndexError, KeyError):
         return True
 
@@ -137,7 +139,7 @@ def _scan_segment(path: Path) -> _LogEnd:
     with path.open("rb") as file:
         size = os.fstat(file.fileno()).st_size
         end = _scan_frames(file, size)
-        for offset, previous_checksum in end.unsynced_frames:
+        for offset, previous_checksum in end.frames:
             if _is_frame_torn(file, offset, previous_checksum):
                 return replace(_scan_frames(file, offset), is_torn=True)
         # etcd also discards what follows a zero header, and a frame that the file ends in.
@@ -173,22 +175,6 @@ def read_log_position(etcd_directory: Path) -> LogPosition | None:
     return None if position == (0, 0) else position
 
 
-def _compute_crc32c_remainder(value: int) -> int:
-    for _ in range(8):
-        value = value >> 1 ^ (0x82F63B78 if value & 1 else 0)
-    return value
-
-
-_CRC32C_TABLE = [_compute_crc32c_remainder(byte) for byte in range(256)]
-
-
-def _update_crc32c(checksum: int, data: bytes) -> int:
-    checksum ^= 0xFFFFFFFF
-    for byte in data:
-        checksum = checksum >> 8 ^ _CRC32C_TABLE[checksum & 0xFF ^ byte]
-    return checksum ^ 0xFFFFFFFF
-
-
 def commit_whole_log(etcd_directory: Path) -> None:
     """Append a Raft state that marks every entry as committed. etcd must be stopped.
 
@@ -202,7 +188,7 @@ def commit_whole_log(etcd_directory: Path) -> None:
     end = _scan_segment(path)
     position = max(position, end.snapshot_position)  # The new state commits the snapshot too.
     state = _encode_integers(max(end.term, position[0]), end.vote, position[1])
-    record = _encode_integers(_STATE_RECORD, _update_crc32c(end.checksum, state))
+    record = _encode_integers(_STATE_RECORD, update_crc32c(end.checksum, state))
     record += bytes([3 << 3 | 2, len(state)]) + state
     padding_length = -len(record) % 8
     header = len(record) | ((0x80 | padding_length) << 56 if padding_length else 0)
