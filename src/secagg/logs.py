@@ -4,7 +4,9 @@ import functools
 import json
 import logging
 import os
+import sys
 from datetime import UTC, datetime
+from types import TracebackType
 
 from secagg.errors import ConfigurationError
 
@@ -71,6 +73,12 @@ def _resolve_choice(
     return value
 
 
+def _log_uncaught_exception(
+    error_type: type[BaseException], error: BaseException, traceback: TracebackType | None
+) -> None:
+    logging.getLogger("secagg").error("uncaught %s", error_type.__name__, exc_info=error)
+
+
 def configure_logging(
     source: str | None = None, *, log_format: str | None = None, log_level: str | None = None
 ) -> None:
@@ -83,3 +91,5 @@ def configure_logging(
     handler = logging.StreamHandler()
     handler.setFormatter(_JsonFormatter(source) if log_format == "json" else _TextFormatter(source))
     logging.basicConfig(level=log_level.upper(), handlers=[handler], force=True)
+    if log_format == "json":
+        sys.excepthook = _log_uncaught_exception

@@ -7,6 +7,7 @@ import logging.handlers
 import os
 import shutil
 import ssl
+import sys
 from collections import deque
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
@@ -18,7 +19,10 @@ from secagg.cluster.processes import start_process
 from secagg.concurrency import run_until_first_returns
 from secagg.configuration import NodeAddress, NodeConfig, NodeDirectory, format_url
 from secagg.identity.tls import create_peer_client_context
+from secagg.logs import warn_once
 from secagg.transport.listeners import resolve_listen_host, resolve_local_host
+
+logger = logging.getLogger(__name__)
 
 HEARTBEAT_MILLISECONDS = 50
 MIN_ELECTION_MILLISECONDS = 500
@@ -101,6 +105,12 @@ def build_etcd_command(
     ]
 
 
+class _LogFileHandler(logging.handlers.RotatingFileHandler):
+    def handleError(self, record: logging.LogRecord) -> None:  # noqa: N802 - overrides logging
+        """The default prints a traceback to standard error, whatever the log format."""
+        warn_once(logger, f"cannot write etcd's output to {self.baseFilename}: {sys.exception()}")
+
+
 class EtcdProcess:
     def __init__(self, process: asyncio.subprocess.Process, log_path: Path) -> None:
         self._process = process
@@ -108,10 +118,9 @@ class EtcdProcess:
         self.log_task = asyncio.create_task(self._copy_output(log_path))
 
     async def _copy_output(self, log_path: Path) -> None:
-        handler = logging.handlers.RotatingFileHandler(
-            log_path, maxBytes=MAX_LOG_BYTES, backupCount=1, delay=True
-        )
-        with contextlib.closing(handler):
+        handler = _LogFileHandler(log_path, maxBytes=MAX_LOG_BYTES, backupCount=1, delay=True)
+        # Closing repeats a write that has failed.
+        with contextlib.suppress(OSError), contextlib.closing(handler):
             while self._process.stdout and (output := await self._process.stdout.read(1 << 16)):
                 text = output.decode(errors="replace").rstrip()
                 self._last_lines.extend(text.splitlines())
