@@ -170,3 +170,39 @@ def test_model_with_appended_columns_is_similar_to_its_original():
     values = np.pad(create_values(2).reshape(1000, 5), [(0, 0), (0, 1)])
 
     assert list_similar_models(create_lost_records(), REPLACEMENT, values) == [b"old-2"]
+
+
+def find_models_similar_to_version_2(create_tensors):
+    records = ()
+    for base in LOST_BASES:
+        records = add_record(records, base, create_tensors(base.version, 0.0))
+    return list_similar_models(records, REPLACEMENT, create_tensors(2, 1e-6))
+
+
+@pytest.mark.parametrize("shape", [(5000,), (50, 100)])
+def test_huge_constants_hide_no_similar_model(shape):
+    mask = np.finfo(np.float32).min * np.random.default_rng(0).random(shape, np.float32)
+    masks = {f"layers.{index}.mask": mask for index in range(48)}
+
+    def create_tensors(version, noise):
+        return {**masks, "weight": create_values(version, noise).reshape(shape)}
+
+    assert find_models_similar_to_version_2(create_tensors) == [b"old-2"]
+
+
+@pytest.mark.parametrize(("name", "shape"), [("running_var", (5000,)), ("0", (50, 100))])
+def test_statistics_that_follow_the_survivors_make_no_models_similar(name, shape):
+    def create_tensors(version, noise):
+        variance = np.full(64, 100 + 50 * (version % 2), np.float32)
+        statistics = {f"layers.{index}.{name}": variance for index in range(48)}
+        return {**statistics, "weight": create_values(version, noise).reshape(shape) / 100}
+
+    assert find_models_similar_to_version_2(create_tensors) == [b"old-2"]
+
+
+@pytest.mark.parametrize("name", ["bias", "running_mean"])
+def test_model_with_frozen_matrices_is_compared_by_its_vectors(name):
+    def create_tensors(version, noise):
+        return {"weight": create_values(0).reshape(50, 100), name: create_values(version, noise)}
+
+    assert find_models_similar_to_version_2(create_tensors) == [b"old-2"]

@@ -116,7 +116,12 @@ def _find_similar_digests(records: Sequence[BaseRecord], base: BaseId) -> set[by
             version_gap = item.base.version - start.version
             for digest in (start.model_digest, item.base.model_digest):
                 steps[digest].append((sketches[start.model_digest], item.model_sketch, version_gap))
-    buckets = {key: find_common_buckets(sketch, item) for key, item in sketches.items()}
+    buckets = {
+        key: find_common_buckets(
+            sketch, item, [step[:2] for step in steps[key] + steps[base.model_digest]]
+        )
+        for key, item in sketches.items()
+    }
     distances = {
         key: compute_sketch_distance(sketch, item, buckets[key]) for key, item in sketches.items()
     }

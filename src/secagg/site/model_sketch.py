@@ -3,19 +3,25 @@
 Each bucket sums sampled values with random signs, and has a tag that identifies those positions.
 The positions do not depend on a tensor's size, so two models that differ by appended rows or by a
 few tensors still have buckets with equal tags.
+
+Statistics have their own section of buckets. They can be far larger than the weights, and follow
+the survivors of a round instead of the progress of training.
 """
 
 import functools
 import math
+from collections.abc import Iterable
 
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
 from secagg.protocol.vector.model import Model
+from secagg.protocol.vector.outliers import list_statistic_flags
 
 _BUCKET = np.dtype([("value", "<f8"), ("tag", "<u2")])
 _BUCKET_COUNT = 64
+"""Of each of the two sections."""
 _BUCKETS_PER_TENSOR = 16
 _GAP_DIVISOR = 128
 """The next sampled index exceeds index i by about i / `_GAP_DIVISOR`."""
@@ -32,7 +38,8 @@ def _list_sampled_indexes() -> NDArray[np.int64]:
 
 def compute_model_sketch(model: Model) -> bytes:
     """A tensor's term depends on its name and values, not on its dtype, its offset or metadata."""
-    sketch, all_indexes = np.zeros(_BUCKET_COUNT, _BUCKET), _list_sampled_indexes()
+    sketch, all_indexes = np.zeros((2, _BUCKET_COUNT), _BUCKET), _list_sampled_indexes()
+    statistic_flags = list_statistic_flags(model.tensors)
     for tensor_index, tensor in enumerate(model.tensors):
         if tensor.is_integer or tensor.size == 0:
             continue
@@ -44,16 +51,26 @@ def compute_model_sketch(model: Model) -> bytes:
         buckets = (words[0] % _BUCKET_COUNT + ranges % _BUCKETS_PER_TENSOR) % _BUCKET_COUNT
         values = model.get_values(tensor_index)[indexes].astype(np.float64)
         values[~np.isfinite(values)] = 0
-        with np.errstate(over="ignore", invalid="ignore"):
-            sketch["value"] += np.bincount(buckets, np.sign(words) * values, _BUCKET_COUNT)
-        np.bitwise_xor.at(sketch["tag"], buckets, (words >> 8).astype(np.uint16))
+        section = sketch[int(statistic_flags[tensor_index])]
+        # arcsinh retains small values. A mask of -3.4e38 would otherwise absorb them in the sum.
+        terms = np.sign(words) * np.arcsinh(values)
+        section["value"] += np.bincount(buckets, terms, _BUCKET_COUNT)
+        np.bitwise_xor.at(section["tag"], buckets, (words >> 8).astype(np.uint16))
     return sketch.tobytes()
 
 
-def find_common_buckets(first: bytes, second: bytes) -> NDArray[np.bool_]:
-    """Return a mask of the buckets that hold the same positions in both sketches."""
+def find_common_buckets(
+    first: bytes, second: bytes, steps: Iterable[tuple[bytes, bytes]]
+) -> NDArray[np.bool_]:
+    """Return a mask of the buckets that hold the same positions in both sketches.
+
+    It omits the statistics if one of `steps` changes another of those buckets.
+    """
     tags = [np.frombuffer(item, _BUCKET)["tag"] for item in (first, second)]
-    return np.asarray(tags[0] == tags[1])
+    buckets = np.asarray(tags[0] == tags[1])
+    weight_buckets = buckets & (np.arange(len(buckets)) < _BUCKET_COUNT)
+    has_trained_weights = any(compute_sketch_distance(*step, weight_buckets) for step in steps)
+    return weight_buckets if has_trained_weights else buckets
 
 
 def _select_values(sketch: bytes, buckets: NDArray[np.bool_]) -> list[float]:

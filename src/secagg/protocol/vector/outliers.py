@@ -127,7 +127,7 @@ class _SizeRule:
     """If set, the norm without statistics gets at least this tensor's limit."""
 
 
-def _list_statistic_flags(tensors: Sequence[Tensor]) -> list[bool]:
+def list_statistic_flags(tensors: Sequence[Tensor]) -> list[bool]:
     """Return whether each tensor may be a floating-point statistic of a layer's inputs.
 
     A model file does not mark buffers. Where the name is inconclusive, a vector that is much
@@ -151,7 +151,7 @@ def _has_parameter_name(tensor: Tensor) -> bool:
 
 def _list_weight_flags(tensors: Sequence[Tensor]) -> list[bool]:
     """Return whether each tensor is floating-point and no statistic."""
-    pairs = zip(tensors, _list_statistic_flags(tensors), strict=True)
+    pairs = zip(tensors, list_statistic_flags(tensors), strict=True)
     return [not (tensor.is_integer or is_statistic) for tensor, is_statistic in pairs]
 
 
@@ -159,7 +159,7 @@ def _create_float_rules(
     weight_total: SizeTotal, tensor_totals: Sequence[SizeTotal], base: Model, ratio: float
 ) -> dict[int, _SizeRule]:
     """Return the rule of each floating-point tensor, by tensor index."""
-    min_limits, statistic_flags = _list_min_tensor_limits(base), _list_statistic_flags(base.tensors)
+    min_limits, statistic_flags = _list_min_tensor_limits(base), list_statistic_flags(base.tensors)
     weight_limit = math.inf
     if weight_total.site_count >= _MIN_SITE_COUNT:
         weight_limit = weight_total.get_limit(_NORM_RATIO, is_included=not weight_total.linear_sum)
@@ -302,7 +302,7 @@ def measure_sizes(tensors: Sequence[Tensor], update: Update) -> Sizes:
 
 def clear_statistic_sizes(sizes: Sizes, tensors: Sequence[Tensor]) -> Sizes:
     """Replace by zero the norm of each statistic, which has no limit."""
-    pairs = zip(sizes[len(SIZE_NAMES) :], _list_statistic_flags(tensors), strict=True)
+    pairs = zip(sizes[len(SIZE_NAMES) :], list_statistic_flags(tensors), strict=True)
     return *sizes[: len(SIZE_NAMES)], *(
         0.0 if is_statistic else norm for norm, is_statistic in pairs
     )
