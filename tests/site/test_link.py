@@ -3,10 +3,12 @@
 import asyncio
 import itertools
 import math
+import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
 from secagg.concurrency import Notifier, get_monotonic_time
 from secagg.errors import UnavailableError
@@ -355,3 +357,21 @@ def test_transfer_proves_a_slow_link_after_a_sixth_of_the_window(
 
     assert transfers.link.is_slow
     assert transfers.link.get_report_fields()["may_have_fast_link"] is may_have_fast_link
+
+
+@pytest.mark.parametrize(("is_blocking", "has_upper_bound"), [(True, False), (False, True)])
+def test_transfer_that_an_overloaded_site_delays_gives_no_upper_bound(is_blocking, has_upper_bound):
+    site_link = create_link()
+    site_link._connection.status = replace(STATUS, round_seconds=8.0)
+    uplink = site_link.upload
+
+    async def send_chunks():
+        for _ in range(8):
+            time.sleep(1.05 * is_blocking)
+            await asyncio.sleep(0.01 if is_blocking else 1.05)
+            uplink.add_bytes(SLOW_RATE)
+
+    asyncio.run(uplink.run_transfer(NODE, 8 * SLOW_RATE, send_chunks()))
+
+    assert 0 < uplink.rate < SLOW_RATE
+    assert math.isfinite(uplink.estimator.max_rate) == has_upper_bound

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 import random
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from typing import Any, NoReturn
 
 from secagg.concurrency import (
@@ -22,7 +22,12 @@ from secagg.protocol.rounds.pacing import (
     get_transfer_seconds,
     is_slow,
 )
-from secagg.protocol.rounds.rates import MIN_MEASURED_BYTES, STALL_SECONDS, RateEstimator
+from secagg.protocol.rounds.rates import (
+    MIN_MEASURED_BYTES,
+    SAMPLE_SECONDS,
+    STALL_SECONDS,
+    RateEstimator,
+)
 from secagg.protocol.settings import Settings
 from secagg.site.connection import Connection, get_request_timeout
 from secagg.site.observer import SiteObserver
@@ -40,6 +45,7 @@ from secagg.transport.errors import RequestError
 _EXPIRY_ROUND_COUNT = 8
 _UPLOAD_MARGIN = 1.25
 """The trainer's deadline leaves this multiple of the upload's predicted duration."""
+_LAG_INTERVAL_SECONDS = 0.1
 
 
 def _get_window_seconds(status: Status) -> float:
@@ -48,6 +54,24 @@ def _get_window_seconds(status: Status) -> float:
 
 def _is_selected(status: Status | None) -> bool:
     return status is not None and (status.run is not None or status.is_in_next_sample)
+
+
+@contextlib.contextmanager
+def _measure_loop_lag(add_delay: Callable[[float], None]) -> Iterator[None]:
+    """Report how late a periodic timer runs. It never runs during a short transfer."""
+    loop = asyncio.get_running_loop()
+    timer: asyncio.TimerHandle
+
+    def record_lag() -> None:
+        nonlocal timer
+        add_delay(max(0.0, loop.time() - timer.when()))
+        timer = loop.call_later(_LAG_INTERVAL_SECONDS, record_lag)
+
+    timer = loop.call_later(SAMPLE_SECONDS, record_lag)
+    try:
+        yield
+    finally:
+        timer.cancel()
 
 
 class Direction:
@@ -119,7 +143,8 @@ class Direction:
             [self._raise_when_slower(size, min_rate, has_rate=self.rate > 0)] if min_rate else []
         )
         try:
-            await run_until_first_returns(transfer, *timeouts)
+            with _measure_loop_lag(self.estimator.add_local_delay):
+                await run_until_first_returns(transfer, *timeouts)
         except asyncio.CancelledError:
             if is_replacement:
                 self.estimator.abandon_transfer(CHUNK_BYTES, get_monotonic_time())

@@ -130,11 +130,13 @@ class UploadTransfer:
             loop.run_in_executor(None, upload.read_from, offset) if offset < upload.size else None
         )
         while reading is not None:
+            started_at = get_monotonic_time()
             try:
                 block = memoryview(await reading)
             except Exception as error:
                 self._source_error = error
                 raise
+            self._uplink.estimator.add_local_delay(get_monotonic_time() - started_at)
             end = offset + len(block)
             reading = (
                 loop.run_in_executor(None, upload.read_from, end) if end < upload.size else None

@@ -16,6 +16,8 @@ STALL_SECONDS = 5.0
 _WINDOW_SAMPLE_COUNT = 300
 _SUSTAINED_SAMPLE_COUNT = 5
 """A stall yields one sample, however long it lasts."""
+_MAX_LOCAL_DELAY_FRACTION = 0.5
+"""A transfer that the site itself delayed for more of its duration gives no upper bound."""
 
 
 class _Progress(NamedTuple):
@@ -38,7 +40,7 @@ class RateEstimator:
         self._intervals: deque[tuple[float, int]] = deque(maxlen=_WINDOW_SAMPLE_COUNT)
         """For each recent sample: its duration, and the rate over the last `STALL_SECONDS`."""
         self._started_at, self._is_filling_buffers = 0.0, False
-        self._sustained_at = math.inf
+        self._sustained_at, self._local_delay_seconds = math.inf, 0.0
         self._previous = (self.rate, self.max_rate, self.measured_at)
 
     @property
@@ -73,10 +75,14 @@ class RateEstimator:
         After `sustained_seconds`, the transfer's rate replaces `max_rate`.
         """
         self._started_at, self._is_filling_buffers, self.byte_count = now, is_buffered, 0
-        self._sustained_at = now + sustained_seconds
+        self._sustained_at, self._local_delay_seconds = now + sustained_seconds, 0.0
         self._previous = (self.rate, self.max_rate, self.measured_at)
         self._progress.clear()
         self._progress.append(_Progress(now, 0))
+
+    def add_local_delay(self, seconds: float) -> None:
+        """The transfer has waited for the site's own CPU or disk."""
+        self._local_delay_seconds += seconds
 
     def add_bytes(self, byte_count: int, now: float) -> None:
         self.byte_count += byte_count
@@ -120,7 +126,10 @@ class RateEstimator:
         if is_faster or now - start.time >= STALL_SECONDS:
             self.rate = rate
             is_sustained = (
-                now >= self._sustained_at and len(self._progress) > _SUSTAINED_SAMPLE_COUNT
+                now >= self._sustained_at
+                and len(self._progress) > _SUSTAINED_SAMPLE_COUNT
+                and self._local_delay_seconds
+                <= _MAX_LOCAL_DELAY_FRACTION * (now - self._started_at)
             )
             self.max_rate = rate if is_sustained else max(self.max_rate, rate)
         self.measured_at = now
