@@ -21,12 +21,19 @@ from secagg.cluster.guarded_disk import GuardedDisk
 from secagg.cluster.offline_store import copy_store, open_staged_store
 from secagg.coordinator.leader.state_store import read_state
 from secagg.errors import ConfigurationError
-from secagg.protocol.rounds.state import STATE_KEY, get_revealed_set_key, get_version_key
+from secagg.protocol.rounds.state import (
+    STATE_KEY,
+    TRAILER_KEY_SUFFIX,
+    get_revealed_set_key,
+    get_version_key,
+)
+from secagg.protocol.signed_base import sign_base
 from secagg.protocol.wire import compute_digest, create_blob_ref, encode, pack_indexes
 from secagg.site.guard import read_guard_state
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import read_intact_blob
 from secagg.storage.sqlite_store import SqliteStore
+from tests.protocol.membership_fixtures import derive_signing_key
 from tests.support.commands import read_error_output, run_command
 from tests.upgrade.released import HEAD_VERSION, extract_archive, lock_ports, read_backup_manifests
 
@@ -187,6 +194,35 @@ def test_recover_to_an_earlier_version_keeps_credentials_and_aborted_sums(tmp_pa
     assert {name: getattr(state, name) for name in credentials} == credentials
     assert state.revealed_sets[:-1] == (pack_indexes([0, 7]),)  # The last is that of version 8.
     assert state.needs_known_sums  # Version 7 may repeat an earlier one.
+
+
+def test_recover_keeps_an_aborted_trailer_as_a_trailer(tmp_path):
+    federation = extract_archive(tmp_path, 1)
+    [node], manifests = federation.node_directories, read_backup_manifests(federation)
+    key = get_revealed_set_key(manifests[7].model.digest, 8) + TRAILER_KEY_SUFFIX
+    write_record(node, key, pack_indexes([0, 7]))
+
+    asyncio.run(restore.recover_from_disk(node, 7))
+
+    assert read_stored_state(node).trailer_sets == (pack_indexes([0, 7]),)
+
+
+@pytest.mark.parametrize(("base_version", "expected_count"), [(7, 1), (2, 0)])
+def test_lost_successor_is_a_sum_only_on_its_own_base(tmp_path, base_version, expected_count):
+    federation = extract_archive(tmp_path, 1)
+    [node], manifests = federation.node_directories, read_backup_manifests(federation)
+    base = sign_base(
+        derive_signing_key("authority"), bytes(32), manifests[base_version].model, base_version
+    )
+    manifests = [*manifests[:8], replace(manifests[8], signed_base=base)]
+    items = [restore.EncodedManifest(encode(item)) for item in manifests]
+    blobs, state = BlobStore(node.blob_directory), read_stored_state(node)
+
+    state = restore._create_state(
+        items, 7, lambda blob: read_intact_blob(blobs, blob), (b"", state.roster), state.settings
+    )
+
+    assert len(state.revealed_sets) == expected_count
 
 
 def test_killed_accept_loss_keeps_a_pin_and_can_be_repeated(tmp_path):

@@ -334,6 +334,21 @@ def test_nearly_equal_replacement_counts_the_sums_on_its_original(repeated_count
         assert len(world.checker.survivor_sets[-1]) == 5
 
 
+def test_leader_avoids_an_equal_set_that_the_members_refuse(monkeypatch):
+    """The leader's history holds all sites as revealed. Only the sites know a close trailer."""
+    monkeypatch.setattr(
+        "secagg.site.base_records.find_known_sums",
+        lambda records, context, base: KnownSums(
+            (), (pack_indexes(range(7)),) if context.descriptor.signed_base else ()
+        ),
+    )
+    with open_reverted_world() as world:
+        world.wait_for_version(3, 200)
+
+        assert len(world.checker.survivor_sets[-1]) == 5
+        assert AbortReason.TOO_FEW_MEMBERS not in list_abort_reasons(world)
+
+
 def test_reported_sum_outlasts_the_records_of_the_sites(monkeypatch):
     with open_world(0, LAYOUT) as world:
         world.wait_for_version(1, 100)

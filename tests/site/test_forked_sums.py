@@ -78,6 +78,17 @@ def test_sums_follow_a_revert_beyond_an_unchanged_version():
     assert list_repeated_models(create_lost_records(), revert, [1, 2, 2, 3], 0.0) == [b"old-3"]
 
 
+def test_repeated_version_counts_a_sum_that_a_revert_made_under_another_head():
+    records = ()
+    for base in LOST_BASES[:3]:
+        records = add_record(records, base, create_values(base.version))
+    for version, target in ((3, 1), (4, 3)):
+        revert = BaseId(version, b"old", b"old-%d" % target)
+        records = add_record(records, revert, create_values(target), is_signed=True)
+
+    assert list_repeated_models(records, LOST_BASES[2], [2, 3], 0.0) == [b"old-3"]
+
+
 def test_second_revert_ends_the_shift_of_the_first():
     first, second = BaseId(4, b"old", b"old-0"), BaseId(5, b"new", b"old-2")
     records = add_record(create_lost_records(), first, create_values(0), is_signed=True)

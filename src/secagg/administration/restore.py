@@ -51,8 +51,10 @@ from secagg.protocol.rounds.state import (
     get_revealed_set_range,
     get_roster_key,
     get_version_key,
+    parse_known_sum_records,
 )
 from secagg.protocol.settings import Settings
+from secagg.protocol.signed_base import SignedBase
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import is_snapshot, list_stored_blobs, read_intact_blob, read_model
 from secagg.storage.store import MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES, Record, Store
@@ -126,13 +128,22 @@ def _create_state(
     read_blob: Callable[[wire.BlobRef], bytes | None],
     membership: tuple[bytes, wire.BlobRef],
     settings: Settings,
+    signed_base: SignedBase | None = None,
 ) -> ClusterState:
-    """Return a state whose head is `version`. Its successor in `items` is a revealed sum on it."""
-    blob = items[version + 1].manifest.evidence if version + 1 < len(items) else None
+    """Return a state whose head is `version`. A successor with its base is a revealed sum on it."""
+    head, blob = items[version].manifest, None
+    if version + 1 < len(items):
+        successor = items[version + 1].manifest
+        if (
+            head.apply_base(successor.signed_base).model.digest
+            == head.apply_base(signed_base).model.digest
+        ):
+            blob = successor.evidence
     data = read_blob(blob) if blob else None
     evidence = wire.decode(data, Evidence) if data else None
     return ClusterState(
         head=items[version].data,
+        signed_base=signed_base,
         signed_policy=membership[0],
         roster=membership[1],
         settings=settings,
@@ -218,10 +229,9 @@ async def _rewrite_state(
         aborted = await _list_records(
             store, *get_revealed_set_range(items[version].manifest.model.digest)
         )
-        revealed_sets = (*(item.value for item in aborted), *earlier_state.revealed_sets)
+        sums = parse_known_sum_records((item.key, item.value) for item in aborted)
         state = replace(
-            earlier_state,
-            revealed_sets=revealed_sets,
+            earlier_state.replace_known_sums(sums.merge_sums(earlier_state.known_sums)),
             signed_revocations=state.signed_revocations,
             renewals=state.renewals,
             attempt_count=state.attempt_count,
@@ -314,9 +324,9 @@ async def restore_backup(
         rosters += (blob for blob in index.rosters if blob in blobs)
         membership = (index.signed_policy or genesis.signed_policy, rosters[-1])
         settings = index.settings or genesis.settings
-        state = _create_state(items, version, backup.read_blob, membership, settings)
-        if verified.signed_base:  # Earlier rounds may have revealed sums on that model.
-            state = replace(state, signed_base=verified.signed_base, needs_known_sums=True)
+        state = _create_state(
+            items, version, backup.read_blob, membership, settings, verified.signed_base
+        )
         signed_renewals = select_latest_renewals(
             config.authority_key, index.signed_renewals, BlobStore(node.blob_directory)
         )

@@ -15,7 +15,7 @@ from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.manifest import Evidence, Manifest
 from secagg.protocol.rounds.known_sums import KnownSums
 from secagg.protocol.rounds.retry_rule import is_repetition, merge_inferred_sums
-from secagg.protocol.rounds.state import TRAILER_KEY_SUFFIX, get_revealed_set_range
+from secagg.protocol.rounds.state import get_revealed_set_range, parse_known_sum_records
 from secagg.protocol.rounds.view import StateView
 from secagg.protocol.wire import BlobRef, decode, pack_indexes, unpack_indexes
 from secagg.storage.store import Record, Store
@@ -70,15 +70,14 @@ class SumHistory:
         return merge_inferred_sums(view, sums, inferred)
 
     async def _load_sums(self, digests: list[bytes]) -> KnownSums:
-        revealed_sets, trailer_sets = list[bytes](), list[bytes]()
+        published_sets, records = list[bytes](), list[Record]()
         for digest in digests:
             for item in self._get_class(digest).sums:
                 if item.base_digest == digest:
-                    revealed_sets.append(await self._load_survivors(item))
-            for record in await self._list_records(*get_revealed_set_range(digest)):
-                is_trailer = record.key.endswith(TRAILER_KEY_SUFFIX)
-                (trailer_sets if is_trailer else revealed_sets).append(record.value)
-        return KnownSums(tuple(revealed_sets), tuple(trailer_sets))
+                    published_sets.append(await self._load_survivors(item))
+            records += await self._list_records(*get_revealed_set_range(digest))
+        recorded_sums = parse_known_sum_records((item.key, item.value) for item in records)
+        return KnownSums(tuple(published_sets)).merge_sums(recorded_sums)
 
     def _get_class(self, digest: bytes) -> _ModelClass:
         return self._classes.setdefault(digest, _ModelClass([digest], []))

@@ -18,7 +18,7 @@ def select_reported_sums(
     includes_forks: bool,
 ) -> KnownSums:
     """Return the sets to add to `known_sums`. `answers` are by position."""
-    sums = _select_credible_sums(context, {key: item.known_sums for key, item in answers.items()})
+    sums = select_enforced_sums(context, answers)
     other_sums = _select_credible_sums(
         context,
         {
@@ -29,6 +29,11 @@ def select_reported_sums(
     return merge_inferred_sums(context, known_sums.merge_sums(sums), other_sums).subtract_sums(
         known_sums
     )
+
+
+def select_enforced_sums(context: RunContext, answers: Mapping[int, KeysAnswer]) -> KnownSums:
+    """Return the sums against which the members check a statement, before any waiver."""
+    return _select_credible_sums(context, {key: item.known_sums for key, item in answers.items()})
 
 
 def _select_credible_sums(context: RunContext, reports: Mapping[int, KnownSums]) -> KnownSums:

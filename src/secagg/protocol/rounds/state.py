@@ -3,6 +3,7 @@
 Every change is a compare-and-swap of this record, so that two leaders cannot both succeed.
 """
 
+from collections.abc import Iterable
 from enum import StrEnum
 from functools import cached_property
 
@@ -208,6 +209,14 @@ def create_known_sum_records(state: ClusterState, sums: KnownSums) -> dict[str, 
         for suffix, items in (("", sums.revealed_sets), (TRAILER_KEY_SUFFIX, sums.trailer_sets))
         for index, item in enumerate(items)
     }
+
+
+def parse_known_sum_records(records: Iterable[tuple[str, bytes]]) -> KnownSums:
+    """`records` are keys in a `get_revealed_set_range`, with their values."""
+    revealed_sets, trailer_sets = list[bytes](), list[bytes]()
+    for key, item in records:
+        (trailer_sets if key.endswith(TRAILER_KEY_SUFFIX) else revealed_sets).append(item)
+    return KnownSums(tuple(revealed_sets), tuple(trailer_sets))
 
 
 def get_revealed_set_range(model_digest: bytes) -> tuple[str, str]:

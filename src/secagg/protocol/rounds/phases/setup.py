@@ -9,10 +9,11 @@ from secagg.protocol.descriptor import RunKind
 from secagg.protocol.messages import KeysAnswer, SharesAnswer
 from secagg.protocol.operations import AbortReason, Exclusion
 from secagg.protocol.rounds import transitions
+from secagg.protocol.rounds.known_sums import KnownSums
 from secagg.protocol.rounds.phases.planner import PhasePlanner
 from secagg.protocol.rounds.presence import Presence
-from secagg.protocol.rounds.reported_sums import select_reported_sums
-from secagg.protocol.rounds.retry_rule import MIN_DIFFERENT_SITES, RetryRule
+from secagg.protocol.rounds.reported_sums import select_enforced_sums, select_reported_sums
+from secagg.protocol.rounds.retry_rule import MIN_DIFFERENT_SITES, RetryRule, merge_inferred_sums
 from secagg.protocol.rounds.scheduling import draw_sample
 from secagg.protocol.rounds.state import ClusterState, Phase, create_known_sum_records
 from secagg.protocol.rounds.survivor_search import select_deferred_sites
@@ -126,8 +127,14 @@ class SetupPlanner(PhasePlanner):
         sums = select_reported_sums(
             context, answers, state.known_sums, includes_forks=includes_forks
         )
-        sums = remove_waived_sums(sums, state.signed_waivers, view.authority_key, state.base_id)
-        return state.replace_known_sums(state.known_sums.merge_sums(sums))
+        sums, enforced_sums = (
+            remove_waived_sums(item, state.signed_waivers, view.authority_key, state.base_id)
+            for item in (sums, select_enforced_sums(context, answers))
+        )
+        sums = state.known_sums.merge_sums(sums)
+        # The members permit an equal set only if they opened it, or would permit it as a new one.
+        checked_sums = merge_inferred_sums(context, enforced_sums, KnownSums(sums.revealed_sets))
+        return state.replace_known_sums(checked_sums.merge_sums(KnownSums((), sums.trailer_sets)))
 
     def _list_revealed_positions(self, view: StateView) -> list[int]:
         """An equal survivor set shows how its sites' results changed, so enough must change.
