@@ -264,22 +264,27 @@ def test_nan_in_a_new_array_does_not_fail_every_later_call():
 
     train = adapter.create_trainer(create_app(create_reply))
     train({"parameter_0000": np.ones(1)}, CONTEXT)
-    with pytest.raises(SecaggError, match="NaN"):
-        train({"parameter_0000": np.ones(1)}, CONTEXT)
+    for _ in range(2):
+        with pytest.raises(SecaggError, match="NaN"):
+            train({"parameter_0000": np.ones(1)}, CONTEXT)
     results = [train({"parameter_0000": np.ones(1)}, CONTEXT) for _ in range(2)]
     assert np.isfinite(results[-1].model["parameter_0000"]).all()
 
 
-@pytest.mark.parametrize("value", [np.nan, np.inf])
-@pytest.mark.parametrize(("failed_index", "expected"), [(2, [0, 1, 1, 2]), (3, [0, 1, 2, 3])])
-def test_first_non_finite_values_are_undone_only_if_the_next_call_diverges(
-    value, failed_index, expected
+@pytest.mark.parametrize(("value", "raises"), [(np.nan, False), (np.inf, True)])
+@pytest.mark.parametrize(
+    ("failed_indexes", "expected_count"), [({2}, 5), ({2, 3}, 3), ({2, 3, 4}, 3), ({3, 4}, 4)]
+)
+def test_first_non_finite_values_are_undone_only_if_the_calls_fail_with_them_alone(
+    value, raises, failed_indexes, expected_count, tmp_path
 ):
-    seen_counts, call_indexes = [], iter(range(5))
+    seen_counts, call_indexes = [], iter(range(7))
 
     def create_reply(content, context):
         assert set(context.state) <= {"calls", "sales"}
-        if (index := next(call_indexes)) == failed_index:
+        if (index := next(call_indexes)) in failed_indexes:
+            if raises:
+                raise OSError
             arrays = {key: flower.Array(np.array([np.nan])) for key in content["arrays"]}
             return create_content(flower.ArrayRecord(arrays), {"num-examples": 2})
         seen_counts.append(context.state.get("calls", {"count": 0})["count"])
@@ -288,8 +293,9 @@ def test_first_non_finite_values_are_undone_only_if_the_next_call_diverges(
             context.state["sales"] = flower.ArrayRecord([np.full(index, value)])
         return create_content(content["arrays"], {"num-examples": 2})
 
-    train = adapter.create_trainer(create_app(create_reply))
-    for _ in range(5):
-        with contextlib.suppress(SecaggError):
-            train({"parameter_0000": np.ones(1)}, CONTEXT)
-    assert seen_counts == expected
+    for _ in range(7):
+        train = adapter.create_trainer(create_app(create_reply))
+        with contextlib.suppress(SecaggError, OSError):
+            train({"parameter_0000": np.ones(1)}, TrainContext("site-1", 0, 0.0, tmp_path))
+    assert seen_counts[-1] == expected_count
+    assert (tmp_path / "flower-state.undone.bin").exists() == (failed_indexes == {2, 3})

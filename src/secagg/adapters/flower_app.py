@@ -6,14 +6,13 @@ The app receives the message that Flower's `FedAvg` sends, so its mods and its l
 import hashlib
 import time
 from collections.abc import Callable, Mapping
-from typing import Any, cast
+from typing import Any
 
 from flwr.app import Array, ArrayRecord, ConfigRecord, Context, Message, Metadata, RecordDict
 from flwr.client import ClientApp
-from flwr.common import serde
-from flwr.proto import recorddict_pb2
 from numpy.typing import NDArray
 
+from secagg.adapters.flower_state import CallState
 from secagg.adapters.flower_values import (
     Arrays,
     ConfigSource,
@@ -25,10 +24,6 @@ from secagg.adapters.flower_values import (
 )
 from secagg.adapters.local_state import (
     StateFile,
-    ValueCounts,
-    count_array_values,
-    require_finite_model,
-    require_no_divergence,
 )
 from secagg.errors import ConfigurationError
 from secagg.site.training import InvalidResultError, TrainContext, Trainer, TrainResult
@@ -39,8 +34,6 @@ _RUN_ID = 1
 _SERVER_NODE_ID = 1
 _MESSAGE_TTL_SECONDS = 365 * 86400  # The site enforces the deadline.
 _SAMPLE_COUNT_KEY = "num-examples"
-_FALLBACK_KEY = "secagg.fallback"
-"""In the file only: the state before the last call, if that call added NaN or infinity."""
 
 
 def create_app_trainer(
@@ -59,17 +52,14 @@ def create_app_trainer(
 
     def train(model: dict[str, NDArray[Any]], context: TrainContext) -> TrainResult:
         base = convert_to_arrays(model)
-        saved_state = state_file.read_state(context.data_directory) or b""
+        state = CallState(state_file, context.data_directory)
         app_context = Context(
             run_id=_RUN_ID,
             node_id=int.from_bytes(hashlib.sha256(context.site_id.encode()).digest()[:7]),
             node_config=dict(node_config),
-            state=serde.recorddict_from_proto(recorddict_pb2.RecordDict.FromString(saved_state)),
+            state=state.records,
             run_config={**run_config, **context.config},
         )
-        fallback = app_context.state.config_records.pop(_FALLBACK_KEY, None)
-        initial_state = saved_state if fallback is None else _serialize_state(app_context.state)
-        value_counts = _count_values(app_context.state)
         content = _create_content(base, config, context, uses_client_fn)
         reply = app(_create_message(content, app_context.node_id, context), app_context)
         if not isinstance(reply, Message):
@@ -84,46 +74,10 @@ def create_app_trainer(
             trained = convert_trained_arrays(
                 {key: array.numpy() for key, array in record.items()}, base
             )
-        if (state := _serialize_state(app_context.state)) != saved_state:
-            try:
-                require_finite_model(trained)
-            except InvalidResultError:
-                if fallback is not None:
-                    state_file.write_state(context.data_directory, cast(bytes, fallback["state"]))
-                raise
-            new_counts = _count_values(app_context.state)
-            overwritten_counts = {
-                name: counts
-                for name, counts in new_counts.items()
-                if counts.size == value_counts.get(name, ValueCounts()).size
-            }
-            require_no_divergence(value_counts, overwritten_counts)
-            # A new or resized array may be a diverged layer, or cached records with NaN for missing
-            # values. The result of the next call tells them apart.
-            if _list_non_finite_names(new_counts) - _list_non_finite_names(value_counts):
-                app_context.state[_FALLBACK_KEY] = ConfigRecord({"state": initial_state})
-                state = _serialize_state(app_context.state)
-            state_file.write_state(context.data_directory, state)
+        state.save_result(app_context.state, trained)
         return TrainResult(trained, sample_count, convert_metrics(metrics))
 
     return train
-
-
-def _serialize_state(state: RecordDict) -> bytes:
-    return bytes(serde.recorddict_to_proto(state).SerializeToString())
-
-
-def _list_non_finite_names(value_counts: Mapping[str, ValueCounts]) -> set[str]:
-    return {name for name, item in value_counts.items() if item.nan_count or item.infinity_count}
-
-
-def _count_values(state: RecordDict) -> dict[str, ValueCounts]:
-    counts = {}
-    for record_key, record in state.array_records.items():
-        for key, array in record.items():
-            if array.stype == "numpy.ndarray" and (values := array.numpy()).dtype.kind in "fc":
-                counts[f"{record_key}.{key}"] = count_array_values(values)
-    return counts
 
 
 def create_array_record(arrays: Arrays) -> ArrayRecord:
