@@ -51,7 +51,8 @@ the voters of an older log.
 | 5 | 2 | 355,107 | 1,485,923 | The same, 12 minutes |
 
 A third search starts from an override (LOSS-43). For three replicas it visits 8,669 states with 3 entries, in the test suite, and 78,383 with 4.
-For five, the first write is the fourth entry, and that search did not finish in 20 minutes. Only tests on real processes cover five.
+For five, the first write is the fourth entry. That search ran once, before the rule for the last voter existed: 1,310,370 states in 37 minutes
+on a loaded machine, without a violation.
 
 It does not model terms, uncommitted entries, abandoned learners, placeholders, the rejection of an override, or the announcement that orders
 two simultaneous starts. Tests on real processes cover the last four.

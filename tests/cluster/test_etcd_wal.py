@@ -12,7 +12,9 @@ from secagg.cluster import etcd_wal
 from secagg.cluster.crc32c import update_crc32c
 from secagg.cluster.etcd_wal import read_log_position
 from secagg.cluster.guarded_disk import GuardedDisk
+from secagg.errors import UnavailableError
 from tests.support.replica_group import (
+    assert_all_are_voters,
     create_replicas,
     kill_replicas,
     sort_leader_first,
@@ -159,6 +161,36 @@ def test_position_ends_where_etcd_truncates_a_damaged_log(tmp_path, damage):
         assert read_log_position(etcd_directory) <= lagging_position
         start_replicas(*replicas)
         assert [replica.read_value("key") for replica in replicas] == [b"acknowledged"] * 3
+
+
+@pytest.mark.parametrize("key_count", [3, 120])
+def test_override_gives_every_replica_a_database_that_is_ahead_of_its_log(
+    tmp_path, request, key_count
+):
+    with create_replicas(tmp_path) as replicas:
+        chosen, *wiped = replicas
+        start_replicas(*replicas)
+        chosen.write_value("early", b"e" * 4000)
+        expected_values = {f"key{index}": b"1" for index in range(key_count)}
+        for key, value in expected_values.items():
+            chosen.write_value(key, value)
+        chosen.call_gateway(lambda gateway: gateway.call_method("maintenance/hash", {}))  # Flushes.
+        wait_until(lambda: any(chosen.read_guard_state().etcd_version), "the release is recorded")
+        if chosen.read_guard_state().etcd_version >= (3, 5):
+            reason = "LOSS-48: recent releases of etcd exit on such a disk, so the override refuses"
+            request.applymarker(pytest.mark.xfail(reason=reason, raises=UnavailableError))
+        kill_replicas(*replicas)
+        (path,) = GuardedDisk(chosen.directory).etcd_directory.glob("member/wal/*.wal")
+        with path.open("r+b") as file:
+            file.seek((file.read().index(b"e" * 4000) // 512 + 1) * 512)
+            file.write(bytes(512))
+        for replica in wiped:
+            replica.wipe_disk()
+
+        chosen.override_cluster()
+        start_replicas(*replicas)
+
+        assert_all_are_voters(replicas, expected_values)
 
 
 @settings(derandomize=True, deadline=None)

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import msgspec
 import psutil
@@ -287,6 +288,8 @@ def create_replicas(path, replica_count=3):
     try:
         yield replicas
     finally:
+        for record_path in Path("/dev/shm").glob(f"secagg-{federation_id}-*"):
+            record_path.unlink(missing_ok=True)  # Of overrides that nobody joined.
         for replica in replicas:
             replica.kill()
             if replica.log_path.exists():

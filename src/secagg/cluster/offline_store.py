@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -35,6 +36,8 @@ from secagg.storage.store import Store
 from secagg.transport.loopback_ports import LOOPBACK_HOST, allocate_loopback_address
 
 _START_TIMEOUT_SECONDS = 120.0
+_FILLER_KEY = b"cluster/filler"
+_FILLER_BATCH_SIZE = 100
 
 
 def list_store_paths(node: NodeDirectory) -> list[Path]:
@@ -93,6 +96,26 @@ async def override_with_own_log(node: NodeDirectory) -> None:
         commit_replacement(node, [path.name for path in list_store_paths(node)])
 
 
+async def _extend_log_past_database(gateway: EtcdGateway) -> None:
+    """Write until etcd answers. It ignores the entries up to the index that its database holds."""
+
+    async def write_entry() -> bool:
+        with contextlib.suppress(UnavailableError):
+            await gateway.call_method("kv/put", {"key": _FILLER_KEY})
+            return True
+        return False
+
+    deadline, entry_count = time.monotonic() + _START_TIMEOUT_SECONDS, 1
+    while not any(await asyncio.gather(*(write_entry() for _ in range(entry_count)))):
+        if time.monotonic() > deadline:
+            raise UnavailableError(
+                f"etcd applied no write within {_START_TIMEOUT_SECONDS:.0f} s; its log may end far "
+                "before its database, so choose another replica or restore a backup"
+            )
+        entry_count = _FILLER_BATCH_SIZE
+        await asyncio.sleep(0.05)
+
+
 @contextlib.asynccontextmanager
 async def _run_etcd(
     node: NodeDirectory, staged: NodeDirectory, store: Store
@@ -102,7 +125,8 @@ async def _run_etcd(
     flags = format_join_flags({config.name: get_peer_url(config.address)}, "new")
     if has_log(disk.etcd_directory):
         commit_whole_log(disk.etcd_directory)
-        flags = ["--force-new-cluster"]
+        # After a snapshot, peers copy the database, which a truncated log would not reproduce.
+        flags = ["--force-new-cluster", "--snapshot-count=1"]
     flags.append(f"--peer-trusted-ca-file={node.client_ca_path}")
     command = build_etcd_command(staged, disk.etcd_directory, flags, MIN_ELECTION_MILLISECONDS)
     log_path = disk.path / "etcd.log"
@@ -122,6 +146,7 @@ async def _run_etcd(
             raise UnavailableError(f"etcd did not start; its output ends with: {output[-1500:]}")
         gateway = EtcdGateway(get_local_gateway_url(config), create_local_gateway_context(staged))
         try:
+            await _extend_log_past_database(gateway)
             await update_own_peer_url(gateway, config)
             await delete_removal_claim(gateway)
             yield gateway
