@@ -2,6 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -9,6 +10,7 @@ from secagg.administration.authority import Authority
 from secagg.administration.backup import Backup
 from secagg.administration.backup_update import update_backup
 from secagg.administration.failover import MissingFileError
+from secagg.errors import UnavailableError
 from secagg.protocol.signed_base import sign_base
 from secagg.protocol.wire import BlobRef
 from tests.support.commands import run_command
@@ -32,8 +34,11 @@ class MockClient:
     async def get_status(self):
         return self.status
 
-    async def list_manifests(self):
-        return self.items
+    async def get_head(self):
+        return self.items[-1]
+
+    async def list_manifests(self, start=0):
+        return self.items[start:]
 
     async def list_audit_records(self, start):
         return []
@@ -99,3 +104,17 @@ def test_dry_run_names_a_lost_index_copy_or_parity_file(client, backup, pattern)
     assert str(path) in result.stderr
     asyncio.run(update_backup(client, backup.path, is_full=True))
     run_command("restore", backup.path, "--dry-run")
+
+
+def test_roster_that_the_backup_and_the_cluster_lacked_is_copied_later(client, backup):
+    asyncio.run(update_backup(client, backup.path))
+    [roster] = backup.read_index().rosters
+    for path in backup.path.rglob(f"*{roster.digest.hex()}"):
+        path.unlink()
+    client.has_roster, client.get_status = False, AsyncMock(side_effect=UnavailableError(""))
+    assert BACKUP_VERSION in asyncio.run(update_backup(client, backup.path)).incomplete_versions
+
+    client.has_roster = True
+
+    assert asyncio.run(update_backup(client, backup.path)).incomplete_versions == []
+    assert backup.read_index().rosters == (roster,)

@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import shutil
+from pathlib import Path
 from types import SimpleNamespace
 
 import psutil
@@ -258,3 +259,21 @@ def test_large_manifests_are_written_within_the_transaction_limit(tmp_path):
         return {record.key: record.value for record in stored}
 
     assert asyncio.run(write_and_list()) == records
+
+
+def test_copy_completes_a_restore_that_was_killed_between_its_renames(backup, node, monkeypatch):
+    rename = Path.rename
+
+    def interrupt_last_rename(path, target):
+        if target == node.blob_directory:
+            raise InterruptedError
+        return rename(path, target)
+
+    with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+        patch.setattr(Path, "rename", interrupt_last_rename)
+        run_restore(backup, node)
+
+    run_command("coordinator", "copy-files", backup.path, node.path)
+
+    finish_replacement(node)
+    assert node.sqlite_path.exists()

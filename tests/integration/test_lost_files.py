@@ -1,9 +1,13 @@
 """A file that no replica has any longer stops nothing that does not need it."""
 
+import contextlib
+import sqlite3
+
 import pytest
 
 from secagg.administration.authority import read_authority_state
 from secagg.protocol.operations import AbortReason
+from secagg.protocol.rounds.state import get_version_key
 from secagg.protocol.wire import BlobRef
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import read_intact_blob
@@ -145,3 +149,48 @@ def test_sync_resends_lost_renewals(create_deployment):
     run_command("authority", "sync", deployment.path, "--timeout", 5)
 
     assert read_intact_blob(store, blob)
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_backup_and_restore_replace_a_corrupt_record(create_deployment, tmp_path, version):
+    deployment, backup_path = create_deployment(max_versions=2), tmp_path / "backup"
+    [(name, node)] = deployment.cluster.nodes.items()
+    deployment.start_training()
+    deployment.wait_for_version(2)
+    run_command("backup", deployment.path, backup_path)
+    deployment.change_settings(max_versions=4)
+    deployment.wait_for_status(lambda status: status.head_version == 4, "version 4 is published")
+    deployment.cluster.stop_nodes(name)
+    with contextlib.closing(sqlite3.connect(node.sqlite_path)) as connection, connection:
+        query = "UPDATE records SET value = zeroblob(9) WHERE key = ?"
+        connection.execute(query, (get_version_key(version),))
+    deployment.cluster.start_nodes(name)
+    wait_until(
+        lambda: (
+            "match its checksum"
+            in run_command("status", deployment.path, expected_exit_code=None).stdout
+        ),
+        "the status names the record",
+    )
+
+    run_command("backup", deployment.path, backup_path, "--full")
+    deployment.cluster.stop_nodes(name)
+    run_command("restore", backup_path, node.path, "--yes")
+
+    deployment.cluster.start_nodes(name)
+    assert read_json_output("model", "verify", deployment.path, "--timeout", 90)["model_count"] == 5
+
+
+def test_damaged_sqlite_log_loses_no_version(create_deployment):
+    deployment = create_deployment(max_versions=3)
+    [(name, node)] = deployment.cluster.nodes.items()
+    deployment.start_training()
+    deployment.wait_for_version(3)
+    deployment.stop_sites(*ALL_SITES)
+    deployment.cluster.stop_nodes(name)
+    for path in node.data_directory.glob("store.sqlite-wal"):
+        path.write_bytes(bytes(path.stat().st_size))
+
+    deployment.cluster.start_nodes(name)
+
+    assert deployment.get_status().head_version == 3

@@ -18,7 +18,7 @@ from secagg.administration.backup import REPAIR_REMEDY, Backup, BackupIndex
 from secagg.administration.client import ClusterClient, EncodedManifest
 from secagg.administration.failover import MissingFileError
 from secagg.administration.progress import ProgressCallback, ignore_progress
-from secagg.errors import ConfigurationError, UnavailableError
+from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
 from secagg.identity.revocations import load_revocations
 from secagg.protocol import chain, wire
 from secagg.protocol.manifest import Manifest
@@ -93,7 +93,7 @@ class _BackupRun:
             with contextlib.suppress(MissingFileError):
                 signed_renewals = await client.get_signed_renewals(status.renewals_digest)
         # After the status: a confirmed base is then pending in `status`, or in one of `items`.
-        items = await client.list_manifests()
+        items = await self._list_manifests()
         if (head := self._find_stored_head()) and not any(item.digest == head[1] for item in items):
             raise ConfigurationError(
                 f"{self._backup.path} holds version {head[0]}, which the cluster at "
@@ -103,6 +103,7 @@ class _BackupRun:
         for blob in previous.rosters if previous else ():
             with contextlib.suppress(MissingFileError):
                 await self._copy_roster(blob.digest)
+        self._mark_versions_of_missing_rosters(items)
         policies = [previous.signed_policy] if previous and previous.signed_policy else []
         await self._copy_missing_evidence(items)
         policies += self._policies
@@ -153,6 +154,26 @@ class _BackupRun:
             status is not None,
             sorted(self._incomplete_versions | self._unverified_versions),
         )
+
+    async def _list_manifests(self) -> list[EncodedManifest]:
+        """The cluster may have lost a record that the backup has, so request only later ones."""
+        stored: list[EncodedManifest] = []
+        with contextlib.suppress(ProtocolError):
+            stored = self._backup.read_manifests(self._previous) if self._previous else []
+        if stored:
+            later = await self._client.list_manifests(len(stored))
+            if later and later[0].manifest.previous_digest == stored[-1].digest:
+                return stored + later
+            if not later and await self._client.get_head() == stored[-1]:
+                return stored
+        return await self._client.list_manifests()
+
+    def _mark_versions_of_missing_rosters(self, items: list[EncodedManifest]) -> None:
+        """A missing roster leaves the index, so only its versions make a later run request it."""
+        for manifest in (item.manifest for item in items if self._missing_rosters):
+            data = manifest.evidence and self._backup.read_blob(manifest.evidence)
+            if data and chain.get_roster_digest(data) in self._missing_rosters:
+                self._unverified_versions.add(manifest.version)
 
     def _find_stored_head(self) -> tuple[int, bytes] | None:
         if self._previous:

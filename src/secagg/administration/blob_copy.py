@@ -5,6 +5,12 @@ from pathlib import Path
 
 from secagg.administration.backup import Backup
 from secagg.administration.progress import ProgressCallback, ignore_progress
+from secagg.cluster.data_replacement import (
+    finish_replacement,
+    has_committed_replacement,
+    require_service_user,
+)
+from secagg.cluster.guarded_disk import lock_node_directory
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
 from secagg.protocol.wire import BlobRef
@@ -25,6 +31,10 @@ def copy_missing_blobs(
     source_path: Path, node: NodeDirectory, report_progress: ProgressCallback = ignore_progress
 ) -> CopyReport:
     """Write only verified bytes, atomically, and never over an intact file."""
+    require_service_user(node)
+    if has_committed_replacement(node):  # A new `data/blobs` would block its last rename.
+        with lock_node_directory(node):
+            finish_replacement(node)
     candidates = (source_path / node.blob_directory.name, NodeDirectory(source_path).blob_directory)
     if (directory := next(filter(Path.is_dir, candidates), None)) is None:
         raise ConfigurationError(

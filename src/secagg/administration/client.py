@@ -167,7 +167,11 @@ class ClusterClient:
         if any(other.manifest.version == version and other != head for other in heads):
             raise ProtocolError(f"replicas disagree on version {version}; the chain is forked")
         for pinned_version, digest in pins:
-            if (await self._list_manifests(pinned_version, head))[0].digest != digest:
+            actual_digest: bytes | None = head.digest
+            if pinned_version < version:  # The pinned record itself may be unreadable.
+                successors = await self._list_manifests(pinned_version + 1, head)
+                actual_digest = successors[0].manifest.previous_digest
+            if actual_digest != digest:
                 raise ProtocolError(
                     f"version {pinned_version} differs from the one recorded in "
                     f"{self.directory.data_directory}; the version chain is forked"

@@ -31,14 +31,22 @@ class _Plan(msgspec.Struct, frozen=True):
     replaced_names: list[str]
 
 
-@contextlib.contextmanager
-def stage_replacement(node: NodeDirectory) -> Iterator[NodeDirectory]:
-    """Yield a directory whose `data` takes the new entries. The caller must lock `node`."""
+def require_service_user(node: NodeDirectory) -> None:
     if os.geteuid() == 0 and (user_id := get_service_user_id(node)) != 0:
         raise ConfigurationError(
             f"{node.path} belongs to uid={user_id}, which could not open files that root creates, "
             f"and nothing was changed; repeat the command as that user: sudo -u '#{user_id}' ..."
         )
+
+
+def has_committed_replacement(node: NodeDirectory) -> bool:
+    return (node.data_directory / _COMMITTED_NAME).exists()
+
+
+@contextlib.contextmanager
+def stage_replacement(node: NodeDirectory) -> Iterator[NodeDirectory]:
+    """Yield a directory whose `data` takes the new entries. The caller must lock `node`."""
+    require_service_user(node)
     staged = NodeDirectory(node.data_directory / _PARTIAL_NAME)
     node.data_directory.mkdir(mode=0o700, exist_ok=True)
     sync_directory(node.path)

@@ -67,7 +67,10 @@ async def build_storage_status(services: NodeServices) -> StorageStatus:
     pages = services.catalog.iterate_manifest_pages(
         max(0, head_version - SNAPSHOT_INTERVAL), head_version
     )
-    recent = [manifest async for page in pages for manifest in page]
+    try:
+        recent = [manifest async for page in pages for manifest in page]
+    except UnavailableError:  # The repair status names the cause.
+        recent = [state.head_manifest]
     usage = await asyncio.to_thread(shutil.disk_usage, directory.data_directory)
     version_bytes = estimate_version_bytes(recent, len(services.config.replicas))
     status = StorageStatus(
@@ -100,12 +103,12 @@ def list_storage_problems(name: str, storage: StorageStatus) -> Iterator[Problem
             nodes=(name,),
         )
     if repair.pending_version_count:
-        yield Problem(
-            ProblemCode.REPAIR_PENDING,
-            f"{name} is still checking or copying {repair.pending_version_count} versions",
-            "keep the other replicas running until it has finished",
-            nodes=(name,),
-        )
+        cause = f"{name} is still checking or copying {repair.pending_version_count} versions"
+        remedy = "keep the other replicas running until it has finished"
+        if repair.record_error:
+            cause = f"{name} cannot read the records of its versions: {repair.record_error}"
+            remedy = "start the other replicas; if there are none, update a backup and restore it"
+        yield Problem(ProblemCode.REPAIR_PENDING, cause, remedy, nodes=(name,))
     if seconds is not None and seconds < DISK_WARNING_SECONDS:
         yield Problem(
             ProblemCode.DISK_FILLING,

@@ -15,6 +15,8 @@ class RepairStatus(Document, frozen=True):
     """Like `incomplete_versions`, for the rosters, the renewals and the next round's base."""
     write_error: str | None = None
     """Why its own disk did not store one of those files."""
+    record_error: str | None = None
+    """Why it cannot list the versions that it has yet to check."""
 
 
 class StorageStatus(Document, frozen=True, kw_only=True):

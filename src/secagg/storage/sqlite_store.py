@@ -126,7 +126,7 @@ class SqliteStore:
         if value is None or checksum != _compute_checksum(key, value, revision):
             raise UnavailableError(
                 f"the record of key={key!r} in {self._path} does not match its checksum; "
-                "restore a backup"
+                "run `secagg backup` on an existing backup, and then restore it"
             )
         return Record(key, value, revision)
 
@@ -154,6 +154,9 @@ class SqliteStore:
                 ],
             )
             connection.executemany("DELETE FROM records WHERE key = ?", [(key,) for key in deletes])
+            connection.commit()
+            # SQLite silently drops its log from the first damaged frame on, so none may stay there.
+            connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
             return revision
 
         return await self._writer.run_operation(apply_transaction)

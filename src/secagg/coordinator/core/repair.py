@@ -82,6 +82,7 @@ class BlobRepairer:
         """Neither readable nor fetched, whatever their size; with the local disk's error."""
         self._rosters: list[BlobRef] = []
         self._missing_files: tuple[str, ...] = ()
+        self._record_error: str | None = None
         self._has_caught_up = False
         self._pass_started_at: float | None = None
 
@@ -112,12 +113,20 @@ class BlobRepairer:
         await self._follower.changed.wait_until(
             lambda: self._get_head_version() >= self._next_version
         )
+        try:
+            await self._run_repair_pass()
+        except UnavailableError as error:
+            self._record_error = str(error)
+            raise
+
+    async def _run_repair_pass(self) -> None:
         self._pass_started_at = self._pass_started_at or get_monotonic_time()
         if not self._has_caught_up:
             await self._repair_state_blobs()
         async for page in self._services.catalog.iterate_manifest_pages(
             self._next_version, self._get_head_version()
         ):
+            self._record_error = None
             for manifest in page:
                 for attempt in {blob.attempt for blob in manifest.blobs}:
                     self._versions_by_attempt.setdefault(attempt, []).append(manifest.version)
@@ -155,6 +164,7 @@ class BlobRepairer:
             pending_version_count=pending_count if is_behind else 0,
             checked_version_count=self._next_version,
             missing_files=self._missing_files,
+            record_error=self._record_error,
             write_error=next(filter(None, self._failed_blobs.values()), None),
         )
 
