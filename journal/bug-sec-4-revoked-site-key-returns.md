@@ -10,3 +10,5 @@
   second was repeated on real processes, with keys that each installed release had replaced.
 - **Cost:** 34 bytes of roster for each replaced key, and one download of every roster after an upgrade. A key that an
   earlier release replaced and that is in no remaining roster cannot be told from a new key, because no record of it exists.
+- **Corrections after an independent test:** A key that the cluster's newest roster still had, because 0.2.0 replaced it
+  offline, was not recorded (`guard/earlier_site_key_returns`). It is now.

@@ -365,8 +365,8 @@ def test_sync_does_not_overwrite_a_policy_that_an_earlier_restore_lacked(scenari
     assert scenario.synchronize_cluster().policy.min_survivors == 4
 
 
-@pytest.mark.parametrize("is_offline", [False, True])
-def test_site_key_that_an_earlier_release_replaced_is_refused(scenario, is_offline):
+@pytest.mark.parametrize(("was_sent", "is_offline"), [(True, False), (True, True), (False, False)])
+def test_site_key_that_an_earlier_release_replaced_is_refused(scenario, was_sent, is_offline):
     site = scenario.federation.get_site_directory("site-1")
 
     def replace_key(authority, state, key):
@@ -379,7 +379,11 @@ def test_site_key_that_an_earlier_release_replaced_is_refused(scenario, is_offli
         signed_roster = sign_document(authority.signing_key, roster)
         return replace(state, signed_roster=signed_roster, earlier_site_keys=None)
 
-    expected = scenario.commit_change(replace_key_without_record).signed_roster
+    expected = scenario.commit_change(
+        replace_key_without_record, is_offline=not was_sent
+    ).signed_roster
+    if not was_sent:
+        scenario.synchronize_cluster()
     old_key = load_certificate(site.certificate_path).public_key()
 
     with pytest.raises(

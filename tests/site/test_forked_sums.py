@@ -217,3 +217,11 @@ def test_model_with_frozen_matrices_is_compared_by_its_vectors(name):
         return {"weight": create_values(0).reshape(50, 100), name: create_values(version, noise)}
 
     assert find_models_similar_to_version_2(create_tensors) == [b"old-2"]
+
+
+@pytest.mark.xfail(strict=True, reason="SEC-11: the tolerance is half of the smallest known step")
+def test_rounded_copy_after_a_small_step_is_similar_to_its_original():
+    records = add_record((), LOST_BASES[1], create_values(0))
+    records = add_record(records, LOST_BASES[2], values := create_values(0.002))
+
+    assert b"old-2" in list_similar_models(records, REPLACEMENT, values.astype(ml_dtypes.bfloat16))

@@ -24,7 +24,8 @@ async def adopt_earlier_site_keys(client: ClusterClient, state: AuthorityState) 
             keys |= roster_keys
             if roster.serial > latest_serial:
                 latest_keys, latest_serial = roster_keys, roster.serial
-    keys -= latest_keys
+    # The authority's roster is the later one after an offline change.
+    keys -= latest_keys & {entry.identity_key for entry in state.roster.sites}
     for entry in state.roster.sites:
         if entry.identity_key in keys and not entry.is_revoked:
             raise ConfigurationError(
