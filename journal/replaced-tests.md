@@ -65,3 +65,6 @@ These have no independent check yet.
 
 `test_restore_keeps_the_command_log_and_undoes_no_revocation` expected the backup's log after a restore, which was PROM-25. It now
 expects the whole log from before the restore. This has no independent check.
+
+`test_rule_follows_the_versions_that_repeat_earlier_ones` expected the rule to end after a version that lacked three sites, which was SEC-42. It now
+expects the rule to last through all reverted versions, and then to end. This has no independent check.

@@ -39,6 +39,9 @@ A site answers with its keys before it holds the model, so the first designs gue
 | A shift that skips unchanged versions and other branches | Written, and dropped: two more fields and more cases, and still a guess. |
 | **Compare the values of every base that may repeat one** | A repeated version makes the next round calibrate, as a signed base does. The sites hold the model by then, and no shift exists. |
 
+The leader also inferred equivalent models from equal survivors, as the first table says. That was wrong for a diverged version (SEC-41), and missed
+one that only small sites had left (SEC-42), so it was deleted.
+
 A model is similar within half of the smallest adjacent step. With only the steps of the two models, 6 of 150 random histories of 5 sites stalled: a replacement has no
 step, and a distant model had only a diverged one. With the steps of the nearer models too, none of 300 histories of 5 and 9 sites stalled or leaked
 (`tests/site/test_random_histories.py` runs 24 of them). Steps cover the same buckets as the distance, or a frozen tensor would make all versions similar.

@@ -70,9 +70,23 @@ def test_rule_follows_the_versions_that_repeat_earlier_ones(repeated_count, lose
         if loses_leader:
             faults.crash(world, world.leader, 1000)
 
-        world.wait_for_version(6 + repeated_count, 200)
+        world.wait_for_version(8, 100 * (4 - repeated_count))
 
-        assert [len(item) for item in world.checker.survivor_sets[-3:]] == [8, 5, 7]
+        expected_counts = [8] * repeated_count + [5] * (3 - repeated_count) + [7]
+        assert [len(item) for item in world.checker.survivor_sets[-4:]] == expected_counts
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SEC-11: only sites compare models")
+def test_rule_follows_a_repeated_version_beyond_the_records_of_the_sites(monkeypatch):
+    monkeypatch.setattr("secagg.site.base_records._MAX_RECORD_COUNT", 1)
+    with open_reverted_world(3) as world:
+        world.checker._check_retry_rule = lambda run: None
+        world.wait_for_version(4, 200)
+        world.sites[0].crash()
+
+        world.wait_for_version(5, 200)
+
+        assert len(world.checker.survivor_sets[-1]) == 5
 
 
 def test_rule_follows_a_version_whose_survivors_differ_by_few_of_the_sample():
@@ -134,6 +148,43 @@ def test_sample_holds_a_set_that_the_rule_permits(seed):
 
         assert list_abort_reasons(world) == []
         assert world.checker.survivor_sets[-1] == set(range(7))
+
+
+def test_diverged_versions_do_not_constrain_the_rounds_after_a_revert():
+    with open_world(0, LAYOUT) as world:
+        world.checker.is_abort_allowed = world.checker.is_exclusion_allowed = True
+        world.checker._check_retry_rule = lambda run: None  # It infers from survivors alone.
+        world.workload.scales_by_version = {1: 20.0}
+        world.wait_for_version(2, 300)
+        world.sites[0].crash()
+        world.wait_for_version(3, 300)
+        world.sites[0].boot()
+        set_base(world, 1)
+
+        world.wait_for_version(5, 400)
+
+        assert world.checker.survivor_sets[-2:] == [ALL_SITES, ALL_SITES]
+
+
+def test_rule_follows_a_version_that_only_small_sites_missed():
+    with open_world(0, LAYOUT) as world:
+        create_result = world.workload.create_result
+
+        def create_skewed_result(index, version, base_values):
+            result = create_result(index, {3: 1, 4: 2}.get(version, version), base_values)
+            return dataclasses.replace(result, sample_count=2 if index < 3 else 1000)
+
+        world.workload.create_result = create_skewed_result
+        world.wait_for_version(3, 300)
+        world.checker.is_exclusion_allowed = True
+        world.workload.bugs_by_site = dict.fromkeys(range(3), faults.raise_error)
+        set_base(world, 1)
+        world.wait_for_version(4, 200)
+        world.workload.bugs_by_site = {7: faults.raise_error}
+
+        world.wait_for_version(5, 200)
+
+        assert [len(item) for item in world.checker.survivor_sets[-2:]] == [5, 5]
 
 
 def test_held_upload_counts_after_its_site_has_left():
@@ -260,6 +311,30 @@ def test_result_must_not_change_after_a_vector_that_only_the_sites_remember(monk
         world.wait_for_version(2, 200)
 
         assert len(world.checker.survivor_sets[-1]) == 5
+
+
+def test_changed_result_of_a_late_site_is_accepted_with_the_others():
+    with open_world_with_aborted_vector(Layout(back_to_back=False)) as world:
+        change_results(world, {0, 1, 2, 3})
+        for site in world.sites[1:]:
+            site.boot()
+        assert world.run_for(300, lambda: AbortReason.RETRY_RULE in list_abort_reasons(world))
+        world.sites[0].boot()
+
+        world.wait_for_version(2, 300)
+
+        assert world.checker.survivor_sets[-1] == {0, 1, 2, 3}
+
+
+def test_refusal_names_no_missing_site_if_a_result_has_changed():
+    with open_world_with_aborted_vector(Layout(back_to_back=False)) as world:
+        change_results(world, {0})
+        for site in world.sites:
+            site.boot()
+
+        assert world.run_for(300, lambda: AbortReason.RETRY_RULE in list_abort_reasons(world))
+
+        assert "have trained again" in world.checker.attempts[-1].abort_message
 
 
 def test_sites_honor_the_waiver_of_the_authority():

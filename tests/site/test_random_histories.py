@@ -14,7 +14,7 @@ from safetensors.numpy import save
 from secagg.protocol.messages import KeysAnswer
 from secagg.protocol.rounds.known_sums import BaseId, KnownSums
 from secagg.protocol.rounds.reported_sums import select_reported_sums
-from secagg.protocol.rounds.retry_rule import RetryRule, is_repetition
+from secagg.protocol.rounds.retry_rule import RetryRule
 from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import compute_digest, pack_indexes
 from secagg.site import base_records
@@ -83,9 +83,7 @@ class History:
         updates = np.sin(shift + self._phases[sorted(survivors)]) * rate
         self.versions.append(self.add_noise(values + 0.3 * updates.mean(axis=0)))
         self.signed_values = None
-        self.is_head_repeated = any(
-            is_repetition(item, packed, len(self.sites)) for item in sums.revealed_sets
-        )
+        self.is_head_repeated = bool(sums.revealed_sets)
         return survivors
 
     def return_to_earlier_model(self):

@@ -39,12 +39,6 @@ def _get_preferred_site_count(sample_size: int) -> int:
     return min(max(sample_size // 4, MIN_DIFFERENT_SITES), _MAX_PREFERRED_SITES)
 
 
-def is_repetition(first: bytes, second: bytes, sample_size: int) -> bool:
-    """Whether the averages of two packed survivor sets on one base count as equivalent models."""
-    difference = set(unpack_indexes(first)) ^ set(unpack_indexes(second))
-    return len(difference) < _get_preferred_site_count(sample_size)
-
-
 def _find_isolated_sites(site_sets: Sequence[Set[int]], groups: Iterable[Set[int]]) -> set[int]:
     """Return the sites that a combination of the sums gives alone, in pairs or as one group."""
     indexes = np.array(sorted(set[int]().union(*site_sets)))

@@ -129,8 +129,10 @@ class ClusterState(Document, frozen=True, kw_only=True):
     """The history may hold further sums on this base. No attempt opens until they are added."""
     opened_base: BaseId | None = None
     """Of the last attempt that aborted in the phase `publish`."""
+    accepted_base: BaseId | None = None
+    """On it, enough sites' results have changed since the last opened vector to accept any."""
     is_head_repeated: bool = False
-    """Whether the head's survivors nearly equal those of an earlier sum on its base."""
+    """Whether the head may repeat an earlier version: its base already had an opened vector."""
     signed_waivers: tuple[bytes, ...] = ()
     """Of the current base."""
     signed_revocations: tuple[bytes, ...] = ()

@@ -16,7 +16,6 @@ from secagg.protocol.manifest import Certificate, Evidence, Manifest, Statement
 from secagg.protocol.messages import KeysAnswer
 from secagg.protocol.operations import AbortReason, AttemptRecord, Exclusion
 from secagg.protocol.rounds.known_sums import KnownSums, create_known_sum
-from secagg.protocol.rounds.retry_rule import is_repetition
 from secagg.protocol.rounds.state import (
     Attempt,
     Checkpoint,
@@ -354,13 +353,9 @@ def publish_version(
         signed_base=state.signed_base,
     )
     head = encode(manifest)
-    is_repeated = any(
-        is_repetition(item, _pack_survivor_indexes(view), view.context.size)
-        for item in state.revealed_sets
-    )
+    is_repeated = bool(state.revealed_sets)
     state = replace(
-        # A version on a base with earlier sums may repeat an earlier version.
-        state.replace_known_sums(KnownSums(), is_complete=not state.revealed_sets),
+        state.replace_known_sums(KnownSums(), is_complete=not is_repeated),
         head=head,
         signed_base=None,
         signed_waivers=(),
@@ -391,6 +386,7 @@ def abort_attempt(
     records = create_known_sum_records(state, sums.subtract_sums(state.known_sums))
     state = replace(
         state.replace_known_sums(state.known_sums.merge_sums(sums)),
+        accepted_base=None if sums.revealed_sets else state.accepted_base,
         opened_base=state.base_id if sums.revealed_sets else state.opened_base,
         scales=scales or state.scales,
         abort_count=state.abort_count + 1,

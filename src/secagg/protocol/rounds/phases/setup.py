@@ -74,8 +74,9 @@ class SetupPlanner(PhasePlanner):
             links = {item: answer.group_key_links for item, answer in shares.items()}
             digest, offsets = combine_links(run.context, links)
             encoding = replace(encoding, group_key_digest=digest)
+        state = self._accept_changed_results(view.state)
         return transitions.close_shares(
-            view.state,
+            state,
             run,
             bundles,
             exclusions,
@@ -83,7 +84,7 @@ class SetupPlanner(PhasePlanner):
             now,
             group_key_offsets=offsets,
             deferred=self._select_deferred_positions(view),
-            revealed_positions=self._list_revealed_positions(view),
+            revealed_positions=self._list_revealed_positions(state),
         )
 
     def _find_validation_error(self) -> str | None:
@@ -136,25 +137,32 @@ class SetupPlanner(PhasePlanner):
         checked_sums = merge_inferred_sums(context, enforced_sums, KnownSums(sums.revealed_sets))
         return state.replace_known_sums(checked_sums.merge_sums(KnownSums((), sums.trailer_sets)))
 
-    def _list_revealed_positions(self, view: StateView) -> list[int]:
+    def _list_revealed_positions(self, state: ClusterState) -> list[int]:
         """An equal survivor set shows how its sites' results changed, so enough must change.
 
         A site compares only results under this head, which no sum from before a revert holds.
         The members' reports cover a restore, and a return to a base of the same head.
         """
+        if state.accepted_base == state.base_id:
+            return []
         answers = self._select_answers(SharesAnswer).values()
-        is_opened = view.state.opened_base == view.state.base_id
+        is_opened = state.opened_base == state.base_id
         if not is_opened and not any(item.has_opened_vector for item in answers):
             return []
-        context, record = self.collection.view.context, view.state.last_attempt
-        rule = RetryRule(context, view.state.known_sums)
-        if record is not None and record.abort_reason is not None:
-            changed = unpack_indexes(record.exclusions.get(Exclusion.RESULT_CHANGED, b""))
-            has_organizations = len(rule.get_organizations(changed)) >= rule.min_organizations
-            if len(changed) >= MIN_DIFFERENT_SITES and has_organizations:
-                return []
-        indexes = set[int]().union(*rule.revealed_sets)
+        context = self.collection.view.context
+        indexes = set[int]().union(*map(unpack_indexes, state.revealed_sets))
         return [position for position, index in enumerate(context.sample) if index in indexes]
+
+    def _accept_changed_results(self, state: ClusterState) -> ClusterState:
+        """An accepted site replaces its fingerprint, and never reports that change again."""
+        record = state.last_attempt
+        if record is None or record.abort_reason is None:
+            return state
+        rule = RetryRule(self.collection.view.context, KnownSums())
+        changed = unpack_indexes(record.exclusions.get(Exclusion.RESULT_CHANGED, b""))
+        has_organizations = len(rule.get_organizations(changed)) >= rule.min_organizations
+        is_covered = len(changed) >= MIN_DIFFERENT_SITES and has_organizations
+        return replace(state, accepted_base=state.base_id) if is_covered else state
 
     def _select_deferred_positions(self, view: StateView) -> list[int]:
         context = self.collection.view.context

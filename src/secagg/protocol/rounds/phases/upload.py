@@ -139,7 +139,9 @@ class UploadPlanner(PhasePlanner):
             return None
         return get_positions(survivors)
 
-    def _describe_refusal(self, view: StateView, available: set[int]) -> str:
+    def _describe_refusal(
+        self, view: StateView, available: set[int], reasons: Set[Exclusion]
+    ) -> str:
         rule = RetryRule(self.collection.view.context, view.state.known_sums)
         site_ids = rule.list_exposed_sites(self._get_indexes(available))
         cause = (
@@ -148,10 +150,14 @@ class UploadPlanner(PhasePlanner):
             else "with the sums already revealed on this base, theirs would expose the results of "
             f"site_ids={site_ids}, and too few would remain without more sites"
         )
+        remedy = (
+            "The others have trained again and cannot send their earlier results, so"
+            if reasons == {Exclusion.RESULT_CHANGED}
+            else "Bring back the missing sites, or"
+        )
         return (
             f"the retry rule permits no survivor set of the {len(available)} sites that uploaded: "
-            f"{cause}. Bring back the missing sites, or accept the exposure with "
-            "`secagg retry allow`"
+            f"{cause}. {remedy} accept the exposure with `secagg retry allow`"
         )
 
     def _abort_without_survivors(
@@ -181,7 +187,7 @@ class UploadPlanner(PhasePlanner):
             )
         else:
             reason = AbortReason.RETRY_RULE
-            message = self._describe_refusal(view, available)
+            message = self._describe_refusal(view, available, set(exclusions.values()))
         state = view.state
         if validation_error and outlier_count:
             state = transitions.require_calibration(state)
