@@ -221,6 +221,7 @@ def test_two_intact_disks_resume_after_a_removal_and_a_lost_disk():
         pytest.param("c", None, id="removed_replica_is_absent"),
         pytest.param("c", {"condition": DiskCondition.UNUSABLE}, id="two_disks_are_lost"),
         pytest.param("c", {"log_position": (3, 12)}, id="removed_replica_has_a_longer_log"),
+        pytest.param("a", {"condition": DiskCondition.REMOVED}, id="own_member_is_removed"),
         pytest.param("a", {"condition": DiskCondition.COPIED}, id="own_disk_is_a_copy"),
         pytest.param("a", {"condition": DiskCondition.DAMAGED}, id="own_record_is_damaged"),
     ],
@@ -231,6 +232,15 @@ def test_last_voter_waits_unless_its_disk_must_have_every_write(name, changes):
     if changes:
         reports[name] = replace(report, **changes)
     assert select_starters("abc", reports) == set()
+
+
+@pytest.mark.parametrize(("position", "is_expected"), [(OLD_POSITION, True), ((3, 12), False)])
+def test_last_voter_overrides_an_earlier_member_only_with_the_most_recent_log(
+    position, is_expected
+):
+    reports = create_reports_after_removal()
+    reports["b"] = create_report("b", position, DiskCondition.REMOVED)
+    assert admission.is_last_voter("a", "abc", reports) == is_expected
 
 
 def test_search_detects_an_override_by_a_replica_that_lacks_an_entry(monkeypatch):

@@ -103,6 +103,42 @@ def test_last_voter_forms_a_new_cluster_after_a_removal_and_a_lost_disk(replicas
     assert survivor.log_path.read_text().count("forming a new cluster") == 1
 
 
+def test_running_last_voter_that_an_override_chose_forms_a_new_cluster(replicas):
+    survivor, wiped, removed = replicas
+    start_replicas(*replicas)
+    kill_replicas(*replicas)
+    survivor.override_cluster()
+    start_replicas(*replicas, preamble=SHORT_ABSENCE_PREAMBLE)
+    removed.kill()
+    wait_until_removed(removed, survivor, wiped)
+    wiped.write_value("key", b"acknowledged")
+    wiped.kill()
+    wiped.wipe_disk()
+
+    start_replicas(removed, wiped)
+
+    assert_all_are_voters(replicas, {"key": b"acknowledged"})
+
+
+@pytest.mark.parametrize("as_block_snapshot", [False, True])
+def test_last_voter_forms_a_new_cluster_beside_an_earlier_member(replicas, as_block_snapshot):
+    survivor, restored, removed = replicas
+    start_replicas(*replicas, preamble=SHORT_ABSENCE_PREAMBLE)
+    restored.kill()
+    restored.copy_disk()
+    restored.wipe_disk()
+    start_replicas(restored, preamble=SHORT_ABSENCE_PREAMBLE)
+    removed.kill()
+    wait_until_removed(removed, survivor, restored)
+    restored.write_value("key", b"acknowledged")
+    restored.kill()
+    restored.restore_disk(as_block_snapshot=as_block_snapshot)
+
+    start_replicas(removed, restored)
+
+    assert_all_are_voters(replicas, {"key": b"acknowledged"})
+
+
 def test_one_of_five_restarts_while_two_are_down(tmp_path):
     with create_replicas(tmp_path, 5) as replicas:
         start_replicas(*replicas, preamble=SHORT_ABSENCE_PREAMBLE)

@@ -200,8 +200,8 @@ def list_verified_peers(name: str, replica_count: int, reports: Mapping[str, Rep
 
 def _may_elect_itself(report: Report) -> bool:
     """Return whether the log may end while an override had a single voter, whatever its record."""
-    _, log_index = report.log_position or (0, 0)
-    return report.state.voter_count == 1 or log_index < report.state.quorum_index
+    is_short = report.log_position and report.log_position[1] < report.state.quorum_index
+    return report.state.voter_count == 1 or bool(is_short)
 
 
 def predates_majority(report: Report, replica_count: int) -> bool:
@@ -310,6 +310,10 @@ def is_last_voter(name: str, replica_names: Collection[str], reports: Mapping[st
     membership = get_membership(replica_names, reports)
     usable = {peer: r for peer, r in reports.items() if not _find_unusable_cause(r, current)}
     own_position = reports[name].log_position or (0, 0)
+    max_position = max((r.log_position or (0, 0) for r in usable.values()), default=(0, 0))
+    for peer in membership.names & usable.keys():
+        if usable[peer].condition is DiskCondition.REMOVED:  # A snapshot from before its rejoin.
+            del usable[peer]
     return (
         len(reports) == len(replica_names)
         and len(membership.names) == membership.quorum_size == majority_size
@@ -317,7 +321,7 @@ def is_last_voter(name: str, replica_names: Collection[str], reports: Mapping[st
         and not find_disk_error(reports[name], current)
         and not predates_majority(reports[name], len(replica_names))
         and sum(not _find_rollback_evidence(r, current) for r in usable.values()) >= majority_size
-        and all((report.log_position or (0, 0)) <= own_position for report in usable.values())
+        and own_position == max_position
     )
 
 

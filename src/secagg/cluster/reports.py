@@ -41,7 +41,8 @@ class ReportExchange:
 
     async def create_report(self, with_log_position: bool) -> Report:
         condition, log_position = self._disk.condition, None
-        if condition is DiskCondition.PRESENT:
+        is_removed = self.observed_condition is DiskCondition.REMOVED
+        if condition is DiskCondition.PRESENT or (condition is DiskCondition.COPIED and is_removed):
             condition = self.observed_condition
         if with_log_position and condition is not DiskCondition.UNUSABLE:
             log_position = self._disk.loaded_log_position or await asyncio.to_thread(
