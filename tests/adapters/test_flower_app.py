@@ -271,12 +271,19 @@ def test_nan_in_a_new_array_does_not_fail_every_later_call():
     assert np.isfinite(results[-1].model["parameter_0000"]).all()
 
 
-@pytest.mark.parametrize(("value", "raises"), [(np.nan, False), (np.inf, True)])
+@pytest.mark.parametrize("value", [np.nan, np.inf])
+@pytest.mark.parametrize("raises", [False, True])
 @pytest.mark.parametrize(
-    ("failed_indexes", "expected_count"), [({2}, 5), ({2, 3}, 3), ({2, 3, 4}, 3), ({3, 4}, 4)]
+    ("failed_indexes", "expected_counts"),
+    [
+        ({2}, [0, 1, 2, 3, 4, 5]),
+        ({2, 3}, [0, 1, 1, 2, 3]),
+        ({2, 3, 4}, [0, 1, 2, 3]),
+        ({3, 4}, [0, 1, 2, 3, 4]),
+    ],
 )
 def test_first_non_finite_values_are_undone_only_if_the_calls_fail_with_them_alone(
-    value, raises, failed_indexes, expected_count, tmp_path
+    value, raises, failed_indexes, expected_counts, tmp_path
 ):
     seen_counts, call_indexes = [], iter(range(7))
 
@@ -297,5 +304,5 @@ def test_first_non_finite_values_are_undone_only_if_the_calls_fail_with_them_alo
         train = adapter.create_trainer(create_app(create_reply))
         with contextlib.suppress(SecaggError, OSError):
             train({"parameter_0000": np.ones(1)}, TrainContext("site-1", 0, 0.0, tmp_path))
-    assert seen_counts[-1] == expected_count
+    assert seen_counts == expected_counts
     assert (tmp_path / "flower-state.undone.bin").exists() == (failed_indexes == {2, 3})

@@ -425,6 +425,26 @@ def test_tensor_that_a_failed_call_added_stays_in_memory_and_is_not_saved(kind, 
     assert describe_state(restarted.state_dict()) == expected
 
 
+@pytest.mark.parametrize("kind", ["assigned_buffer", "new_buffer", "new_parameter"])
+def test_saved_entries_are_undone_beside_a_tensor_that_the_failed_call_added(kind, tmp_path):
+    changes = [LAYOUT_CHANGES[kind]]
+
+    def fit(module, context):
+        if changes:
+            changes.pop()(module["local"])
+            module["local"].bank += 1
+            raise OSError
+        return 1
+
+    train = start_trainer(module := create_changeable_network(), tmp_path, fit)
+    expected = describe_state(module.state_dict())
+    with pytest.raises(OSError):
+        train()
+    train()
+    actual = describe_state(module.state_dict())
+    assert {name: actual[name] for name in expected} == expected
+
+
 @pytest.mark.xfail(strict=True, raises=SecaggError, reason="PROM-40: the added tensor retains NaN")
 def test_nan_in_an_added_tensor_fails_only_one_call(tmp_path):
     initial_values = [1.0, torch.nan]

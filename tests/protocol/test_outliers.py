@@ -28,7 +28,7 @@ def seed_noise():
 
 
 def sum_sizes(sizes, limits=NO_LIMITS, *, is_calibration=False):
-    """Return the totals of sites whose four sizes are equal."""
+    """Return the totals of sites whose four sizes are equal. A main run has no count powers."""
     terms = [
         outliers.list_size_terms([size], [size], limits, is_calibration=is_calibration)[0]
         for size in sizes
@@ -36,7 +36,9 @@ def sum_sizes(sizes, limits=NO_LIMITS, *, is_calibration=False):
     count, root_sum, linear_sum = map(sum, zip(*terms, strict=True))
     powers = ROOT_POWERS if len(sizes) >= outliers.MIN_CLUSTERING_SAMPLE_SIZE else ()
     power_sums = tuple(sum(root**power for _, root, _ in terms) for power in powers)
-    return (SizeTotal(int(count), root_sum, linear_sum, power_sums=power_sums),) * 4
+    total = SizeTotal(int(count), root_sum, linear_sum, power_sums=power_sums)
+    count_total = total if is_calibration else SizeTotal(int(count), root_sum, linear_sum)
+    return (count_total, total, total, total)
 
 
 def derive_sizes(totals, previous=None, survivors=(), withdrawn=()):
