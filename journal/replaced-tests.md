@@ -2,6 +2,32 @@
 
 A model that wrote none of these changes read each change and deletion of an existing test or checker, except the bytes of the wire vectors.
 
+## After 6684db3
+
+Another model read these, including the changes of tests that were added in the same period. It did not read the bytes of the wire vectors either.
+
+| Change | Verdict |
+| --- | --- |
+| SEC-20's test lost its expected failure, and gave all sites the same 32 records | **Weakened, restored.** With their own records, [it still fails](bug-sec-20-forecaster-store-rows.md). |
+| `test_outliers.py`: `sum_sizes` gave every size power sums | **Weakened, restored.** A main run's counts normally have none. All pass. The other changes add cases or remove expected failures. |
+| PROM-39's tests: two refused calls before the state returns | Needed by the fix, at a recorded cost. The check of every call's state and half of the combinations were lost; **restored**, and all pass. |
+| `test_pytorch_state.py`: three undo cases deleted | **Less is undone** by design, and [PROM-40](bug-prom-40-added-tensor-retains-nan.md) has an expected failure. Nothing checked the other entries of such a call any more; **restored**, and all pass. |
+| `test_invalid_base_is_refused_and_changes_nothing` allows markers | As strict, except for the markers of files that existed before. |
+| `test_override_is_refused_beside_a_more_recent_disk` accepts a backup only at the peer's highest possible version | **More refusals**, because uncounted log entries may hold versions. All earlier refusals remain. |
+| An override beside a stopped majority, and the snapshot of an override | Stricter: both old expectations were losses. |
+| `admission_model.py` | It adds overrides and a second safety check. Its exemptions apply only before an override has regained a majority. |
+| `test_starved_node_has_the_lowest_budget` | Needed: the old input was PROM-21's cause. `test_shared_cpu.py` bounds that input from both sides. |
+| The expected failures of TEST-3 and TEST-5 run 4 and 8 seeds | Stricter: the earlier seed runs first, and a fix must pass all. |
+| `test_copied_sites.py` runs four seeds | Stricter for the product. The injected bug must show in one of the same seeds; why seed 0 no longer shows it is unknown. |
+| Retry rule: `test_forked_sums.py` with models, exact survivor counts through all reverted versions, `test_random_histories.py` | Stricter, and they follow the rule. A replacement inherits sums by its values instead of its version number. |
+| `attempts.py` repeats a sample after the second scale abort | Needed: the scheduler does so, which `test_repeated_sample.py` shows on real processes. The limit is still three attempts. |
+| `test_half_connected_nodes.py` | All eight earlier cases are back and unchanged. Only two new ones allow a return to the node. |
+| SEC-33: a name's unrecorded key is revoked, where the command refused | Needed. The successors require that a node refuses the certificate. etcd's ports remain under SEC-19. |
+| A restore keeps the whole command log; `wait_for_revocation_restarts` reads the log; SEC-16's module exits only outside the user's process | As strict or stricter. |
+| `test_restore.py` deletes the node's files first | Needed: a restore now takes missing files from them. |
+| Random trailers use a small sample | As strict: a second test covers the power sums. |
+| Two schedules allow 1e-5, the checker covers the group key's blob, wire vectors, fixtures and mocks | As strict or stricter. |
+
 ## From e3df128 to 6684db3
 
 | Change | Verdict |
@@ -38,33 +64,3 @@ the changes that the earlier review found justified. The twelve deleted files we
 
 The exact check of each version in `test_buggy_sites_are_left_out_and_named` was read by a second model that did not write it.
 It implies the assertions of e3df128, and also covers the first version. It allows one abort before that version.
-
-Four later changes have no independent check. Other fixes shifted the virtual schedules, so the expected failure of TEST-5, and
-both tests of a restarted site in `test_copied_sites.py`, run further seeds beside seed 0. TEST-3's is strict, over four seeds. Why seed 0 no
-longer shows the injected bug is unknown. The user module in the test of SEC-16 exits only outside the user's own process.
-
-`test_snapshot_from_the_moment_of_an_override_forms_no_cluster_of_one` expected that snapshot to start beside one of two peers, which was
-LOSS-43. It now expects a start only beside both. This has no independent check.
-`wait_for_revocation_restarts` recognized the restart by a flag that etcd now always has (SEC-36). It reads the supervisor's log instead,
-and has no independent check either.
-
-`test_cpu_that_another_program_fills_leaves_the_lowest_budget` asserted the cause of PROM-21's low budget. `test_starved_node_has_the_lowest_budget`
-keeps its assertion for a node whose CPU probe is late. This has no independent check.
-
-The tests of shifted version numbers in `tests/site/test_forked_sums.py` used records without models. Sites now compare values (SEC-37), so their
-successors there build the same histories with models. They assert the exact reported bases, where one asserted only membership. This has no independent check.
-
-## SEC-33
-
-These have no independent check yet.
-
-| Test | Replacement |
-| --- | --- |
-| `test_replacement_revokes_a_key_that_both_backups_lack`, an expected failure, required the lost certificate's serial number in a revocation. No party has that number. | `test_revocation_covers_a_key_that_both_backups_lack` requires that a node refuses the certificate, and `test_revocation_covers_keys_that_both_backups_lack` does so on real processes. etcd's ports remain under SEC-19 and its expected failure. |
-| `test_connected_node_without_a_recorded_key_is_not_confirmed_as_revoked` required that the command refuses. | The command now revokes that key, which the same two tests require. |
-
-`test_restore_keeps_the_command_log_and_undoes_no_revocation` expected the backup's log after a restore, which was PROM-25. It now
-expects the whole log from before the restore. This has no independent check.
-
-`test_rule_follows_the_versions_that_repeat_earlier_ones` expected the rule to end after a version that lacked three sites, which was SEC-42. It now
-expects the rule to last through all reverted versions, and then to end. This has no independent check.
