@@ -25,3 +25,6 @@ not: the powers let an estimator cancel much of the *other* sites' noise.
 | 4 healthy sites at 1,000 times the others' norm, log-normal with deviation 1 | 0 | 57 |
 
 The last two rows are the cost: those sites exceed 2,500 times the majority's norm, which is the documented limit.
+
+**Later.** Counts that grow over several rounds (WRONG-38) need the power sums in main runs too, so any run after a strongly skewed one has them.
+The room for a common jump (PROM-50) lowers the cost in the last row, and turns part of it into aborted attempts.

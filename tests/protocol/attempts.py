@@ -105,7 +105,7 @@ class Federation:
             return outcome.reason
         run.assert_accurate(outcome, 1e-4 if narrow_positions else 1e-5, 1.0, previous_magnitudes)
         self.model = outcome.model.copy_arrays()
-        self.typical_sizes = TypicalSizes(limits=self.typical_sizes.limits)
+        self.typical_sizes = self.typical_sizes.clear_site_limits()
         return None
 
     def _adopt_sizes(self, run, sample, totals):

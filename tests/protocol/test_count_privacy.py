@@ -126,10 +126,10 @@ def test_noise_of_the_weights_keeps_seven_digits_of_a_mean_that_nearly_cancels()
     assert Aggregation({"weight": np.zeros(2)}, results).aggregate().metrics == {"loss": 1e-7}
 
 
-def test_only_a_calibration_sums_the_powers_of_healthy_counts():
+def test_only_a_calibration_sums_the_powers_of_counts_without_extreme_skew():
     base = {"weight": np.zeros(2), "counter": np.zeros(1, np.int64)}
     results = [TrainResult({"weight": np.ones(2), "counter": np.array([5])}, 2000)] * 9
-    results.append(TrainResult({"weight": np.ones(2), "counter": np.array([30_000])}, 12_000_000))
+    results.append(TrainResult({"weight": np.ones(2), "counter": np.array([500])}, 200_000))
     aggregation = Aggregation(base, results, narrow_positions=[])
     calibration = aggregation.compute_totals(aggregation.create_calibration_format())
     aggregation.typical_sizes = derive_typical_sizes(

@@ -402,7 +402,7 @@ def test_largest_count_does_not_hide_two_smaller_outliers(largest_factor, name):
     rows = [{"weight": 1.0, name: 2000 * factor} for factor in factors]
 
     assert publish_changes(federation, rows.__getitem__, 3) == [0, 1, 2]
-    assert not federation.typical_sizes.has_count_outlier
+    assert not federation.typical_sizes.has_count_skew
 
 
 @pytest.mark.parametrize("tiny_count", [1, 2, 3, 4])
@@ -475,3 +475,58 @@ def test_two_buggy_sites_in_a_calibration_of_six_are_left_out():
     rows = [{"weight": 1e4}] * 2 + [{"weight": 1.0}] * 4
 
     assert publish_changes(Federation({"weight": np.zeros(2)}, 6), rows.__getitem__, 3) == [0, 1]
+
+
+@pytest.mark.parametrize(
+    ("sample_size", "buggy_count", "absent_count"), [(7, 2, 2), (9, 3, 1), (9, 3, 3), (12, 4, 1)]
+)
+def test_absent_sites_do_not_make_outliers_typical(sample_size, buggy_count, absent_count):
+    changes = [1e6] * buggy_count + [1.0] * (sample_size - buggy_count)
+    results = [TrainResult({"weight": np.full(1, item)}, 2000) for item in changes]
+    survivors = range(sample_size - absent_count)
+    run = Aggregation({"weight": np.zeros(1)}, results, survivors=survivors)
+
+    totals = run.compute_totals(run.create_calibration_format()).sizes
+    sizes = outliers.derive_typical_sizes(
+        TypicalSizes(), totals, run.base, survivor_indexes=survivors, outlier_indexes=()
+    )
+
+    assert 1000 < sizes.get_limits(0)[1] < 10_000
+
+
+@pytest.mark.parametrize("name", ["sample_count", "counter", "weight"])
+def test_minority_that_grows_over_several_rounds_is_left_out(name):
+    federation = Federation({"weight": np.zeros(2), "counter": np.zeros(1, np.int64)}, 10)
+    healthy = {"weight": 1.0, name: 2000}
+    for factor in (1, 2, 20, 200, 2000, 20_000, 200_000):
+        rows = [healthy | {name: 2000 * factor}] * 3 + [healthy] * 7
+
+        assert publish_changes(federation, rows.__getitem__, 3) == [0, 1, 2] * (factor > 10_000)
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-38: mild skew raises the limit, without power sums")
+def test_minority_whose_counts_jump_from_a_mild_skew_is_left_out():
+    federation = Federation({"weight": np.zeros(2)}, 10)
+    for factor in (20, 12_000):
+        rows = [{"sample_count": 2000 * factor}] * 3 + [{}] * 7
+        absent_sites = publish_changes(federation, rows.__getitem__, 3)
+
+    assert absent_sites == [0, 1, 2]
+
+
+@pytest.mark.parametrize("factor", [8, 40, 0.5, 0.1])
+def test_common_jump_keeps_a_healthy_minority_of_large_updates(factor):
+    federation = Federation({"weight": np.zeros(2), "head.weight": np.zeros(2)}, 13)
+    for rate in (1, 1, factor, factor):
+        large = {"weight": 500 * rate, "head.weight": 500 * rate, "sample_count": 1_000_000}
+        rows = [large] * 4 + [{"weight": rate}] * 9
+
+        assert publish_changes(federation, rows.__getitem__) == []
+
+
+def test_healthy_large_updates_do_not_hide_an_outlier():
+    federation = Federation({"weight": np.zeros(2)}, 10)
+    for change, expected in ((1000, []), (10_000, [0])):
+        rows = [{"weight": item} for item in (change, 1000, 1000, *[1] * 7)]
+
+        assert publish_changes(federation, rows.__getitem__, 2) == expected

@@ -362,7 +362,7 @@ def publish_version(
         is_head_repeated=is_repeated,
         # During a calibration the sites get the model, which they compare with earlier ones.
         scales=None if is_repeated else scales,
-        typical_sizes=TypicalSizes(limits=state.typical_sizes.limits),
+        typical_sizes=state.typical_sizes.clear_site_limits(),
         abort_count=0,
     )
     record = replace(_create_record(view, {}, now), version=manifest.version)

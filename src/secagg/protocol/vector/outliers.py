@@ -20,7 +20,6 @@ from secagg.errors import SecaggError
 from secagg.protocol.membership import Policy
 from secagg.protocol.vector.model import Model, Tensor
 from secagg.protocol.vector.size_totals import (
-    MAX_CLUSTER_FRACTION,
     ROOT_DEGREE,
     SizeTotal,
     compute_root,
@@ -46,6 +45,8 @@ _NORM_RATIO, _COUNT_RATIO = 2500.0, 7750.0
 """Counts, and counters that grow with them, may differ 6,000-fold between healthy sites."""
 _REFUSED_RATIO = 10_000.0
 """No published version holds a site whose size is this multiple of the others' typical size."""
+_REFUSED_CLUSTER_NORM_RATIO = 7000.0
+"""Flags bound a healthy norm within 2-fold. Mid-sized sites raise `typical_other_size`."""
 _NOISE_BITS, _CALIBRATION_NOISE_BITS = 0.25, 0.36
 """No draw can move `_COUNT_RATIO` below 6,000 or above 10,000."""
 _NOISE_MARGIN_BITS = 0.8
@@ -82,8 +83,12 @@ class TypicalSizes(Document, frozen=True, kw_only=True):
     """The sites that withdrew an update which they had already sent on this base."""
     outlier_limits: Sizes = NO_LIMITS
     """These never rise, or such a site could leave and enter the sum in alternate attempts."""
-    has_count_outlier: bool = False
-    """Whether a run on this base held a count or a counter above its next limit."""
+    has_count_skew: bool = False
+    """Whether the last run had counts or counters whose outliers only power sums can find."""
+
+    def clear_site_limits(self) -> "TypicalSizes":
+        """Return what still applies after a version."""
+        return TypicalSizes(limits=self.limits, has_count_skew=self.has_count_skew)
 
     @cached_property
     def _limits_by_site(self) -> dict[int, Sizes]:
@@ -162,7 +167,8 @@ def _create_float_rules(
     min_limits, statistic_flags = _list_min_tensor_limits(base), list_statistic_flags(base.tensors)
     weight_limit = math.inf
     if weight_total.site_count >= _MIN_SITE_COUNT:
-        weight_limit = weight_total.get_limit(_NORM_RATIO, is_included=not weight_total.linear_sum)
+        limit, included_limit = weight_total.get_limits(_NORM_RATIO, may_jump=True)
+        weight_limit = limit if weight_total.linear_sum else included_limit
     rules, rare_indexes, value_limits = {}, [], []
     for index, (tensor, total) in enumerate(zip(base.tensors, tensor_totals, strict=True)):
         if tensor.is_integer:
@@ -170,7 +176,7 @@ def _create_float_rules(
         # Several buggy sites must not set the typical size of a frozen parameter.
         is_rare_parameter = (
             _has_parameter_name(tensor)
-            and total.site_count <= MAX_CLUSTER_FRACTION * weight_total.site_count
+            and total.site_count <= weight_total.max_cluster_fraction * weight_total.site_count
         )
         if statistic_flags[index] or not tensor.size:
             # A statistic has the scale of one site's inputs, which may be zero at all other sites.
@@ -265,12 +271,13 @@ def derive_typical_sizes(
     """Return the limits after a run under `previous`, from which `outlier_indexes` withdrew."""
     limits, included_limits = [], []
     rules = _list_rules(totals, previous.limits, base)
-    for total, rule, previous_limit in zip(
-        totals, rules, _pad_limits(previous.limits), strict=False
+    count_flags = list_count_flags(base.tensors)
+    for total, rule, is_count, previous_limit in zip(
+        totals, rules, count_flags, _pad_limits(previous.limits), strict=False
     ):
         limit = included_limit = previous_limit if previous_limit < math.inf else rule.default_limit
         if rule.has_typical_size:
-            limit, included_limit = total.get_limits(rule.ratio)
+            limit, included_limit = total.get_limits(rule.ratio, may_jump=not is_count)
         limits.append(max(limit, rule.min_limit))
         included_limits.append(max(included_limit, rule.min_limit))
     outliers, outlier_limits = set(unpack_indexes(previous.outlier_indexes)), NO_LIMITS
@@ -278,16 +285,13 @@ def derive_typical_sizes(
     if outliers:
         earlier = map(_pad_limits, (previous.included_limits, previous.outlier_limits))
         outlier_limits = tuple(min(items) for items in zip(included_limits, *earlier, strict=False))
-    pairs = zip(totals, included_limits, strict=True)
-    count_pairs = itertools.compress(pairs, list_count_flags(base.tensors))
     return TypicalSizes(
         limits=tuple(limits),
         site_indexes=pack_indexes(sorted(survivor_indexes)),
         included_limits=tuple(included_limits),
         outlier_indexes=pack_indexes(sorted(outliers)),
         outlier_limits=outlier_limits,
-        has_count_outlier=previous.has_count_outlier
-        or any(total.min_largest_size > limit for total, limit in count_pairs),
+        has_count_skew=any(total.is_skewed for total in itertools.compress(totals, count_flags)),
     )
 
 
@@ -394,9 +398,11 @@ def find_possible_outlier(totals: Sequence[SizeTotal], limits: Sizes, base: Mode
             bits = min(_MAX_NOISE_MARGIN_BITS, _NOISE_MARGIN_BITS / math.sqrt(total.site_count))
             ratio = _REFUSED_RATIO / math.exp2(bits)
             refused_size = total.get_untrimmed_limit(ratio, is_included=True)
-            if cluster := total.upper_cluster:
+            if (cluster := total.upper_cluster) and rule.ratio == _NORM_RATIO:
+                refused_size = _REFUSED_CLUSTER_NORM_RATIO * cluster.typical_other_size
+            elif cluster:
                 trimmed_size = ratio * cluster.typical_other_size
-                # `max_size` is too loose a bound for several healthy large sites.
+                # `max_size` is too loose a bound for healthy sites so near the refused size.
                 is_healthy = cluster.size <= _COUNT_RATIO * cluster.typical_other_size
                 refused_size = max(refused_size, trimmed_size) if is_healthy else trimmed_size
             max_size = min(limit * total.limit_fraction, total.linear_sum)

@@ -67,6 +67,5 @@ def plan_encoding(
         wide=pack_positions(wide_indexes, len(base.tensors)),
         wide_shift=wide_shift,
         max_size_limits=typical_sizes.limits,
-        # The largest outlier of a calibration may have hidden smaller ones.
-        has_count_powers=typical_sizes.has_count_outlier,
+        has_count_powers=typical_sizes.has_count_skew,
     )

@@ -9,8 +9,11 @@ ROOT_DEGREE = 8
 ROOT_POWERS = (2, 3, 4)
 """With the sum of the roots, the sums of these powers determine two clusters of sizes."""
 MAX_CLUSTER_FRACTION = 0.36
-"""A third, plus the fit's error. By default a run cannot succeed without a larger cluster."""
+"""A third of the sample, plus the fit's error. By default a run needs any larger cluster."""
 _MIN_CLUSTER_ROOT_RATIO = 2.0
+_MAX_CLUSTER_LIMIT_FACTOR = 32.0
+"""Under a higher limit, the limit flags would be too coarse to clear a healthy cluster."""
+_MIN_SKEWED_MEAN_RATIO = 4.0
 _MIN_RELATIVE_VARIANCE = 2.0**-20
 """Below this, the rounding errors of the sums could determine the clusters."""
 
@@ -25,7 +28,7 @@ def compute_power(root: float, exponent: int = ROOT_DEGREE) -> float:
 
 
 class UpperCluster(NamedTuple):
-    """A minority of sites whose sizes are at least 256 times those of the others."""
+    """A minority of the sample whose sizes are at least 256 times those of the others."""
 
     size: float
     typical_other_size: float
@@ -44,13 +47,23 @@ class SizeTotal:
     """No site exceeds this fraction of its limit."""
     power_sums: tuple[float, ...] = ()
     """For each of `ROOT_POWERS`. Empty if the sites did not disclose them."""
+    max_cluster_fraction: float = MAX_CLUSTER_FRACTION
+    """Of `site_count`. It rises with the share of the sample that is absent."""
 
     @property
-    def min_largest_size(self) -> float:
-        """A lower bound of the largest size, or 0 without `power_sums`."""
-        if not self.power_sums:
-            return 0.0
-        return compute_power(self.power_sums[-1] / self.power_sums[-2])
+    def is_skewed(self) -> bool:
+        """Whether a minority of sites may have raised the typical size several times."""
+        if not self.site_count:
+            return False
+        typical_size = compute_power(self.root_sum / self.site_count)
+        if self.linear_sum:
+            return self.linear_sum > _MIN_SKEWED_MEAN_RATIO * self.site_count * typical_size
+        # A calibration has no linear sum. This is a lower bound of the largest size.
+        return bool(self.power_sums) and (
+            self.upper_cluster is not None
+            or self.power_sums[-1] / self.power_sums[-2]
+            > _MIN_CLUSTER_ROOT_RATIO * compute_root(typical_size)
+        )
 
     @cached_property
     def upper_cluster(self) -> UpperCluster | None:
@@ -71,7 +84,7 @@ class SizeTotal:
         high_count = high_root_sum / high_root
         if (
             high_root < _MIN_CLUSTER_ROOT_RATIO * low_root
-            or high_count > MAX_CLUSTER_FRACTION * self.site_count
+            or high_count > self.max_cluster_fraction * self.site_count
         ):
             return None
         other_root = (self.root_sum - high_root_sum) / (self.site_count - high_count)
@@ -95,10 +108,21 @@ class SizeTotal:
             return ratio * self.upper_cluster.typical_other_size
         return self.get_untrimmed_limit(ratio, is_included=is_included)
 
-    def get_limits(self, ratio: float) -> tuple[float, float]:
-        """Return the limits of a site that these sums omit, and of one that they hold."""
-        limit = self.get_limit(ratio, is_included=False)
-        included_limit = min(limit, self.get_limit(ratio, is_included=True))
+    def get_limits(self, ratio: float, *, may_jump: bool) -> tuple[float, float]:
+        """Return the limits of a site that these sums omit, and of one that they hold.
+
+        `may_jump`: whether a healthy `upper_cluster` needs room for a common rise of all sizes.
+        """
+        limit = self.get_untrimmed_limit(ratio, is_included=False)
+        included_limit = min(limit, self.get_untrimmed_limit(ratio, is_included=True))
         # A sum that large could pass for one outlier. With the higher limit in force,
         # `find_possible_outlier` would refuse the same healthy sizes in every attempt.
-        return included_limit if self.linear_sum > included_limit else limit, included_limit
+        if self.linear_sum > included_limit:
+            limit = included_limit
+        if self.upper_cluster is None:
+            return limit, included_limit
+        trimmed_limit = self.get_limit(ratio, is_included=True)
+        if not may_jump or self.upper_cluster.size > trimmed_limit:
+            return trimmed_limit, trimmed_limit
+        max_limit = _MAX_CLUSTER_LIMIT_FACTOR * trimmed_limit
+        return min(max(limit, trimmed_limit), max_limit), trimmed_limit

@@ -34,7 +34,12 @@ from secagg.protocol.vector.outliers import (
     select_reported_sizes,
 )
 from secagg.protocol.vector.signs import Signs
-from secagg.protocol.vector.size_totals import ROOT_POWERS, SizeTotal, compute_power
+from secagg.protocol.vector.size_totals import (
+    MAX_CLUSTER_FRACTION,
+    ROOT_POWERS,
+    SizeTotal,
+    compute_power,
+)
 from secagg.protocol.vector.update import Update
 from secagg.protocol.wire import BytesLike
 
@@ -120,7 +125,7 @@ class TrailerFormat:
         formats = [_get_magnitude_format(tensor) for tensor in tensors]
         self._fraction_bits = [fraction_bits for fraction_bits, _ in formats]
         self._tensors, self._metric_names = tensors, metric_names
-        self._seed, self._max_limits = seed, max_limits
+        self._seed, self._max_limits, self._sample_size = seed, max_limits, sample_size
         size_formats = [_FLOAT64_FORMAT] * len(SIZE_NAMES) + formats
         powers = ROOT_POWERS if sample_size >= MIN_CLUSTERING_SAMPLE_SIZE else ()
         self._size_formats = [
@@ -217,14 +222,18 @@ class TrailerFormat:
             get_limit_fraction([_read_flag(fields) for _ in LIMIT_FRACTIONS])
             for _ in range(_LIMIT_GROUP_COUNT)
         ]
-        totals = []
+        totals: list[SizeTotal] = []
         for index, formats in enumerate(self._size_formats):
             count, root_sum, linear_sum, *sums = (
                 _divide(next(fields), 1 << bits) for bits, _ in formats
             )
             fraction = limit_fractions[min(index, len(SIZE_NAMES))]
             power_sums = tuple(sums) if all(sums) else ()
-            totals.append(SizeTotal(int(count), root_sum, linear_sum, fraction, power_sums))
+            survivor_count = totals[0].site_count if totals else count  # All have a sample count.
+            cluster_fraction = MAX_CLUSTER_FRACTION * self._sample_size / max(1, survivor_count)
+            totals.append(
+                SizeTotal(int(count), root_sum, linear_sum, fraction, power_sums, cluster_fraction)
+            )
         return tuple(totals)
 
     def _measure_sizes(self, update: Update) -> Sizes:
