@@ -6,6 +6,8 @@
 - **Tried:** In a Monte Carlo model of those counts, 2.7% of soaks have such a fall. Following a rise at 1.05 or 1.02 times a round instead of 1.25
   gives 1.0% and 0.7%, but more 100-fold jumps abort: 0.4% and 0.6% instead of 0.3%. A larger discount did not help.
 - **Fix:** If the sample is smaller than the roster, a model of up to 32,768 values has a second word for each value.
-- **Open:** A larger model still loses one attempt, because a second word would double its uploads.
+- **Later:** An independent test, run by a model, found the mirror image: one large site that entered a sample of 7 aborted 22 attempts in 60 versions.
+  The second word's unused bits are now headroom.
+- **Open:** A larger model still loses one attempt in both directions, because a second word would double its uploads.
 - **Test:** `tests/deterministic/test_varying_samples.py`, with an expected failure for a larger model.
 - **Cost:** Up to 128 KiB for each upload.

@@ -12,14 +12,15 @@ from tests.deterministic.world import open_world
     "parameter_count",
     [2000, pytest.param(40_000, marks=pytest.mark.xfail(strict=True, reason="PROM-48: one word"))],
 )
-def test_total_count_may_differ_a_hundredfold_between_samples(parameter_count):
+@pytest.mark.parametrize("large_count", [40_000, 600_000])
+def test_total_count_may_differ_widely_between_samples(parameter_count, large_count):
     layout = Layout(site_count=8, sample_size=4, min_survivors=3, parameter_count=parameter_count)
     with open_world(0, layout) as world:
         create_result = world.workload.create_result
 
         def create_skewed_result(site_index, version, base_values):
             result = create_result(site_index, version, base_values)
-            return dataclasses.replace(result, sample_count=100 if site_index else 40_000)
+            return dataclasses.replace(result, sample_count=100 if site_index else large_count)
 
         world.workload.create_result = create_skewed_result
 

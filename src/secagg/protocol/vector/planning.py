@@ -37,12 +37,12 @@ def plan_encoding(
     """
     modulus_bits, narrow_count = settings.modulus_bits, len(narrow_positions)
     wide_indexes = precision.select_small_tensors(base)
-    # The total count of a small sample can fall by more than a single word's precision allows.
+    # The total count of a small sample can change by more than a single word allows.
     is_wide_model = has_varying_sample and base.parameter_count <= _MAX_WIDE_MODEL_VALUES
     is_wide_retry = follows_scale_abort and scales.abort_count >= precision.MAX_SINGLE_WORD_ATTEMPTS
     if is_wide_model or is_wide_retry:
         wide_indexes = frozenset(range(len(base.tensors)))
-    wide_shift = get_max_wide_shift(modulus_bits, sample_size)
+    wide_shift = max_wide_shift = get_max_wide_shift(modulus_bits, sample_size)
     if not scales.abort_count:
         wide_shift = min(wide_shift, _FIRST_WIDE_SHIFT)
     bits = narrow_count and precision.get_max_dropped_bits(
@@ -65,7 +65,8 @@ def plan_encoding(
         dropped_bits=dropped_bits.tobytes(),
         metric_names=settings.metrics,
         wide=pack_positions(wide_indexes, len(base.tensors)),
-        wide_shift=wide_shift,
+        # The bits that the steps do not use are headroom.
+        wide_shift=max_wide_shift if is_wide_model else wide_shift,
         max_size_limits=typical_sizes.limits,
         has_count_powers=typical_sizes.has_count_skew,
     )
