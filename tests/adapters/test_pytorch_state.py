@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import itertools
 import re
 import shutil
 from collections import OrderedDict
@@ -694,3 +695,47 @@ def test_added_parameter_that_a_later_call_freezes_stays_frozen(tmp_path):
         train()
     start_trainer(module := create_counter(), tmp_path)()
     assert not module["local"].added.requires_grad
+
+
+def create_tied_network(groups):
+    """`groups` holds, for each of the names a, b and c, the index of its tensor."""
+    local, parameters = nn.Module(), [nn.Parameter(torch.zeros(1)) for _ in groups]
+    for name, group in zip("abc", groups, strict=True):
+        local.register_parameter(name, parameters[group])
+    return create_network(local)
+
+
+def describe_ties(module):
+    parameters = [getattr(module["local"], name) for name in "abc"]
+    return [(item.item(), [item is other for other in parameters]) for item in parameters]
+
+
+@pytest.mark.parametrize(
+    ("before", "after"),
+    list(itertools.permutations([(0, 0, 0), (0, 0, 1), (0, 1, 0), (0, 1, 1), (0, 1, 2)], 2)),
+)
+def test_ties_that_fit_changes_survive_restarts(before, after, tmp_path):
+    def fit(module, context):
+        parameters = [nn.Parameter(torch.tensor([float(index)])) for index in range(3)]
+        for name, group in zip("abc", after, strict=True):
+            setattr(module["local"], name, parameters[group])
+        return 1
+
+    start_trainer(trained := create_tied_network(before), tmp_path, fit)()
+
+    for _ in range(2):
+        start_trainer(restarted := create_tied_network(before), tmp_path)()
+        assert describe_ties(restarted) == describe_ties(trained)
+
+
+def test_tie_that_the_code_added_is_refused_in_every_call(tmp_path):
+    def fit(module, context):
+        module["local"].a.data += 1
+        module["local"].b.data += 2
+        return 1
+
+    start_trainer(create_tied_network((0, 1, 2)), tmp_path, fit)()
+    train = start_trainer(create_tied_network((0, 0, 2)), tmp_path)
+    for _ in range(3):
+        with pytest.raises(SecaggError, match="values of 'local"):
+            train()

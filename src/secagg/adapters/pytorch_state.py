@@ -1,13 +1,14 @@
 """A module's excluded entries in the site's state file.
 
 The state is a dictionary of the entries by name. Its empty key, if present, names the tensors that
-`fit` has created, removed, resized or cast, so that a restart can tell those from a changed module.
+`fit` has created, removed, resized, cast or retied, so that a restart can tell those from a
+changed module.
 """
 
 import io
 import logging
 from collections import OrderedDict
-from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence, Set
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -109,6 +110,7 @@ class ExcludedState:
         assert before is not None
         require_no_divergence(before.counts, after.counts)
         names = _list_changed_names(before, after) | (self._dynamic_tensors.keys() & after.layouts)
+        names |= self._list_retied_names(after.layouts.keys() & before.layouts)
         aliases = {
             name for name, (_, first_name) in self._dynamic_tensors.items() if name != first_name
         }
@@ -116,6 +118,14 @@ class ExcludedState:
         self._dynamic_tensors |= self._list_registrations(names, defined_names)
         self.save_entries(directory, entries)
         self._before_call = None
+
+    def _list_retied_names(self, names: Set[str]) -> set[str]:
+        """Return all names of each tensor that has gained or lost a name during the call."""
+        before = {name: self._registrations_before_call[name][1] for name in names}
+        after = {name: item[1] for name, item in self._list_registrations(names, ()).items()}
+        moved_names = [name for name in names if before[name] != after[name]]
+        first_names = {ties[name] for name in moved_names for ties in (before, after)}
+        return {name for name in names if first_names & {before[name], after[name]}}
 
     def _list_registrations(
         self, names: Iterable[str], defined_names: Container[str]
@@ -179,6 +189,9 @@ class ExcludedState:
                     dynamic_names.add(name)
         tensors = self._module.state_dict(keep_vars=True)
         dynamic_names -= entries.federated.keys()
+        _drop_outdated_ties(
+            tensors, {name: registrations[name][1] for name in self._dynamic_tensors}
+        )
         # A ParameterDict iterates in the order of insertion, which is that of `saved`.
         saved_names = [name for name in saved if name in dynamic_names]
         for name in sorted(dynamic_names - saved.keys()) + saved_names:
@@ -202,7 +215,7 @@ class ExcludedState:
         except RuntimeError as error:
             cause = " ".join(str(error).split())
             raise self._file.create_mismatch_error(directory, cause) from error
-        for name, value in changed.items():
+        for name, value in saved.items():  # An entry can change through a tie.
             if is_dense_tensor(value) and not is_equal_tensor(entries.state[name], value):
                 raise self._file.create_mismatch_error(
                     directory, f"the module changes the dtype, shape or values of {name!r}"
@@ -252,6 +265,19 @@ class ExcludedState:
         elif _get_layout(current) != _get_layout(saved):
             # The tensor keeps its identity, to which an optimizer or a tied name may refer.
             current.data, current.grad = saved.to(current.device, copy=True), None
+
+
+def _drop_outdated_ties(tensors: dict[str, Any], first_names: Mapping[str, str]) -> None:
+    """Remove from `tensors` each name whose tensor is not that of its saved first name alone."""
+    claimed_ids = {id(tensor) for name, tensor in tensors.items() if name not in first_names}
+    for name, first_name in first_names.items():
+        if name == first_name and is_dense_tensor(tensor := tensors.get(name)):
+            if id(tensor) in claimed_ids:
+                del tensors[name]
+            claimed_ids.add(id(tensor))
+    for name, first_name in first_names.items():
+        if first_name and name in tensors and tensors[name] is not tensors.get(first_name):
+            del tensors[name]
 
 
 def _add_parameter(owner: torch.nn.Module, attribute: str, parameter: torch.nn.Parameter) -> None:
