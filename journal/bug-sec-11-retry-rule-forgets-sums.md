@@ -13,7 +13,10 @@ positions modulo a tensor's size, so an independent test of the sites (`sites/gr
 appending 1% of rows. Positions no longer depend on the size, and that case passes.
 
 **Open:** a replacement that renames tensors, appends columns or adds many tensors has no bucket in common with its original. No sketch
-recognizes every model that computes the same function. A restore also loses the sums that no site has recorded.
+recognizes every model that computes the same function. A restore also loses the sums that no site has recorded, and
+[repeated versions beyond those records](bug-sec-41-diverged-set-demotes-true-one.md) count as new. So does a rounded copy if an adjacent step is below twice
+the rounding error: an independent test (`retry/small_step_hides_rounded_copy`) got an update to 0.6% that way. A tolerance of 2^-8 of the norm
+would make consecutive versions similar. Each has an expected failure.
 
 **Test.** `test_no_set_is_forgotten_when_the_state_is_full`, `test_leader_learns_a_forgotten_sum_from_the_sites`,
 `test_waiver_needs_the_authority_and_clears_only_its_own_sets_and_base` and `tests/protocol/test_reported_sums.py`.

@@ -196,6 +196,13 @@ def test_recover_to_an_earlier_version_keeps_credentials_and_aborted_sums(tmp_pa
     assert state.needs_known_sums  # Version 7 may repeat an earlier one.
 
 
+def test_recover_requires_a_calibration(tmp_path):
+    [node] = extract_archive(tmp_path, 1).node_directories
+    state = replace(read_stored_state(node), scales=mock.sentinel.scales)
+
+    assert restore.advance_counters(state, time.time(), time.time()).scales is None
+
+
 def test_recover_keeps_an_aborted_trailer_as_a_trailer(tmp_path):
     federation = extract_archive(tmp_path, 1)
     [node], manifests = federation.node_directories, read_backup_manifests(federation)

@@ -117,11 +117,21 @@ def test_revert_to_the_repetition_of_a_lost_version_counts_its_sums():
     assert list_similar_models(create_lost_records(), base, create_values(2, 1e-6)) == [b"old-2"]
 
 
+def test_lost_versions_of_a_frozen_model_count_only_after_a_repetition():
+    records = ()
+    for version in range(5):
+        records = add_record(records, BaseId(version, b"old", b"frozen"), create_values(0))
+
+    sums = find_similar_sums(records, BaseId(2, b"new", b"frozen"), is_signed=False)
+
+    assert sums == (KnownSums(), KnownSums((b"frozen",)))
+
+
 def test_recovered_head_counts_the_sums_of_a_lost_revert_to_it():
     lost_revert = BaseRecord(BaseId(5, b"old", b"old-1"), KnownSums((b"lost",)))
     records = insert_record(create_lost_records(), lost_revert)
 
-    assert find_similar_sums(records, LOST_BASES[1], is_signed=False)[0] == lost_revert.sums
+    assert find_similar_sums(records, LOST_BASES[1], is_signed=False)[1] == lost_revert.sums
 
 
 @pytest.mark.parametrize("seed", range(20))

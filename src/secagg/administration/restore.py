@@ -53,6 +53,7 @@ from secagg.protocol.rounds.state import (
     get_version_key,
     parse_known_sum_records,
 )
+from secagg.protocol.rounds.transitions import require_calibration
 from secagg.protocol.settings import Settings
 from secagg.protocol.signed_base import SignedBase
 from secagg.storage.blobs import BlobStore
@@ -94,7 +95,8 @@ def advance_counters(state: ClusterState, created_at: float, now: float) -> Clus
         attempt_count += state.attempt_count
     sums = state.known_sums.merge_sums(KnownSums(tuple(_list_frozen_sets(state))))
     return replace(
-        state.replace_known_sums(sums, is_complete=False),
+        # During the calibration the sites compare the base with those of lost sums.
+        require_calibration(state).replace_known_sums(sums, is_complete=False),
         epoch=max(state.epoch, attempt_count),
         leader="",
         sequence_number=max(state.sequence_number + 1, attempt_count * _MAX_COMMITS_PER_ATTEMPT),

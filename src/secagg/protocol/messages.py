@@ -185,7 +185,7 @@ class KeysAnswer(Message, frozen=True):
     known_sums: KnownSums = KnownSums()
     """The sums on this base that the site has helped to open."""
     forked_sums: KnownSums = KnownSums()
-    """Like `similar_sums`, for earlier versions. They count only if the head repeats one."""
+    """`similar_sums` without a signed base. They count after a restore or a repetition."""
     similar_sums: KnownSums = KnownSums()
     """The same for other bases with nearly the values of this one."""
 

@@ -92,16 +92,14 @@ def find_similar_sums(
 ) -> tuple[KnownSums, KnownSums]:
     """Return the `similar_sums` and the `forked_sums` of a `KeysAnswer`.
 
-    Only a signed base, a recovery or a repetition returns to an earlier model. Without one, the
-    earlier versions are ancestors, and training that has converged must stay outside the rule.
+    Only a signed base, a recovery or a repetition returns to an earlier model. The leader knows
+    of the last two. Otherwise training that has converged must stay outside the rule.
     """
     digests = _find_similar_digests(records, base)
-    similar = [item for item in records if item.base != base and item.base.model_digest in digests]
-    min_version = 0 if is_signed else base.version
-    return (
-        _merge_sums(item for item in similar if item.base.version >= min_version),
-        _merge_sums(item for item in similar if item.base.version < min_version),
+    sums = _merge_sums(
+        item for item in records if item.base != base and item.base.model_digest in digests
     )
+    return (sums, KnownSums()) if is_signed else (KnownSums(), sums)
 
 
 def _find_similar_digests(records: Sequence[BaseRecord], base: BaseId) -> set[bytes]:
