@@ -133,6 +133,7 @@ class RestartCauses:
         """Only a few members may run on lagging logs, and one as a learner, so they take turns.
 
         Each turn doubles the next, so that a slow election or snapshot completes in the end.
+        The doubling ends once this member or all its peers serve.
         """
         blocking_seconds = 0.0
         while blocking_seconds < self._max_blocking_seconds:
@@ -141,10 +142,14 @@ class RestartCauses:
             is_blocking = any(self._name in report.blocking_names for report in reports.values())
             blocking_seconds = blocking_seconds + _RESIGNATION_POLL_SECONDS if is_blocking else 0.0
             is_relevant = is_blocking or self._max_blocking_seconds > MIN_BLOCKING_SECONDS
-            if is_relevant and await self._is_voter_with_leader():
+            if is_relevant and (self._are_peers_verified() or await self._is_voter_with_leader()):
                 blocking_seconds, self._max_blocking_seconds = 0.0, MIN_BLOCKING_SECONDS
         self._max_blocking_seconds *= 2
         return Restart("it makes no progress, and keeps a peer from starting", _YIELD_SECONDS)
+
+    def _are_peers_verified(self) -> bool:
+        names = {name for name, report in self._exchange.reports.items() if report.is_verified}
+        return names >= set(self._replica_names) - {self._name}
 
     async def _is_voter_with_leader(self) -> bool:
         with contextlib.suppress(UnavailableError):
