@@ -14,3 +14,8 @@ that has no leader stops after 8 s. Each turn doubles. The same ends a stuck lea
 
 **Cost.** With a blocked port, the restart takes about 10 s longer than without. The case's control restarts a replica 8 s after
 another was killed, which now waits. See [disk-guard-rule.md](disk-guard-rule.md).
+
+**Correction after a rerun of all cases.** `--blocked-port` failed in 3 of 3 runs: the faulty member reset its turn only once it had a leader, so
+the waits were about 8 s, 50 s and over 70 s. The turn now also resets once all its peers serve (`tests/cluster/test_blocking_turns.py`), and the
+case passed in 2 of 2 runs. A wait still takes 24 s if that member's etcd has just started, probably because each poll of its status
+times out. It took 50 s once, when the next restart came before that member had run again. With another replica down, the turn is not reset.

@@ -20,6 +20,8 @@ Another model read these, including the changes of tests that were added in the 
 | The expected failures of TEST-3 and TEST-5 run 4 and 8 seeds | Stricter: the earlier seed runs first, and a fix must pass all. |
 | `test_copied_sites.py` runs four seeds | Stricter for the product. The injected bug must show in one of the same seeds; why seed 0 no longer shows it is unknown. |
 | Retry rule: `test_forked_sums.py` with models, exact survivor counts through all reverted versions, `test_random_histories.py` | Stricter, and they follow the rule. A replacement inherits sums by its values instead of its version number. |
+| `test_count_privacy.py`: the largest healthy site has 100 instead of 6,000 times the others' records | **Less privacy**, as the recorded cost of [WRONG-38](bug-wrong-38-growing-counts.md): a strongly skewed federation discloses power sums of counts in every run. |
+| A recovered head's lost sums are `forked_sums` | Needed: the leader now decides whether a recovery applies them. The expected sums are unchanged. |
 | `attempts.py` repeats a sample after the second scale abort | Needed: the scheduler does so, which `test_repeated_sample.py` shows on real processes. The limit is still three attempts. |
 | `test_half_connected_nodes.py` | All eight earlier cases are back and unchanged. Only two new ones allow a return to the node. |
 | SEC-33: a name's unrecorded key is revoked, where the command refused | Needed. The successors require that a node refuses the certificate. etcd's ports remain under SEC-19. |
