@@ -13,6 +13,7 @@ from secagg.cluster.override import (
     check_override,
     fetch_peer_generation,
     find_override_delay,
+    get_disk_order,
     list_rejected_generations,
 )
 from secagg.cluster.override_record import OverrideRecord
@@ -402,3 +403,59 @@ def test_override_and_first_boot_refuse_the_wrong_directory(replicas):
     kill_replicas(*replicas)
     with pytest.raises(ConfigurationError, match="already holds"):
         prepare_first_boot(replicas[0].directory)
+
+
+@pytest.mark.parametrize(
+    ("log_position", "peer_position", "is_more_recent"),
+    [
+        pytest.param((2, 42), (2, 60), True, id="peer_lags"),
+        pytest.param((2, 42), (3, 60), True, id="peer_lags_in_a_truncated_term"),
+        pytest.param((2, 42), (2, 120), True, id="peer_has_uncommitted_entries"),
+        pytest.param((2, 42), (3, 98), False, id="peer_is_ahead"),
+        pytest.param((3, 99), (3, 98), True, id="intact_log"),
+    ],
+)
+def test_truncated_log_is_ranked_by_its_checkpoint(log_position, peer_position, is_more_recent):
+    order = get_disk_order(GuardState(log_term=3, log_index=97), log_position)
+    assert (order > get_disk_order(GuardState(), peer_position)) == is_more_recent
+
+
+def test_override_prefers_a_database_that_is_ahead_of_its_log(replicas):
+    damaged, lost, lagging = replicas
+    start_replicas(*replicas)
+    damaged.write_value("early", b"e" * 4000)
+    for version in range(6):
+        if version == 3:
+            assert lagging.read_value(get_version_key(2)) == b"1"
+            lagging.kill()
+        damaged.write_value(get_version_key(version), b"1")
+    wait_until(lambda: damaged.read_guard_state().version_count == 6, "the versions are counted")
+    kill_replicas(damaged, lost)
+    (path,) = GuardedDisk(damaged.directory).etcd_directory.glob("member/wal/*.wal")
+    with path.open("r+b") as file:
+        file.seek((file.read().index(b"e" * 4000) // 512 + 1) * 512)
+        file.write(bytes(512))
+
+    lagging.start()
+    lagging.wait_for_reason("unreachable")
+    assert asyncio.run(check_override(damaged.directory, None)).unreachable_names == ("replica-1",)
+    lagging.kill()
+    damaged.start()
+    damaged.wait_for_reason("unreachable")
+    with pytest.raises(ConfigurationError, match="replica-0 has a more recent disk"):
+        asyncio.run(check_override(lagging.directory, None))
+    with pytest.raises(ConfigurationError, match="replica-0 has version 5 or later"):
+        asyncio.run(check_override(lagging.directory, 5))
+
+
+def test_override_of_a_database_behind_its_checkpoint_is_ranked_by_version(replicas):
+    chosen = replicas[0]
+    start_replicas(*replicas)
+    chosen.write_value(get_version_key(0), b"1")
+    kill_replicas(*replicas)
+    state = replace(chosen.read_guard_state(), log_index=1000, version_count=9)
+    GuardedDisk(chosen.directory).write_state(state)
+
+    chosen.override_cluster()
+
+    assert chosen.read_guard_state().source_order is None

@@ -32,7 +32,7 @@ from secagg.cluster.etcd_binary import find_version_conflict
 from secagg.cluster.etcd_process import runs_etcd_member
 from secagg.cluster.guarded_disk import GuardedDisk, lock_node_directory
 from secagg.cluster.offline_store import copy_store, list_store_paths, open_staged_store
-from secagg.cluster.override import check_override, fetch_peer_generation
+from secagg.cluster.override import check_override, fetch_peer_generation, read_disk_order
 from secagg.configuration import Genesis, NodeDirectory
 from secagg.coordinator.leader.state_store import read_state
 from secagg.errors import ConfigurationError, SecaggError
@@ -186,6 +186,9 @@ async def recover_from_disk(node: NodeDirectory, version: int | None = None) -> 
             async with open_staged_store(node, staged, await fetch_peer_generation(node)) as store:
                 items = await _rewrite_state(node, store, version, created_at)
             peers = await check_override(node, backup_version=None)
+            if read_disk_order(node) and not read_disk_order(staged):
+                # The store lacks versions that its checkpoint counts, so it ranks as a backup.
+                await check_override(node, items[-1].manifest.version)
             replaced_path = commit_replacement(node, [path.name for path in list_store_paths(node)])
     has_blob = BlobStore(node.blob_directory).has_blob
     incomplete_versions = [

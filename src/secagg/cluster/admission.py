@@ -75,6 +75,8 @@ class GuardState(msgspec.Struct, frozen=True, kw_only=True):
     """How far this disk has got. Durable before any peer learns it."""
     log_index: int = 0
     """A committed index that the log has reached."""
+    log_term: int = 0
+    """The member's term when it recorded `log_index`. 0 means unknown."""
     version_count: int = 0
     """At least the published versions at `log_index`. 0 means unknown."""
     peer_revisions: dict[str, int] = {}

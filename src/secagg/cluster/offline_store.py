@@ -77,6 +77,11 @@ async def open_staged_store(
         if runs_etcd_member(config):
             gateway = await stack.enter_async_context(_run_etcd(node, staged, store))
         stack.push_async_callback(store.close)
+        if (
+            gateway
+            and await count_versions(gateway) < GuardedDisk(staged).read_state().version_count
+        ):
+            source_order = None  # The database is behind its checkpoint, so it ranks as a backup.
         yield store
         version_count = await count_versions(gateway) if gateway else 0
     if runs_etcd_member(config):

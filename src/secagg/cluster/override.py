@@ -72,6 +72,8 @@ def _find_later_version(report: Report, backup_version: int) -> str | None:
     version = state.version_count - 1
     if version > backup_version:
         return f"has version {version}"
+    if report.log_position[1] < state.log_index:  # A truncated log gives no upper bound.
+        return f"has version {version} or later"
     max_version = version + report.log_position[1] - state.log_index
     if max_version > backup_version:
         return f"has a version from {version} to {max_version}"
@@ -82,7 +84,10 @@ def get_disk_order(state: GuardState, log_position: LogPosition | None) -> DiskO
     """An override that nobody has joined is only as recent as its source. None for a backup."""
     if len(state.member_names) == 1:
         return state.source_order
-    return state.generation, log_position or (0, 0)
+    term, index = log_position or (0, 0)
+    if index < state.log_index:  # The log is truncated, and an override uses the database.
+        term, index = max(term, state.log_term, state.barrier_position[0]), state.log_index
+    return state.generation, (term, index)
 
 
 def read_disk_order(node: NodeDirectory) -> DiskOrder | None:

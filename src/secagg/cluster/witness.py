@@ -150,6 +150,7 @@ class Witness:
                 state,
                 revision=max(state.revision, status.revision),
                 log_index=status.raft_applied_index,
+                log_term=status.raft_term,
                 version_count=version_count,
                 etcd_version=parse_version(status.version),
                 peer_revisions=peer_revisions,
