@@ -11,6 +11,7 @@ from secagg.administration.backup import Backup
 from secagg.administration.backup_update import update_backup
 from secagg.administration.failover import MissingFileError
 from secagg.errors import UnavailableError
+from secagg.protocol.operations import AuditPage
 from secagg.protocol.signed_base import sign_base
 from secagg.protocol.wire import BlobRef
 from tests.support.commands import run_command
@@ -40,8 +41,8 @@ class MockClient:
     async def list_manifests(self, start=0):
         return self.items[start:]
 
-    async def list_audit_records(self, start):
-        return []
+    async def get_audit_log(self):
+        return AuditPage()
 
     async def get_signed_roster(self, digest):
         if not self.has_roster:
@@ -118,3 +119,15 @@ def test_roster_that_the_backup_and_the_cluster_lacked_is_copied_later(client, b
 
     assert asyncio.run(update_backup(client, backup.path)).incomplete_versions == []
     assert backup.read_index().rosters == (roster,)
+
+
+@pytest.mark.parametrize("has_leader", [True, False])
+def test_unreadable_command_log_is_reported(client, backup, has_leader):
+    client.get_audit_log = AsyncMock(side_effect=UnavailableError("mock outage"))
+    if not has_leader:
+        client.get_status = AsyncMock(side_effect=[client.status, UnavailableError("no leader")])
+
+    report = asyncio.run(update_backup(client, backup.path))
+
+    assert report.has_current_settings == has_leader
+    assert report.audit_log_error == ("mock outage" if has_leader else None)

@@ -1,13 +1,15 @@
 """A file that no replica has any longer stops nothing that does not need it."""
 
 import contextlib
+import shutil
 import sqlite3
 
 import pytest
 
 from secagg.administration.authority import read_authority_state
+from secagg.administration.backup import Backup
 from secagg.protocol.operations import AbortReason
-from secagg.protocol.rounds.state import get_version_key
+from secagg.protocol.rounds.state import get_audit_key, get_version_key
 from secagg.protocol.wire import BlobRef
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import read_intact_blob
@@ -179,6 +181,42 @@ def test_backup_and_restore_replace_a_corrupt_record(create_deployment, tmp_path
 
     deployment.cluster.start_nodes(name)
     assert read_json_output("model", "verify", deployment.path, "--timeout", 90)["model_count"] == 5
+
+
+def test_corrupt_command_record_costs_no_other_command(create_deployment, tmp_path):
+    deployment, old_path, new_path = create_deployment(), tmp_path / "old", tmp_path / "new"
+    [(name, node)] = deployment.cluster.nodes.items()
+    deployment.change_settings(max_versions=2)
+    deployment.change_settings(max_versions=3)
+    run_command("backup", deployment.path, old_path)
+    stored_count = len(read_json_output("audit", deployment.path))
+    for max_versions in range(4, 8):
+        deployment.change_settings(max_versions=max_versions)
+    records = read_json_output("audit", deployment.path)
+    stored, lost = records[stored_count - 1], [records[-3], records[-1]]
+    stored_key, *lost_keys = (get_audit_key(item["sequence_number"]) for item in (stored, *lost))
+    deployment.cluster.stop_nodes(name)
+    with contextlib.closing(sqlite3.connect(node.sqlite_path)) as connection, connection:
+        for key in (stored_key, *lost_keys):
+            connection.execute("UPDATE records SET value = zeroblob(9) WHERE key = ?", (key,))
+    deployment.cluster.start_nodes(name)
+    deployment.get_status()
+    shutil.copytree(old_path, new_path)
+
+    for _ in range(2):
+        output = read_error_output("backup", deployment.path, new_path)
+        assert all(key in output for key in lost_keys)
+        assert stored_key not in output
+
+    expected = [item["sequence_number"] for item in records if item not in lost]
+    backup_records = Backup(new_path).read_index().audit_records
+    assert [item.sequence_number for item in backup_records] == expected
+    assert stored_key in read_error_output("audit", deployment.path)
+    deployment.cluster.stop_nodes(name)
+    run_command("restore", old_path, node.path, "--yes")
+    deployment.cluster.start_nodes(name)
+    records = read_json_output("audit", deployment.path, "--timeout", 90)
+    assert [item["sequence_number"] for item in records] == expected
 
 
 def test_damaged_sqlite_log_loses_no_version(create_deployment):

@@ -76,7 +76,7 @@ def test_time_that_a_wrong_clock_has_stored_dates_no_record(create_deployment):
 
     manifest = deployment.wait_for_version(1).manifest
 
-    [command] = deployment.call_client(lambda client: client.list_audit_records())
+    [command] = deployment.call_client(lambda client: client.get_audit_log()).records
     assert started_at < command.time < manifest.published_at < time.time()
 
 

@@ -23,6 +23,7 @@ from secagg.identity.revocations import load_revocations
 from secagg.protocol import chain, wire
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import Roster, verify_policy, verify_roster
+from secagg.protocol.rounds.state import get_audit_key
 from secagg.protocol.signed_base import verify_base
 from secagg.protocol.wire import BlobRef, BytesLike
 from secagg.storage.blobs import BlobStore
@@ -42,6 +43,8 @@ class BackupReport:
     has_current_settings: bool
     incomplete_versions: list[int]
     """Those with a model, base, certificate or roster that both the cluster and the backup lack."""
+    audit_log_error: str | None
+    """Why the backup lacks commands, although a leader answered."""
 
 
 async def update_backup(
@@ -76,6 +79,10 @@ class _BackupRun:
             self._previous.unverified_versions if self._previous else ()
         )
         self._downloaded_count = 0
+        self._audit_records = {
+            get_audit_key(item.sequence_number): item
+            for item in (self._previous.audit_records if self._previous else ())
+        }
 
     async def run(self, report_progress: ProgressCallback) -> BackupReport:
         client, previous, config = self._client, self._previous, self._config
@@ -83,11 +90,11 @@ class _BackupRun:
             raise ConfigurationError(f"{self._backup.path} is a backup of another federation")
         started_at = time.time()
         settings, status = previous.settings if previous else None, None
-        audit_records = list(previous.audit_records if previous else ())
+        has_leader, audit_log_error = False, None
         with contextlib.suppress(UnavailableError):  # The versions can be read without a quorum.
             status = await client.get_status()
-            start = audit_records[-1].sequence_number + 1 if audit_records else 0
-            audit_records += await client.list_audit_records(0 if self._is_full else start)
+            audit_log_error = await self._copy_audit_log()
+            has_leader = True
         signed_renewals = previous.signed_renewals if previous else None
         if status is not None and status.renewals_digest is not None:
             with contextlib.suppress(MissingFileError):
@@ -139,7 +146,7 @@ class _BackupRun:
             ),
             settings=settings,
             whole_versions=whole_versions,
-            audit_records=tuple({item.sequence_number: item for item in audit_records}.values()),
+            audit_records=tuple(self._audit_records[key] for key in sorted(self._audit_records)),
             omitted_deltas=frozenset(self._omitted_deltas),
             signed_revocations=tuple(dict.fromkeys(revocations)),
             signed_renewals=signed_renewals,
@@ -151,9 +158,25 @@ class _BackupRun:
             index.head_version,
             index.head_digest.hex(),
             self._downloaded_count,
-            status is not None,
+            has_leader,
             sorted(self._incomplete_versions | self._unverified_versions),
+            audit_log_error,
         )
+
+    async def _copy_audit_log(self) -> str | None:
+        """Return why commands are missing, or None. Raises `UnavailableError` without a leader.
+
+        Each run reads the whole log, because a record that was skipped can heal from a peer.
+        """
+        try:
+            log = await self._client.get_audit_log()
+        except UnavailableError as error:
+            await self._client.get_status()
+            return str(error)
+        self._audit_records |= {get_audit_key(item.sequence_number): item for item in log.records}
+        if missing_keys := [key for key in log.corrupt_keys if key not in self._audit_records]:
+            return f"the cluster's record(s) {', '.join(missing_keys)} are corrupt"
+        return None
 
     async def _list_manifests(self) -> list[EncodedManifest]:
         """The cluster may have lost a record that the backup has, so request only later ones."""

@@ -29,7 +29,13 @@ from secagg.protocol import chain, wire
 from secagg.protocol.manifest import Evidence, Manifest
 from secagg.protocol.membership import Roster, verify_roster
 from secagg.protocol.messages import Credentials, Endpoint
-from secagg.protocol.operations import AttemptRecord, AuditRecord, ClusterStatus, OperatorCommand
+from secagg.protocol.operations import (
+    AttemptRecord,
+    AuditPage,
+    AuditRecord,
+    ClusterStatus,
+    OperatorCommand,
+)
 from secagg.protocol.storage_status import StorageStatus
 from secagg.storage.files import TEMPORARY_SUFFIX, sync_directory
 from secagg.transport.client import NodeClient, Params
@@ -298,18 +304,25 @@ class ClusterClient:
             "/v1/attempts", parse_records, {"start": start, "limit": limit}
         )
 
-    async def list_audit_records(self, start: int = 0) -> list[AuditRecord]:
-        def parse_page(data: bytes) -> list[AuditRecord]:
-            page = wire.decode(data, list[AuditRecord])
-            if page and page[-1].sequence_number < start:
+    async def get_audit_log(self) -> AuditPage:
+        """Return all pages of the command log as one."""
+        start = 0
+
+        def parse_page(data: bytes) -> AuditPage:
+            page = wire.decode(data, AuditPage)
+            if page.records and page.records[-1].sequence_number < start:
                 raise ProtocolError(f"a page of the audit log ends before start={start}")
             return page
 
         records: list[AuditRecord] = []
-        while page := await self._get_document("/v1/audit", parse_page, {"start": start}):
-            records += page
-            start = page[-1].sequence_number + 1
-        return records
+        corrupt_keys: set[str] = set()
+        while True:
+            page = await self._get_document("/v1/audit", parse_page, {"start": start})
+            corrupt_keys.update(page.corrupt_keys)
+            if not page.records:
+                return AuditPage(tuple(records), tuple(sorted(corrupt_keys)))
+            records += page.records
+            start = records[-1].sequence_number + 1
 
     async def install_renewal(self) -> None:
         """Install this directory's renewed certificate, if the cluster has one."""

@@ -58,7 +58,13 @@ from secagg.protocol.settings import Settings
 from secagg.protocol.signed_base import SignedBase
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import is_snapshot, list_stored_blobs, read_intact_blob, read_model
-from secagg.storage.store import MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES, Record, Store
+from secagg.storage.store import (
+    MAX_OPERATION_COUNT,
+    MAX_TRANSACTION_BYTES,
+    Record,
+    Store,
+    list_intact_records,
+)
 
 MAX_ATTEMPTS_PER_SECOND = 100
 """An upper bound: an attempt needs six sequential durable commits and five exchanges with sites."""
@@ -384,8 +390,10 @@ async def _read_audit_records(node: NodeDirectory) -> list[AuditRecord]:
         with stage_replacement(node) as staged, contextlib.suppress(SecaggError, OSError):
             copy_store(node, staged)
             async with open_staged_store(node, staged) as store:
-                for item in await _list_records(store, get_audit_key(0), get_audit_key(2**62)):
-                    records.append(wire.decode(item.value, AuditRecord))
+                start, end = get_audit_key(0), get_audit_key(2**62)
+                while page := (await list_intact_records(store, start, end, limit=_PAGE_SIZE))[0]:
+                    records += (wire.decode(item.value, AuditRecord) for item in page)
+                    start = page[-1].key + "\0"
     return records
 
 

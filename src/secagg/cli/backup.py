@@ -60,6 +60,11 @@ def back_up_cluster(
             "and no reachable replica has them; everything else was copied. Start the other "
             "replicas, or see the warnings of `secagg status`"
         )
+    if report.audit_log_error:
+        raise UnavailableError(
+            "everything else was copied, but the backup's command log is incomplete: "
+            f"{report.audit_log_error}"
+        )
 
 
 def restore_cluster(

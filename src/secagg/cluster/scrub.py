@@ -11,7 +11,7 @@ from secagg.cluster.admission import DiskCondition, Report, get_quorum_size, lis
 from secagg.concurrency import retry_until_available
 from secagg.errors import UnavailableError
 from secagg.storage.etcd_gateway import EtcdGateway, Reply
-from secagg.storage.etcd_store import KEY_PREFIX, CorruptRecordError, decode_records
+from secagg.storage.etcd_store import CorruptRecordError, decode_records
 from secagg.storage.store import Store
 
 logger = logging.getLogger(__name__)
@@ -77,7 +77,7 @@ class Scrub:
                 if intact_copies := await self._read_peer_copies(error.encoded_key):
                     return Damage(str(error), intact_copies.keys())
                 logger.error("%s, and no reachable replica has an intact copy", error)
-                key = error.encoded_key.removeprefix(KEY_PREFIX).decode(errors="replace")
+                key = error.key
                 if key < start:  # The key itself is corrupt.
                     return None
             else:

@@ -118,6 +118,12 @@ class AuditRecord(Document, frozen=True, kw_only=True):
     values: dict[str, object]
 
 
+class AuditPage(Document, frozen=True):
+    records: tuple[AuditRecord, ...] = ()
+    corrupt_keys: tuple[str, ...] = ()
+    """The store keys of the records that were skipped, because they fail their checksum."""
+
+
 class NodeStatus(Document, frozen=True, kw_only=True):
     name: str
     is_replica: bool

@@ -6,9 +6,8 @@ import zlib
 from collections.abc import Mapping, Sequence
 from typing import Any
 
-from secagg.errors import UnavailableError
 from secagg.storage.etcd_gateway import EtcdError, EtcdGateway, Reply
-from secagg.storage.store import Record, create_conflict_error, validate_transaction
+from secagg.storage.store import ChecksumError, Record, create_conflict_error, validate_transaction
 
 KEY_PREFIX = b"data/"
 """Separates the application's keys from the supervisors' keys."""
@@ -22,11 +21,14 @@ _VALUE_FORMAT = b"\x01"
 _VALUE_HEADER_BYTES = 5
 
 
-class CorruptRecordError(UnavailableError):
+class CorruptRecordError(ChecksumError):
     """A value does not match its checksum. etcd's database file has no checksums of its own."""
 
     def __init__(self, encoded_key: bytes) -> None:
-        super().__init__(f"the stored value of key={encoded_key!r} does not match its checksum")
+        super().__init__(
+            f"the stored value of key={encoded_key!r} does not match its checksum",
+            encoded_key.removeprefix(KEY_PREFIX).decode(errors="replace"),
+        )
         self.encoded_key = encoded_key
 
 

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from secagg.errors import ConfigurationError, UnavailableError
-from secagg.storage.store import Record, create_conflict_error, validate_transaction
+from secagg.storage.store import ChecksumError, Record, create_conflict_error, validate_transaction
 
 SCHEMA_VERSION = 2
 LOCK_TIMEOUT_SECONDS = 30
@@ -124,9 +124,10 @@ class SqliteStore:
 
     def _decode_row(self, key: str, value: bytes | None, revision: int, checksum: int) -> Record:
         if value is None or checksum != _compute_checksum(key, value, revision):
-            raise UnavailableError(
+            raise ChecksumError(
                 f"the record of key={key!r} in {self._path} does not match its checksum; "
-                "run `secagg backup` on an existing backup, and then restore it"
+                "run `secagg backup` on an existing backup, and then restore it",
+                key,
             )
         return Record(key, value, revision)
 

@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
-from secagg.errors import SecaggError
+from secagg.errors import SecaggError, UnavailableError
 
 MAX_OPERATION_COUNT = 128
 """etcd's default limit on the comparisons, and on the writes, of one transaction."""
@@ -23,6 +23,14 @@ class Record:
 
 class ConflictError(SecaggError):
     """A key of `expected_revisions` has another revision."""
+
+
+class ChecksumError(UnavailableError):
+    """The record of `key` is corrupt. In a range, it is the first such record."""
+
+    def __init__(self, message: str, key: str) -> None:
+        super().__init__(message)
+        self.key = key
 
 
 class Store(Protocol):
@@ -53,6 +61,28 @@ class Store(Protocol):
         """
 
     async def close(self) -> None: ...
+
+
+async def list_intact_records(
+    store: Store, start: str, end: str, *, limit: int
+) -> tuple[list[Record], list[str]]:
+    """Return the first `limit` intact records of the range, and the corrupt keys that were skipped.
+
+    The records may be from several revisions.
+    """
+    records: list[Record] = []
+    corrupt_keys: list[str] = []
+    while len(records) < limit:
+        try:
+            records += await store.list_range(start, end, limit=limit - len(records))
+            break
+        except ChecksumError as error:
+            if not start <= error.key < end:  # The key itself is corrupt, so it gives no position.
+                raise
+            records += await store.list_range(start, error.key, limit=limit - len(records))
+            corrupt_keys.append(error.key)
+            start = error.key + "\0"
+    return records, corrupt_keys
 
 
 def validate_transaction(

@@ -33,11 +33,11 @@ from secagg.coordinator.link_messages import LINK_PATH, MAX_MISSED_TICKS
 from secagg.coordinator.services import NodeServices
 from secagg.errors import UnavailableError
 from secagg.protocol.health import Degradations, Judge, NodeSample
-from secagg.protocol.operations import AuditRecord, OperatorCommand
+from secagg.protocol.operations import AuditPage, AuditRecord, OperatorCommand
 from secagg.protocol.rounds.state import Checkpoint, get_audit_key
 from secagg.protocol.rounds.transitions import claim_leadership, create_initial_state
 from secagg.protocol.wire import decode
-from secagg.storage.store import Store
+from secagg.storage.store import Store, list_intact_records
 from secagg.transport.websocket import Watchdog
 
 logger = logging.getLogger(__name__)
@@ -85,10 +85,14 @@ class Leadership:
     async def send_audit_records(self, request: web.Request) -> web.Response:
         """The read is linearizable, so that a page omits no confirmed command."""
         start = parse_integer(request, "start", default=0, maximum=_MAX_SEQUENCE_NUMBER)
-        records = await self._store.list_range(
-            get_audit_key(start), get_audit_key(_MAX_SEQUENCE_NUMBER), limit=_AUDIT_PAGE_SIZE
+        records, corrupt_keys = await list_intact_records(
+            self._store,
+            get_audit_key(start),
+            get_audit_key(_MAX_SEQUENCE_NUMBER),
+            limit=_AUDIT_PAGE_SIZE,
         )
-        return create_response([decode(record.value, AuditRecord) for record in records])
+        commands = tuple(decode(record.value, AuditRecord) for record in records)
+        return create_response(AuditPage(commands, tuple(corrupt_keys)))
 
     async def confirm_vote(self, request: web.Request) -> web.Response:
         """A learner, a stopped member and a member without a quorum serve no linearizable read."""
