@@ -21,13 +21,14 @@ Another model read these, including the changes of tests that were added in the 
 | `test_copied_sites.py` runs four seeds | Stricter for the product. The injected bug must show in one of the same seeds; why seed 0 no longer shows it is unknown. |
 | Retry rule: `test_forked_sums.py` with models, exact survivor counts through all reverted versions, `test_random_histories.py` | Stricter, and they follow the rule. A replacement inherits sums by its values instead of its version number. |
 | `test_count_privacy.py`: the largest healthy site has 100 instead of 6,000 times the others' records | **Less privacy**, as the recorded cost of [WRONG-38](bug-wrong-38-growing-counts.md): a strongly skewed federation discloses power sums of counts in every run. |
-| A recovered head's lost sums are `forked_sums` | Needed: the leader now decides whether a recovery applies them. The expected sums are unchanged. |
+| A recovered head's lost sums are `forked_sums` | The leader now decides whether they apply, and no test named that step. **Restored** in `test_leader_counts_forked_sums_after_recover`, which passes. |
 | `attempts.py` repeats a sample after the second scale abort | Needed: the scheduler does so, which `test_repeated_sample.py` shows on real processes. The limit is still three attempts. |
 | `test_half_connected_nodes.py` | All eight earlier cases are back and unchanged. Only two new ones allow a return to the node. |
 | SEC-33: a name's unrecorded key is revoked, where the command refused | Needed. The successors require that a node refuses the certificate. etcd's ports remain under SEC-19. |
 | A restore keeps the whole command log; `wait_for_revocation_restarts` reads the log; SEC-16's module exits only outside the user's process | As strict or stricter. |
 | `test_restore.py` deletes the node's files first | Needed: a restore now takes missing files from them. |
 | Random trailers use a small sample | As strict: a second test covers the power sums. |
+| The simulator's certificates have signatures of one size | As strict: it only makes a seed repeatable. |
 | Two schedules allow 1e-5, the checker covers the group key's blob, wire vectors, fixtures and mocks | As strict or stricter. |
 
 ## From e3df128 to 6684db3

@@ -21,6 +21,7 @@ from secagg.cluster.guarded_disk import GuardedDisk
 from secagg.cluster.offline_store import copy_store, open_staged_store
 from secagg.coordinator.leader.state_store import read_state
 from secagg.errors import ConfigurationError
+from secagg.protocol.rounds.phases import setup
 from secagg.protocol.rounds.state import (
     STATE_KEY,
     TRAILER_KEY_SUFFIX,
@@ -194,6 +195,21 @@ def test_recover_to_an_earlier_version_keeps_credentials_and_aborted_sums(tmp_pa
     assert {name: getattr(state, name) for name in credentials} == credentials
     assert state.revealed_sets[:-1] == (pack_indexes([0, 7]),)  # The last is that of version 8.
     assert state.needs_known_sums  # Version 7 may repeat an earlier one.
+
+
+@pytest.mark.parametrize("is_recovered", [False, True])
+def test_leader_counts_forked_sums_after_recover(tmp_path, monkeypatch, is_recovered):
+    [node] = extract_archive(tmp_path, 1).node_directories
+    state = read_stored_state(node)
+    if is_recovered:
+        state = restore.advance_counters(state, time.time(), time.time())
+    select_sums = mock.Mock(side_effect=InterruptedError)
+    monkeypatch.setattr(setup, "select_reported_sums", select_sums)
+
+    with pytest.raises(InterruptedError):
+        setup.SetupPlanner._adopt_reported_sums(mock.Mock(), mock.Mock(state=state), {})
+
+    assert select_sums.call_args.kwargs == {"includes_forks": is_recovered}
 
 
 def test_recover_requires_a_calibration(tmp_path):
