@@ -1,11 +1,13 @@
 import asyncio
 import io
 import ssl
+import time
 from datetime import timedelta
 
 import pytest
 import uvloop
 from aiohttp import WSMsgType, web
+from cryptography.hazmat.primitives.serialization import Encoding
 
 from secagg.administration.authority import Authority, read_authority_state
 from secagg.administration.credentials import adopt_revocations, revoke_keys
@@ -20,13 +22,13 @@ from secagg.administration.operators import create_operator
 from secagg.administration.roster import RosterRow
 from secagg.coordinator.http import serve_forever
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
-from secagg.identity.certificates import load_certificate, load_identity_key
+from secagg.identity.certificates import generate_key, load_certificate, load_identity_key
 from secagg.identity.issuance import CertificateRequest, decode_request
 from secagg.identity.renewal import install_renewal, sign_renewal
 from secagg.identity.revocations import RevocationSet, load_revocations
 from secagg.identity.server_tls import ServerCredentials
 from secagg.identity.tls import create_client_context, create_peer_client_context
-from secagg.protocol.credentials import verify_renewals
+from secagg.protocol.credentials import Revocation, sign_revocation, verify_renewals
 from secagg.transport.client import HttpClient
 from secagg.transport.errors import RequestError
 from tests.support.commands import read_error_output, read_json_output, run_command
@@ -251,3 +253,20 @@ def test_released_directory_renews_every_certificate(tmp_path):
         renewed = load_certificate(tmp_path / "new" / f"{holder.replace('/', 's/')}.pem")
         assert (renewed.subject, renewed.public_key()) == (current.subject, current.public_key())
         assert renewed.issuer == current.issuer
+
+
+@pytest.mark.parametrize(("offset_hours", "is_refused"), [(-1, False), (1, True)])
+def test_revocation_covers_a_random_serial_number_only_if_it_was_issued_earlier(
+    federation, authority, monkeypatch, offset_hours, is_refused
+):
+    """Releases 0.1.0 and 0.2.0 issue random serial numbers, also after a downgrade."""
+    monkeypatch.setattr("secagg.identity.issuance._create_serial_number", lambda _: 1 << 158)
+    request = CertificateRequest("node", "replica-1", generate_key("node").public_key())
+    certificate = authority.node_ca.issue_certificate(request)
+    time_ns = time.time_ns() + offset_hours * 3600 * 10**9
+    revocation = Revocation("node", "replica-1", bytes(32), (), time_ns)
+    revocations = RevocationSet(federation.operator_directory)
+
+    revocations.apply_entry(sign_revocation(authority.signing_key, revocation))
+
+    assert bool(revocations.describe_refusal(certificate.public_bytes(Encoding.DER))) == is_refused

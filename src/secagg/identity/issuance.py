@@ -42,9 +42,11 @@ _SERIAL_PART_BITS = 64
 
 
 def get_issue_time_ns(certificate: x509.Certificate) -> int:
-    """Return 0 for a certificate of 0.1.0 or 0.2.0, whose serial number is 159 random bits."""
+    """Releases 0.1.0 and 0.2.0 use 159 random bits as serial number, and the same `BACKDATING`."""
     time_ns = certificate.serial_number >> _SERIAL_PART_BITS
-    return time_ns if time_ns.bit_length() <= _SERIAL_PART_BITS else 0
+    if time_ns.bit_length() <= _SERIAL_PART_BITS:
+        return time_ns
+    return int((certificate.not_valid_before_utc + BACKDATING).timestamp()) * 10**9
 
 
 def _create_serial_number(min_issue_time_ns: int) -> int:
