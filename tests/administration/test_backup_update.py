@@ -35,10 +35,10 @@ class MockClient:
     async def get_status(self):
         return self.status
 
-    async def get_head(self):
+    async def get_head(self, known=()):
         return self.items[-1]
 
-    async def list_manifests(self, start=0):
+    async def list_manifests(self, start=0, known=()):
         return self.items[start:]
 
     async def get_audit_log(self):

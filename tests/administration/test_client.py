@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from secagg.administration.client import ClusterClient
+from secagg.administration.client import ClusterClient, EncodedManifest
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
 from secagg.protocol.operations import AllowRetry
 from secagg.site.guard import open_guard
@@ -57,6 +57,18 @@ def test_changed_version_is_reported_as_fork(federation, replicas, later_version
     run_operation(federation, replicas[:1], ClusterClient.get_head)
     with pytest.raises(ProtocolError, match=r"version 2 differs .* forked"):
         run_operation(federation, replicas[1:2], ClusterClient.get_head)
+
+
+@pytest.mark.parametrize("known_index", [0, 1])
+def test_known_manifests_hide_no_fork(federation, replicas, known_index):
+    for replica, model in zip(replicas, (b"second", b"other"), strict=False):
+        replica.publish_version(model)
+    run_operation(federation, replicas[:1], ClusterClient.get_head)
+    for replica in replicas[:2]:
+        replica.publish_version(b"later")
+    known = [EncodedManifest(data) for data in replicas[known_index].manifests]
+    with pytest.raises(ProtocolError, match=r"version 2 differs .* forked"):
+        run_operation(federation, replicas[1:2], lambda client: client.get_head(known))
 
 
 def test_version_seen_by_running_site_is_a_lower_bound(federation, replicas):

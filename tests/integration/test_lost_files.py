@@ -8,6 +8,8 @@ import pytest
 
 from secagg.administration.authority import read_authority_state
 from secagg.administration.backup import Backup
+from secagg.administration.directories import find_client_directory
+from secagg.administration.watermark import Watermark
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.rounds.state import get_audit_key, get_version_key
 from secagg.protocol.wire import BlobRef
@@ -181,6 +183,26 @@ def test_backup_and_restore_replace_a_corrupt_record(create_deployment, tmp_path
 
     deployment.cluster.start_nodes(name)
     assert read_json_output("model", "verify", deployment.path, "--timeout", 90)["model_count"] == 5
+
+
+def test_backup_needs_no_stored_record_to_check_an_old_pin(create_deployment, tmp_path):
+    deployment, backup_path = create_deployment(max_versions=2), tmp_path / "backup"
+    [(name, node)] = deployment.cluster.nodes.items()
+    deployment.start_training()
+    deployment.wait_for_version(2)
+    run_command("backup", deployment.path, backup_path)
+    deployment.change_settings(max_versions=3)
+    deployment.wait_for_version(3)
+    deployment.cluster.stop_nodes(name)
+    with contextlib.closing(sqlite3.connect(node.sqlite_path)) as connection, connection:
+        query = "UPDATE records SET value = zeroblob(9) WHERE key = ?"
+        connection.execute(query, (get_version_key(1),))
+    deployment.cluster.start_nodes(name)
+    deployment.get_status()
+    backup, watermark = Backup(backup_path), Watermark(find_client_directory(deployment.path))
+    watermark.reset_version(0, backup.read_manifests(backup.read_index())[0].digest)
+
+    assert read_json_output("backup", deployment.path, backup_path)["head_version"] == 3
 
 
 def test_corrupt_command_record_costs_no_other_command(create_deployment, tmp_path):

@@ -184,10 +184,10 @@ class _BackupRun:
         with contextlib.suppress(ProtocolError):
             stored = self._backup.read_manifests(self._previous) if self._previous else []
         if stored:
-            later = await self._client.list_manifests(len(stored))
+            later = await self._client.list_manifests(len(stored), stored)
             if later and later[0].manifest.previous_digest == stored[-1].digest:
                 return stored + later
-            if not later and await self._client.get_head() == stored[-1]:
+            if not later and await self._client.get_head(stored) == stored[-1]:
                 return stored
         return await self._client.list_manifests()
 

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import os
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -157,8 +157,12 @@ class ClusterClient:
         await request_all(endpoints, ask_replica, self.timeout_seconds)
         return max(answers, key=answers.count, default=None)
 
-    async def get_head(self) -> EncodedManifest:
-        """Return the newest manifest, never an older one than before. Works without a quorum."""
+    async def get_head(self, known: Sequence[EncodedManifest] = ()) -> EncodedManifest:
+        """Return the newest manifest, never an older one than before. Works without a quorum.
+
+        `known` is a verified chain from version 0. Where it links a pin to the head, the
+        cluster's records of its versions are not read.
+        """
         heads, pins = [], self.watermark.list_pins()
 
         async def ask_replica(endpoint: Endpoint) -> None:
@@ -173,17 +177,22 @@ class ClusterClient:
         if any(other.manifest.version == version and other != head for other in heads):
             raise ProtocolError(f"replicas disagree on version {version}; the chain is forked")
         for pinned_version, digest in pins:
-            actual_digest: bytes | None = head.digest
-            if pinned_version < version:  # The pinned record itself may be unreadable.
-                successors = await self._list_manifests(pinned_version + 1, head)
-                actual_digest = successors[0].manifest.previous_digest
-            if actual_digest != digest:
+            is_known = pinned_version < len(known) and known[pinned_version].digest == digest
+            if is_known and await self._has_ancestor(head, len(known) - 1, known[-1].digest):
+                continue
+            if not await self._has_ancestor(head, pinned_version, digest):
                 raise ProtocolError(
                     f"version {pinned_version} differs from the one recorded in "
                     f"{self.directory.data_directory}; the version chain is forked"
                 )
         self.watermark.record_version(version, head.digest)
         return head
+
+    async def _has_ancestor(self, head: EncodedManifest, version: int, digest: bytes) -> bool:
+        """`head` counts as its own ancestor. The record of `version` itself may be unreadable."""
+        if version >= head.manifest.version:
+            return head.digest == digest
+        return (await self._list_manifests(version + 1, head))[0].manifest.previous_digest == digest
 
     async def _get_page(
         self, path: str, start: int, limit: int, parse_item: Callable[[int, bytes], T]
@@ -210,9 +219,11 @@ class ClusterClient:
             chain.verify_link(version, previous.digest, item.manifest)
         return items
 
-    async def list_manifests(self, start: int = 0) -> list[EncodedManifest]:
+    async def list_manifests(
+        self, start: int = 0, known: Sequence[EncodedManifest] = ()
+    ) -> list[EncodedManifest]:
         """Return the versions from `start` to the head, with their links verified."""
-        head = await self.get_head()
+        head = await self.get_head(known)
         return await self._list_manifests(start, head) if start <= head.manifest.version else []
 
     async def get_manifest(self, version: int | None = None) -> Manifest:
