@@ -14,7 +14,8 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from msgspec.structs import replace
+import msgspec
+from msgspec.structs import asdict, replace
 
 from secagg.administration.backup import Backup
 from secagg.administration.backup_verification import verify_backup
@@ -31,7 +32,12 @@ from secagg.cluster.data_replacement import (
 from secagg.cluster.etcd_binary import find_version_conflict
 from secagg.cluster.etcd_process import runs_etcd_member
 from secagg.cluster.guarded_disk import GuardedDisk, lock_node_directory
-from secagg.cluster.offline_store import copy_store, list_store_paths, open_staged_store
+from secagg.cluster.offline_store import (
+    copy_store,
+    list_store_paths,
+    open_staged_store,
+    rebuild_index,
+)
 from secagg.cluster.override import check_override, fetch_peer_generation, read_disk_order
 from secagg.configuration import Genesis, NodeDirectory
 from secagg.coordinator.leader.state_store import read_state
@@ -41,7 +47,8 @@ from secagg.protocol import wire
 from secagg.protocol.chain import get_survivor_indexes, verify_link
 from secagg.protocol.descriptor import Descriptor, RunKind
 from secagg.protocol.manifest import Evidence, Manifest, Statement
-from secagg.protocol.operations import AttemptRecord, AuditRecord
+from secagg.protocol.membership import verify_roster
+from secagg.protocol.operations import AttemptRecord, AuditRecord, ChangeSettings
 from secagg.protocol.rounds.known_sums import KnownSums
 from secagg.protocol.rounds.state import (
     STATE_KEY,
@@ -61,6 +68,7 @@ from secagg.storage.history import is_snapshot, list_stored_blobs, read_intact_b
 from secagg.storage.store import (
     MAX_OPERATION_COUNT,
     MAX_TRANSACTION_BYTES,
+    ChecksumError,
     Record,
     Store,
     list_intact_records,
@@ -72,6 +80,7 @@ _CLOCK_MARGIN_SECONDS = 86_400
 _MAX_COMMITS_PER_ATTEMPT = 1000
 """On average, at the maximum rate of attempts."""
 _PAGE_SIZE = 1000
+_MAX_KEY_NUMBER = 10**12 - 1
 
 
 @dataclass(frozen=True)
@@ -82,6 +91,7 @@ class RestoreReport:
     incomplete_versions: Sequence[int] = ()
     """The versions of which the replica lacks a file."""
     backup_damage: Sequence[str] = ()
+    is_state_rebuilt: bool = False
 
 
 def advance_counters(state: ClusterState, created_at: float, now: float) -> ClusterState:
@@ -179,7 +189,7 @@ def _check_replica(node: NodeDirectory) -> tuple[Genesis, float]:
 
 async def recover_from_disk(node: NodeDirectory, version: int | None = None) -> RestoreReport:
     """Make this stopped replica's disk, up to `version` or its newest, the cluster's state."""
-    _, created_at = _check_replica(node)
+    genesis, created_at = _check_replica(node)
     with lock_node_directory(node):
         finish_replacement(node)
         if runs_etcd_member(node.config):
@@ -189,8 +199,11 @@ async def recover_from_disk(node: NodeDirectory, version: int | None = None) -> 
                 raise ConfigurationError(conflict)
         with stage_replacement(node) as staged:
             copy_store(node, staged)
+            rebuild_index(staged)
             async with open_staged_store(node, staged, await fetch_peer_generation(node)) as store:
-                items = await _rewrite_state(node, store, version, created_at)
+                stored_state = await _read_intact_state(store)
+                state = stored_state or await _rebuild_state(node, store, genesis)
+                items = await _rewrite_state(node, store, state, version, created_at)
             peers = await check_override(node, backup_version=None)
             if read_disk_order(node) and not read_disk_order(staged):
                 # The store lacks versions that its checkpoint counts, so it ranks as a backup.
@@ -202,19 +215,73 @@ async def recover_from_disk(node: NodeDirectory, version: int | None = None) -> 
         for manifest in (item.manifest for item in items)
         if not all(map(has_blob, list_stored_blobs(manifest, is_whole=is_snapshot(manifest))))
     ]
-    return RestoreReport(items[-1], replaced_path, peers.unreachable_names, incomplete_versions)
+    return RestoreReport(
+        items[-1],
+        replaced_path,
+        peers.unreachable_names,
+        incomplete_versions,
+        is_state_rebuilt=stored_state is None,
+    )
 
 
-async def _rewrite_state(
-    node: NodeDirectory, store: Store, version: int | None, created_at: float
-) -> list[EncodedManifest]:
-    """Return the manifests that remain."""
-    if (record := await read_state(store)) is None:
+async def _read_intact_state(store: Store) -> ClusterState | None:
+    """Return None if the record is missing, or is corrupt on a single replica."""
+    try:
+        record = await read_state(store)
+    except ChecksumError:
+        return None
+    return record.state if record else None
+
+
+async def _rebuild_state(node: NodeDirectory, store: Store, genesis: Genesis) -> ClusterState:
+    """Derive a single replica's state from its other records and its files.
+
+    The caller must add the node's revocations and call `advance_counters`, after which the leader
+    reads the known sums from the history.
+    """
+    versions = await _list_records(store, get_version_key(0), get_version_key(_MAX_KEY_NUMBER))
+    rosters = await _list_records(store, get_roster_key(b""), get_roster_key(b"") + "g")
+    if runs_etcd_member(node.config) or not versions or not rosters:
         raise ConfigurationError(
             f"{node.data_directory} holds no cluster state; choose another replica, or "
             "run `secagg restore`"
         )
-    state, blobs = record.state, BlobStore(node.blob_directory)
+    blobs, authority_key = BlobStore(node.blob_directory), node.config.authority_key
+
+    def rank_roster(record: Record) -> tuple[int, int]:
+        """A restore writes several rosters in one revision."""
+        data = read_intact_blob(blobs, wire.decode(record.value, wire.BlobRef))
+        return record.revision, verify_roster(authority_key, data).serial if data else -1
+
+    roster = wire.decode(max(rosters, key=rank_roster).value, wire.BlobRef)
+    items = [EncodedManifest(item.value) for item in versions]
+    evidence_blobs = (item.manifest.evidence for item in reversed(items))
+    evidence = next(filter(None, (read_intact_blob(blobs, b) for b in evidence_blobs if b)), None)
+    policy = wire.decode(evidence, Evidence).signed_policy if evidence else genesis.signed_policy
+    values, sequence_number = asdict(genesis.settings), 0
+    for item in await _list_records(store, get_audit_key(0), get_audit_key(2**62)):
+        command = wire.decode(item.value, AuditRecord)
+        sequence_number = command.sequence_number + 1
+        if command.command == ChangeSettings.__name__:
+            values |= command.values
+    attempts = await _list_records(store, get_attempt_key(0), get_attempt_key(_MAX_KEY_NUMBER))
+    attempt_numbers = [wire.decode(item.value, AttemptRecord).attempt for item in attempts[-1:]]
+    renewals = select_latest_renewals(authority_key, None, blobs)
+    settings = msgspec.convert(values, Settings)
+    state = _create_state(items, len(items) - 1, lambda _: None, (policy, roster), settings)
+    return replace(
+        state,
+        sequence_number=sequence_number,
+        attempt_count=max([state.attempt_count, *attempt_numbers, *blobs.list_attempts()]),
+        renewals=wire.create_blob_ref(0, renewals) if renewals else None,
+    )
+
+
+async def _rewrite_state(
+    node: NodeDirectory, store: Store, state: ClusterState, version: int | None, created_at: float
+) -> list[EncodedManifest]:
+    """Return the manifests that remain."""
+    blobs = BlobStore(node.blob_directory)
     head_version = state.head_manifest.version
     version = select_version(version, head_version, node.data_directory)
     versions = await _list_records(store, get_version_key(0), get_version_key(head_version + 1))

@@ -128,6 +128,13 @@ def print_restart_steps(name: str, report: "RestoreReport") -> None:
         )
         print_notes([note])
     print_notes(report.backup_damage)
+    if report.is_state_rebuilt:
+        note = (
+            "The state record was unreadable, and was rebuilt from the other records. Before you "
+            "resume, check `secagg settings show`, and repeat any revert or replacement of the "
+            f"model that followed version {version}."
+        )
+        print_notes([note])
     if report.incomplete_versions:
         note = (
             f"This disk lacks files of version(s) {format_versions(report.incomplete_versions)}. "

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+import sqlite3
 import time
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -54,6 +55,19 @@ def copy_store(node: NodeDirectory, staged: NodeDirectory) -> None:
             shutil.copytree(path, staged.data_directory / path.name, ignore=ignore)
         else:
             shutil.copy2(path, staged.data_directory)
+
+
+def rebuild_index(staged: NodeDirectory) -> None:
+    """Rebuild SQLite's index if it lacks `STATE_KEY`: a corrupt key hides an intact record."""
+    if staged.sqlite_path.exists():
+        with (
+            contextlib.suppress(sqlite3.DatabaseError),  # A read reports the damage that matters.
+            contextlib.closing(sqlite3.connect(staged.sqlite_path)) as connection,
+        ):
+            if not connection.execute(
+                "SELECT 1 FROM records WHERE key = ?", (STATE_KEY,)
+            ).fetchall():
+                connection.execute("REINDEX")
 
 
 @contextlib.asynccontextmanager

@@ -126,7 +126,8 @@ class SqliteStore:
         if value is None or checksum != _compute_checksum(key, value, revision):
             raise ChecksumError(
                 f"the record of key={key!r} in {self._path} does not match its checksum; "
-                "run `secagg backup` on an existing backup, and then restore it",
+                "run `secagg backup` on an existing backup, and then restore it. For the "
+                "state record, stop the replica and run `secagg coordinator recover` instead",
                 key,
             )
         return Record(key, value, revision)

@@ -1,0 +1,74 @@
+"""`recover` keeps every version of a single replica whose state record is damaged."""
+
+import asyncio
+import contextlib
+import sqlite3
+
+import pytest
+from msgspec.structs import replace
+
+from secagg.administration.authority import lock_authority
+from secagg.administration.restore import recover_from_disk
+from secagg.identity.revocations import load_revocations
+from secagg.protocol.credentials import Revocation, sign_revocation
+from secagg.protocol.operations import AuditRecord
+from secagg.protocol.rounds.state import STATE_KEY, get_audit_key
+from secagg.protocol.wire import encode
+from secagg.storage.blobs import BlobStore
+from tests.administration.test_interruptions import read_stored_state, write_record
+from tests.support.commands import run_command
+from tests.upgrade.released import HEAD_VERSION, extract_archive
+
+CORRUPT_STATE = "UPDATE records SET value = zeroblob(9) WHERE key = ?"
+DELETE_STATE = "DELETE FROM records WHERE key = ?"
+
+
+def execute_query(node, query):
+    with contextlib.closing(sqlite3.connect(node.sqlite_path)) as connection, connection:
+        return connection.execute(query, (STATE_KEY,)).fetchall()
+
+
+@pytest.mark.parametrize("query", [CORRUPT_STATE, DELETE_STATE], ids=["corrupt", "missing"])
+def test_recover_rebuilds_the_state_record(tmp_path, query):
+    federation = extract_archive(tmp_path, 1)
+    [node] = federation.node_directories
+    original = read_stored_state(node)
+    command = AuditRecord(
+        sequence_number=2**60,
+        time=0.0,
+        operator="operator",
+        key_fingerprint="",
+        command="ChangeSettings",
+        values={"round_seconds": 123.0},
+    )
+    write_record(node, get_audit_key(command.sequence_number), encode(command))
+    BlobStore(node.blob_directory).write_blob(10**11, b"of the open attempt")
+    with lock_authority(federation) as authority:
+        revoked_key = Revocation("operator", "former", bytes(32))
+        revocation = sign_revocation(authority.signing_key, revoked_key)
+    asyncio.run(load_revocations(node).add_entries([revocation]))
+    execute_query(node, query)
+
+    result = run_command("coordinator", "recover", node.path, "--yes")
+
+    state = read_stored_state(node)
+    assert "was rebuilt" in result.stdout + result.stderr
+    assert state.head == original.head and state.head_manifest.version == HEAD_VERSION
+    assert (state.roster, state.signed_policy) == (original.roster, original.signed_policy)
+    assert (state.settings.round_seconds, state.settings.paused) == (123.0, True)
+    assert state.attempt_count > 10**11 and state.sequence_number > command.sequence_number
+    assert state.needs_known_sums and revocation in state.signed_revocations
+
+
+def test_recover_reads_a_state_record_that_the_index_hides(tmp_path):
+    [node] = extract_archive(tmp_path, 1).node_directories
+    write_record(node, STATE_KEY, encode(replace(read_stored_state(node), abort_count=7)))
+    original = node.sqlite_path.read_bytes()
+    key = STATE_KEY.encode()
+    [(value,)] = execute_query(node, "SELECT value FROM records WHERE key = ?")
+    damaged = original.replace(key, b"secagg/stbte")
+    node.sqlite_path.write_bytes(damaged.replace(b"secagg/stbte" + value[:8], key + value[:8]))
+    assert not execute_query(node, "SELECT value FROM records WHERE key = ?")
+
+    assert not asyncio.run(recover_from_disk(node)).is_state_rebuilt
+    assert read_stored_state(node).abort_count == 7
