@@ -98,3 +98,19 @@ def test_revocation_needs_a_majority_of_other_voters(start_command, monkeypatch,
         assert "and no successor could join" in read_error_output(*command, "--timeout", 10)
 
     assert not read_authority_state(FEDERATION.authority_path).revocations
+
+
+def test_replica_with_an_unsent_revocation_is_no_remaining_voter(start_command):
+    run_command(*INIT, "--sites", 3, "--set", "worker_count=1")
+    for node in FEDERATION.node_directories:
+        start_command("coordinator", "run", node.path)
+    wait_for_status(
+        lambda report: all(node["state"] in ("leader", "following") for node in report["nodes"])
+    )
+    command = ("coordinator", "replace", "federation", "--allow-loss", "--timeout", 10)
+    run_command(*command, "replica-1", "--output", "first", "--offline")
+
+    output = read_error_output(*command, "replica-2", "--output", "second")
+
+    assert "earlier revocation of replica-1" in output
+    assert len(read_authority_state(FEDERATION.authority_path).revocations) == 1

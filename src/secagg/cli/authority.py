@@ -108,8 +108,9 @@ def send_missing_revocation(directory: Path, node_name: str, timeout_seconds: fl
 def check_node_revocation(directory: Path, names: Sequence[str], timeout_seconds: float) -> None:
     from secagg.administration.running_majority import check_running_majority
 
+    state = _read_state(directory)
     run_with_client(
-        directory, timeout_seconds, lambda client: check_running_majority(client, names)
+        directory, timeout_seconds, lambda client: check_running_majority(client, state, names)
     )
 
 
