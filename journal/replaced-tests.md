@@ -67,3 +67,8 @@ the changes that the earlier review found justified. The twelve deleted files we
 
 The exact check of each version in `test_buggy_sites_are_left_out_and_named` was read by a second model that did not write it.
 It implies the assertions of e3df128, and also covers the first version. It allows one abort before that version.
+
+## SEC-45
+
+`test_revocation_on_a_clock_that_was_ahead_covers_no_later_key` approved a request without a time for a revoked name, which
+`approve` now refuses. It creates the request in the successor's directory instead. Its assertions are unchanged.

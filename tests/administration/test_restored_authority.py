@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from secagg.administration.authority import Authority
 from secagg.administration.client import ClusterClient
 from secagg.administration.credentials import revoke_keys
+from secagg.administration.enrollment import create_node_request, install_certificate
 from secagg.administration.failover import MissingFileError
 from secagg.administration.membership import (
     Decision,
@@ -27,11 +28,12 @@ from secagg.administration.synchronization import (
     is_synchronized,
     synchronize_cluster,
 )
+from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
 from secagg.identity.certificates import compute_key_digest, generate_key, load_certificate
-from secagg.identity.issuance import CertificateRequest
+from secagg.identity.issuance import CertificateRequest, decode_request, encode_request
 from secagg.identity.renewal import sign_renewal
-from secagg.identity.revocations import RevocationSet
+from secagg.identity.revocations import RevocationSet, store_revocations
 from secagg.protocol.credentials import sign_renewals, verify_renewals, verify_revocation
 from secagg.protocol.membership import sign_document
 from tests.support.commands import run_command
@@ -328,13 +330,14 @@ def test_revocation_on_a_clock_that_was_ahead_covers_no_later_key(scenario, monk
     with monkeypatch.context() as patch:
         patch.setattr(time, "time_ns", lambda: int((time.time() + 1e8) * 1e9))
         scenario.commit_change(revoke_keys, ["alice"], ["node"])
-    request = CertificateRequest("node", "node", generate_key("node").public_key())
 
     def approve_node(authority, state):
         return approve_requests(authority, state, [request], [], {}, replace_key=True)
 
     create_operator(scenario.federation, "alice")
     successor = scenario.replace_node("successor")
+    (node := NodeDirectory(scenario.path / "successor")).key_path.unlink()
+    request = decode_request(create_node_request(node))
     assert not any(map(scenario.is_refused, scenario.synchronize_cluster().certificates))
     scenario.commit_change(approve_node)
     scenario.renew_node()
@@ -393,3 +396,53 @@ def test_site_key_that_an_earlier_release_replaced_is_refused(scenario, was_sent
         scenario.synchronize_cluster()
 
     assert scenario.replica.signed_roster == expected
+
+
+def approve_node_request(scenario, data, **options):
+    authority = scenario.authority
+    requests = [decode_request(data)]
+    decision = approve_requests(authority, authority.read_state(), requests, [], {}, **options)
+    authority.write_state(decision.state)
+    return decision.certificates[0]
+
+
+@pytest.mark.parametrize("is_request_recreated", [False, True])
+def test_request_of_a_key_that_was_revoked_by_time_is_refused(scenario, is_request_recreated):
+    path = scenario.federation.path
+    node = add_aggregator(path, "later", enroll_by_request=True)
+    scenario.create_backup()
+    signed_renewals = scenario.synchronize_cluster().signed_renewals
+    old_request = create_node_request(node)
+    install_certificate(node, approve_node_request(scenario, old_request))
+    scenario.restore_backup()
+    scenario.replica.signed_renewals = signed_renewals
+    successor = recreate_node(path, "later", scenario.path / "new", enroll_by_request=True)
+    if is_request_recreated:
+        store_revocations(
+            node.revocation_directory, scenario.authority.read_state().signed_revocations
+        )
+        old_request = create_node_request(node)
+
+    with pytest.raises(ConfigurationError, match="predates the latest revocation"):
+        approve_node_request(scenario, old_request, replace_key=True)
+
+    certificate = approve_node_request(scenario, create_node_request(successor))
+    scenario.synchronize_cluster()
+    assert not scenario.is_refused(certificate)
+
+
+def test_request_without_a_time_is_approved_repeatedly_for_an_unrevoked_name(scenario):
+    """Its first approval revokes the previous key. Releases 0.1.0 and 0.2.0 state no time."""
+    request = encode_request("node", "node", generate_key("node"))
+    approve_node_request(scenario, request, replace_key=True)
+    certificate = approve_node_request(scenario, request)
+    scenario.synchronize_cluster()
+    assert not scenario.is_refused(certificate)
+
+
+def test_node_with_a_corrupt_certificate_can_request_another(scenario):
+    previous = scenario.replace_node("successor")
+    node = NodeDirectory(scenario.path / "successor")
+    node.certificate_path.write_bytes(b"corrupt")
+    certificate = approve_node_request(scenario, create_node_request(node))
+    assert certificate.public_key() == previous.public_key()

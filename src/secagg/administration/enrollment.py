@@ -30,8 +30,14 @@ from secagg.identity.certificates import (
     load_private_key,
     parse_subject,
 )
-from secagg.identity.issuance import CertificateRequest, decode_request, encode_request
+from secagg.identity.issuance import (
+    CertificateRequest,
+    decode_request,
+    encode_request,
+    get_issue_time_ns,
+)
 from secagg.identity.renewal import is_valid_now
+from secagg.identity.revocations import load_revocations
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.wire import encode
 from secagg.storage.files import write_durably
@@ -82,13 +88,27 @@ def create_site_request(path: Path, invitation_path: Path, site_id: str) -> byte
 
 
 def create_node_request(directory: NodeDirectory) -> bytes:
-    return _create_request(directory, "node", directory.config.name)
+    return _create_request(directory, "node", directory.config.name, _get_key_time_ns(directory))
 
 
-def _create_request(directory: CredentialDirectory, role: Role, name: str) -> bytes:
+def _get_key_time_ns(directory: NodeDirectory) -> int:
+    """A certified key has its certificate's time, because a node stores its own revocation too."""
+    if directory.key_path.exists() and directory.certificate_path.exists():
+        try:
+            certificate = load_certificate(directory.certificate_path)
+        except ConfigurationError:
+            return 0  # The authority dates the current key by its own record.
+        if _has_key(directory, certificate):
+            return get_issue_time_ns(certificate)
+    return load_revocations(directory).get_min_issue_time_ns("node", directory.config.name)
+
+
+def _create_request(
+    directory: CredentialDirectory, role: Role, name: str, key_time_ns: int = 0
+) -> bytes:
     if not directory.key_path.exists():
         write_durably(directory.key_path, encode_private_key(generate_key(role)))
-    return encode_request(role, name, load_private_key(directory.key_path))
+    return encode_request(role, name, load_private_key(directory.key_path), key_time_ns)
 
 
 def install_certificate(

@@ -23,7 +23,7 @@ from secagg.administration.policy import (
 from secagg.administration.roster import RosterRow, fold_organization, normalize_rows
 from secagg.errors import ConfigurationError
 from secagg.identity.certificates import PublicKey, Role, compute_key_digest, encode_certificate
-from secagg.identity.issuance import CertificateRequest
+from secagg.identity.issuance import CertificateRequest, get_issue_time_ns
 from secagg.identity.renewal import sign_renewal
 from secagg.protocol.credentials import format_holder, sign_renewals
 from secagg.protocol.membership import Policy, Roster, RosterEntry, sign_document
@@ -216,10 +216,26 @@ def _validate_requests(
                 f"this key of {request.name} is revoked; create a new directory with "
                 "`secagg coordinator replace`"
             )
+        if request.role == "node":
+            _validate_key_time(state, request)
         if request.role == "node" and not replace_key:
             certificate = get_node_record(state, request.name).certificate
             if certificate and _read_public_key(certificate) != request.public_key:
                 raise _create_key_conflict_error(request.name)
+
+
+def _validate_key_time(state: AuthorityState, request: CertificateRequest) -> None:
+    """A new certificate would exempt a node's unrecorded key from a revocation by time."""
+    key_time_ns = request.key_time_ns
+    pem = get_node_record(state, request.name).certificate
+    if pem and _read_public_key(pem) == request.public_key:
+        key_time_ns = get_issue_time_ns(x509.load_pem_x509_certificate(pem))
+    if key_time_ns < state.get_min_issue_time_ns("node", request.name):
+        raise ConfigurationError(
+            f"this request of {request.name} predates the latest revocation of that name, so its "
+            "key counts as revoked; create the request in the directory from the latest "
+            "`secagg coordinator replace --enroll`, or run that command again"
+        )
 
 
 def _create_key_conflict_error(name: str) -> ConfigurationError:

@@ -37,6 +37,8 @@ CA_LIFETIME = timedelta(days=7300)
 LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 _SITE_PORT_PREFIX = "urn:secagg:site-port:"
 """Of the alternative name that states the port on which sites reach a node."""
+_KEY_TIME_PREFIX = "urn:secagg:key-time-ns:"
+"""Of the alternative name that states `CertificateRequest.key_time_ns`."""
 _SERIAL_PART_BITS = 64
 """A serial number is the time of issue in Unix nanoseconds, followed by this many random bits."""
 
@@ -59,6 +61,8 @@ class CertificateRequest:
     role: Role
     name: str
     public_key: PublicKey
+    key_time_ns: int = 0
+    """A revocation of the name with a greater `issued_before_ns` may cover this key."""
 
     @property
     def fingerprint(self) -> str:
@@ -157,26 +161,46 @@ def _create_builder(
     )
 
 
-def encode_request(role: Role, name: str, key: PrivateKey) -> bytes:
+def encode_request(role: Role, name: str, key: PrivateKey, key_time_ns: int = 0) -> bytes:
     """Return a PEM certificate signing request, which proves possession of `key`."""
     builder = x509.CertificateSigningRequestBuilder().subject_name(create_subject(role, name))
+    if key_time_ns:
+        uri = x509.UniformResourceIdentifier(f"{_KEY_TIME_PREFIX}{key_time_ns}")
+        builder = builder.add_extension(x509.SubjectAlternativeName([uri]), critical=False)
     algorithm = None if isinstance(key, Ed25519PrivateKey) else hashes.SHA256()
     return builder.sign(key, algorithm).public_bytes(serialization.Encoding.PEM)
 
 
+def _read_key_time_ns(request: x509.CertificateSigningRequest) -> int:
+    for extension in request.extensions:
+        if isinstance(extension.value, x509.SubjectAlternativeName):
+            for uri in extension.value.get_values_for_type(x509.UniformResourceIdentifier):
+                if uri.startswith(_KEY_TIME_PREFIX):
+                    return int(uri.removeprefix(_KEY_TIME_PREFIX))
+    return 0
+
+
 def decode_request(data: bytes) -> CertificateRequest:
-    """Verify a request. Its extensions are ignored: the authority alone chooses hosts and usage."""
+    """Verify a request. No extension is copied: the authority alone chooses hosts and usage."""
     try:
         request = x509.load_pem_x509_csr(data)
         role, name = parse_subject(request.subject)
         key = request.public_key()
         if not request.is_signature_valid:
             raise ValueError("the signature does not match the public key")
-    except (ValueError, TypeError, UnsupportedAlgorithm, x509.InvalidVersion) as error:
+        key_time_ns = _read_key_time_ns(request) if role == "node" else 0
+    except (
+        ValueError,
+        TypeError,
+        UnsupportedAlgorithm,
+        x509.InvalidVersion,
+        x509.DuplicateExtension,
+        x509.UnsupportedGeneralNameType,
+    ) as error:
         raise ConfigurationError(f"invalid certificate request: {error}") from None
     if role == "node":
         if isinstance(key, ec.EllipticCurvePublicKey) and isinstance(key.curve, ec.SECP256R1):
-            return CertificateRequest(role, name, key)
+            return CertificateRequest(role, name, key, key_time_ns)
     elif isinstance(key, Ed25519PublicKey):
         return CertificateRequest(role, name, key)
     raise ConfigurationError(

@@ -21,6 +21,7 @@ from secagg.configuration import ClientDirectory, NodeDirectory
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.identity.certificates import (
     PUBLIC_FILE_MODE,
+    Role,
     compute_key_digest,
     create_subject,
     load_certificate,
@@ -145,6 +146,11 @@ class RevocationSet:
             if self.describe_refusal(certificate):
                 del self._connections[connection]
                 disconnect(connection)
+
+    def get_min_issue_time_ns(self, role: Role, name: str) -> int:
+        """Return the greatest `issued_before_ns` of this holder's revocations, or 0."""
+        latest = self._latest_entry_by_subject.get(create_subject(role, name))
+        return latest.issued_before_ns if latest else 0
 
     def describe_refusal(self, certificate_der: bytes) -> str | None:
         """Return None unless the certificate's key is revoked."""
