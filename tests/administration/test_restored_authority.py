@@ -22,19 +22,25 @@ from secagg.administration.membership import (
     revoke_sites,
 )
 from secagg.administration.nodes import add_aggregator, recreate_node
-from secagg.administration.operators import create_operator
+from secagg.administration.operators import adopt_operator_revocation, create_operator
 from secagg.administration.synchronization import (
     commit_decision,
     is_synchronized,
     synchronize_cluster,
 )
 from secagg.configuration import NodeDirectory
-from secagg.errors import ConfigurationError
+from secagg.errors import ConfigurationError, ProtocolError
 from secagg.identity.certificates import compute_key_digest, generate_key, load_certificate
 from secagg.identity.issuance import CertificateRequest, decode_request, encode_request
 from secagg.identity.renewal import sign_renewal
 from secagg.identity.revocations import RevocationSet, store_revocations
-from secagg.protocol.credentials import sign_renewals, verify_renewals, verify_revocation
+from secagg.protocol.credentials import (
+    Revocation,
+    sign_renewals,
+    sign_revocation,
+    verify_renewals,
+    verify_revocation,
+)
 from secagg.protocol.membership import sign_document
 from tests.support.commands import run_command
 from tests.support.federations import create_small_federation
@@ -446,3 +452,17 @@ def test_node_with_a_corrupt_certificate_can_request_another(scenario):
     node.certificate_path.write_bytes(b"corrupt")
     certificate = approve_node_request(scenario, create_node_request(node))
     assert certificate.public_key() == previous.public_key()
+
+
+def test_only_a_signed_later_revocation_of_the_operator_is_adopted(scenario):
+    federation = scenario.federation
+    revocation = Revocation("operator", "operator", bytes(32), issued_before_ns=1)
+    entry = sign_revocation(scenario.authority.signing_key, revocation)
+    foreign_entry = sign_revocation(generate_key("site"), revocation)
+
+    with pytest.raises(ProtocolError, match="signature"):
+        adopt_operator_revocation(federation, "operator", foreign_entry)
+    assert not adopt_operator_revocation(federation, "alice", entry)
+    assert adopt_operator_revocation(federation, "operator", entry)
+    assert not adopt_operator_revocation(federation, "operator", entry)
+    assert scenario.authority.read_state().signed_revocations == (entry,)

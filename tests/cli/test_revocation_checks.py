@@ -1,6 +1,7 @@
 """Revocations on running nodes, after a restore and without a spare replica."""
 
 import shutil
+import time
 from pathlib import Path
 
 import psutil
@@ -8,6 +9,7 @@ import pytest
 
 from secagg.administration.authority import read_authority_state
 from secagg.administration.directories import FederationDirectory
+from secagg.administration.operators import create_operator
 from secagg.cluster.etcd_binary import require_etcd
 from secagg.identity.certificates import generate_key
 from secagg.identity.issuance import encode_request
@@ -56,6 +58,26 @@ def test_revocation_covers_keys_that_both_backups_lack(start_command):
     aggregator.wait(60)
     start_command("coordinator", "run", "newest")
     wait_for_node_count(2)
+
+
+def test_restored_authority_gets_a_key_after_a_clock_was_ahead(start_command, monkeypatch):
+    run_command(*INIT, "--sites", 3, "--replicas", 1)
+    start_command("coordinator", "run", FEDERATION.node_directories[0].path)
+    for name in ("authority", "operator"):
+        shutil.copytree(FEDERATION.path / name, f"backup/{name}")
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time_ns", lambda: int((time.time() + 36_000) * 1e9))
+        create_operator(FEDERATION, "operator", replace_key=True)
+    run_command("authority", "sync", "federation", "--timeout", 60)
+    FEDERATION.operator_directory.path.rename("previous")
+    shutil.copytree("backup", FEDERATION.path, dirs_exist_ok=True)
+
+    run_command(
+        "authority", "add-operator", "federation", "operator", "--replace-key", "--timeout", 60
+    )
+
+    run_command("authority", "sync", "federation", "--timeout", 60)
+    assert "revoked this key of operator operator" in read_error_output("pause", "previous")
 
 
 def find_etcd_process(supervisor):

@@ -4,7 +4,12 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from secagg.administration.authority import lock_authority
+from secagg.administration.authority import (
+    lock_authority,
+    lock_authority_path,
+    read_authority_state,
+    write_authority_state,
+)
 from secagg.administration.credentials import get_operator_certificate, revoke_operator
 from secagg.administration.directories import FederationDirectory, create_directory_atomically
 from secagg.configuration import NAME_PATTERN, ClientDirectory, encode_config
@@ -81,3 +86,16 @@ def create_operator(
             write_durably(staging.config_path, encode_config(config), PUBLIC_FILE_MODE)
             write_files(staging)
         return directory
+
+
+def adopt_operator_revocation(
+    federation: FederationDirectory, name: str, signed_revocation: bytes
+) -> bool:
+    """Record it and return True if it is later than every recorded revocation of `name`."""
+    with lock_authority_path(federation) as path:
+        state = read_authority_state(path)
+        adopted = replace(state, signed_revocations=(*state.signed_revocations, signed_revocation))
+        time_ns = adopted.get_min_issue_time_ns("operator", name)  # It verifies the signature.
+        if is_later := time_ns > state.get_min_issue_time_ns("operator", name):
+            write_authority_state(path, adopted)
+        return is_later

@@ -288,16 +288,25 @@ def add_operator(
 ) -> None:
     """Create an operator directory for one person. The audit log shows NAME."""
     from secagg.administration.directories import FederationDirectory
-    from secagg.administration.operators import create_operator
+    from secagg.administration.operators import adopt_operator_revocation, create_operator
+    from secagg.transport.errors import RequestError
 
-    operator = create_operator(
-        FederationDirectory(directory), name, output, replace_key=replace_key
-    )
+    federation = FederationDirectory(directory)
+    operator = create_operator(federation, name, output, replace_key=replace_key)
     print_line(f"Wrote {operator.path}. It holds the private key of {name}.")
-    if replace_key:
-        send_if_reachable(directory, "the old key's revocation", timeout, is_offline=offline)
-    else:
+    if not replace_key:
         register_key(directory, name, min(timeout, OPTIONAL_SYNC_SECONDS), is_offline=offline)
+        return
+    while True:
+        try:
+            send_if_reachable(directory, "the old key's revocation", timeout, is_offline=offline)
+            return
+        except RequestError as error:
+            # A restored authority may lack a revocation that is dated ahead of its clock.
+            entry = error.signed_revocation
+            if not (entry and adopt_operator_revocation(federation, name, entry)):
+                raise
+        create_operator(federation, name, output, replace_key=True)
 
 
 @app.command("revoke")

@@ -7,6 +7,7 @@ from operator import methodcaller
 from typing import Any, NoReturn, cast
 
 import aiohttp
+import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
@@ -18,7 +19,7 @@ from secagg.identity.server_tls import ServerCredentials
 from secagg.protocol.wire import DIGEST_BYTES, BytesLike, encode
 from secagg.storage.blobs import PIECE_BYTES, BlobReader
 from secagg.transport.client import CHUNK_BYTES, read_limited
-from secagg.transport.errors import HTTP_STATUS_BY_CODE, ErrorCode, RequestError
+from secagg.transport.errors import HTTP_STATUS_BY_CODE, ErrorBody, ErrorCode, RequestError
 from secagg.transport.listeners import create_listener
 from secagg.transport.tls_server import accept_forever
 
@@ -50,7 +51,11 @@ async def _render_errors(request: web.Request, handler: Handler) -> web.StreamRe
         code, message = ErrorCode.BAD_REQUEST, str(error)
     if request.writer.output_size and request.transport is not None:
         request.transport.abort()  # The response has begun, so only a broken stream can signal it.
-    return web.json_response({"code": code, "message": message}, status=HTTP_STATUS_BY_CODE[code])
+    return _create_error_response(ErrorBody(code, message))
+
+
+def _create_error_response(body: ErrorBody) -> web.Response:
+    return web.json_response(msgspec.to_builtins(body), status=HTTP_STATUS_BY_CODE[body.code])
 
 
 def _create_revocation_check(revocations: RevocationSet) -> Middleware:
@@ -60,7 +65,8 @@ def _create_revocation_check(revocations: RevocationSet) -> Middleware:
             raise ConnectionResetError("the client has disconnected")
         certificate = transport.get_extra_info("peer_certificate")
         if refusal := revocations.admit_connection(transport, certificate, methodcaller("abort")):
-            raise RequestError(ErrorCode.FORBIDDEN, refusal)
+            entry = revocations.find_revocation_by_time(certificate)
+            return _create_error_response(ErrorBody(ErrorCode.FORBIDDEN, refusal, entry or b""))
         return await handler(request)
 
     return refuse_revoked_key

@@ -52,7 +52,7 @@ class RevocationSet:
         self._site_keys: set[bytes] = set()
         self.unstored_site_keys: set[bytes] = set()
         self._refusal_by_key: dict[bytes, str] = {}
-        self._latest_entry_by_subject: dict[x509.Name, Revocation] = {}
+        self._latest_entry_by_subject: dict[x509.Name, bytes] = {}
         self._file_names: set[str] = set()
         self._connections: weakref.WeakKeyDictionary[Any, tuple[bytes, Disconnect]] = (
             weakref.WeakKeyDictionary()
@@ -135,9 +135,9 @@ class RevocationSet:
             self.entries[signed_revocation] = revocation
             self.unstored_entries.add(signed_revocation)
             subject = create_subject(revocation.role, revocation.name)
-            latest = self._latest_entry_by_subject.setdefault(subject, revocation)
-            if revocation.issued_before_ns > latest.issued_before_ns:
-                self._latest_entry_by_subject[subject] = revocation
+            latest = self._latest_entry_by_subject.setdefault(subject, signed_revocation)
+            if revocation.issued_before_ns > self.entries[latest].issued_before_ns:
+                self._latest_entry_by_subject[subject] = signed_revocation
             self._refuse_keys([revocation.key_digest], revocation.describe_refusal())
 
     def _refuse_keys(self, key_digests: Iterable[bytes], refusal: str) -> None:
@@ -150,7 +150,17 @@ class RevocationSet:
     def get_min_issue_time_ns(self, role: Role, name: str) -> int:
         """Return the greatest `issued_before_ns` of this holder's revocations, or 0."""
         latest = self._latest_entry_by_subject.get(create_subject(role, name))
-        return latest.issued_before_ns if latest else 0
+        return self.entries[latest].issued_before_ns if latest else 0
+
+    def find_revocation_by_time(self, certificate_der: bytes) -> bytes | None:
+        """Return the holder's latest signed revocation, if the certificate was issued before it."""
+        return self._find_later_entry(x509.load_der_x509_certificate(certificate_der))
+
+    def _find_later_entry(self, certificate: x509.Certificate) -> bytes | None:
+        latest = self._latest_entry_by_subject.get(certificate.subject)
+        if latest and get_issue_time_ns(certificate) < self.entries[latest].issued_before_ns:
+            return latest
+        return None
 
     def describe_refusal(self, certificate_der: bytes) -> str | None:
         """Return None unless the certificate's key is revoked."""
@@ -165,9 +175,8 @@ class RevocationSet:
         return None
 
     def _describe_revocation(self, certificate: x509.Certificate) -> str | None:
-        latest = self._latest_entry_by_subject.get(certificate.subject)
-        if latest and get_issue_time_ns(certificate) < latest.issued_before_ns:
-            return latest.describe_refusal()
+        if entry := self._find_later_entry(certificate):
+            return self.entries[entry].describe_refusal()
         return self._refusal_by_key.get(compute_key_digest(certificate.public_key()))
 
     def admit_connection(

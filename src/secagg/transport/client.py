@@ -22,6 +22,7 @@ from secagg.protocol.messages import Endpoint
 from secagg.protocol.wire import BytesLike
 from secagg.transport.errors import (
     ConnectTimeoutError,
+    ErrorBody,
     ErrorCode,
     RequestError,
     RequestTimeoutError,
@@ -50,11 +51,6 @@ class LocalEndpoint(Endpoint, frozen=True):
 
 def _get_server_hostname(endpoint: Endpoint) -> str | None:
     return endpoint.certificate_host if isinstance(endpoint, LocalEndpoint) else None
-
-
-class _ErrorBody(msgspec.Struct):
-    code: ErrorCode
-    message: str
 
 
 def _describe_network_error(error: Exception) -> str:
@@ -300,9 +296,9 @@ class HttpClient:
         )
 
 
-async def _read_error_body(response: aiohttp.ClientResponse) -> _ErrorBody | None:
+async def _read_error_body(response: aiohttp.ClientResponse) -> ErrorBody | None:
     try:
-        return msgspec.json.decode(await read_limited(response.content, 2**16), type=_ErrorBody)
+        return msgspec.json.decode(await read_limited(response.content, 2**16), type=ErrorBody)
     except (msgspec.DecodeError, UnicodeDecodeError, ProtocolError):
         return None
 
@@ -312,7 +308,7 @@ async def _read_error(endpoint: Endpoint, response: aiohttp.ClientResponse) -> E
         return ServerError(f"{endpoint.name} answered with HTTP status {response.status}")
     if error.code is ErrorCode.UNAVAILABLE:
         return ServerError(f"{endpoint.name} is unavailable: {error.message}")
-    return RequestError(error.code, error.message)
+    return RequestError(error.code, error.message, error.signed_revocation)
 
 
 class NodeClient(HttpClient):

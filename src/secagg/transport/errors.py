@@ -2,6 +2,8 @@
 
 from enum import StrEnum
 
+import msgspec
+
 from secagg.errors import SecaggError, UnavailableError
 
 
@@ -30,6 +32,12 @@ HTTP_STATUS_BY_CODE = {
 }
 
 
+class ErrorBody(msgspec.Struct, omit_defaults=True):
+    code: ErrorCode
+    message: str
+    signed_revocation: bytes = b""
+
+
 class RequestTimeoutError(UnavailableError):
     """A request made no progress for as long as its timeout."""
 
@@ -41,6 +49,8 @@ class ConnectTimeoutError(RequestTimeoutError):
 class RequestError(SecaggError):
     """The node understood the request and refused it."""
 
-    def __init__(self, code: ErrorCode, message: str) -> None:
+    def __init__(self, code: ErrorCode, message: str, signed_revocation: bytes = b"") -> None:
         super().__init__(message)
         self.code, self.message = code, message
+        self.signed_revocation = signed_revocation
+        """The revocation that covers the client's certificate by its time of issue, if any."""
