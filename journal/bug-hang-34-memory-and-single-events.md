@@ -1,4 +1,4 @@
-# HANG-34: Unexplained memory growth and single events (K28, K32; not reproduced)
+# HANG-34: Unexplained memory growth and single events (not reproduced)
 
 - **Found by:** Earlier soaks and fault runs ([overload-verdicts.md](overload-verdicts.md), [failover.md](failover.md)).
 - **Symptom:** One soak grew by 14 MiB, against a limit of 10. Once each, a node committed no upload for three attempts, a live site was cut

@@ -1,4 +1,4 @@
-# HANG-34: Event loops stalled at the reveal of 6,000 sites (K27)
+# HANG-34: Event loops stalled at the reveal of 6,000 sites
 
 - **Found by:** A simulation of 6,000 sites ([overload.md](overload.md)).
 - **Symptom:** Loops stalled for 3 to 4 s, which can cost a leader its lease.

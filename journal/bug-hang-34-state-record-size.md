@@ -1,4 +1,4 @@
-# HANG-34: The state record could exceed the store's 1 MiB (K29)
+# HANG-34: The state record could exceed the store's 1 MiB
 
 - **Found by:** An independent review of the code and the documents, run by a model.
 - **Symptom:** Synthetic states passed the limit. Share tables are already merged, but known sums, revocations and

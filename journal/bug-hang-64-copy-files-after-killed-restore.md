@@ -6,5 +6,5 @@
 - **Cause:** `copy-files` created `data/blobs`, over which the committed replacement could not be renamed.
 - **Fix:** It first completes a committed replacement, under the node's lock. Like `restore`, it now also refuses to run as
   root in another user's node.
-- **Test:** `test_copy_completes_a_restore_that_was_killed_between_its_renames`. The tester's script passes.
+- **Test:** `test_copy_completes_a_restore_that_was_killed_between_its_renames`. The independent test's script passes.
 - **Cost:** None.

@@ -7,5 +7,5 @@
 - **Fix:** `backup` requests only the manifests after its own, and checks their link. A client checks a version that it has
   seen against its successor's link. `status` names the record and the remedy, a backup and a restore. Correcting a bit from
   the CRC was rejected, because heavier damage could be miscorrected.
-- **Test:** `test_backup_and_restore_replace_a_corrupt_record`, on real processes. The tester's script passes.
+- **Test:** `test_backup_and_restore_replace_a_corrupt_record`, on real processes. The independent test's script passes.
 - **Cost:** Each run reads the backup's manifests. A single replica's record that no backup has cannot be replaced.

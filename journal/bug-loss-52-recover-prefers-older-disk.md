@@ -8,6 +8,6 @@
   lacks versions that the checkpoint counts, `recover` compares the disk by version, as a backup. `restore` took the same short log as
   an upper bound of a peer's version, and now refuses beside it. The last voter's override is not affected: it requires that
   no usable disk has a truncated log.
-- **Test:** `test_override_prefers_a_database_that_is_ahead_of_its_log` and the two tests beside it. The tester's script passes.
+- **Test:** `test_override_prefers_a_database_that_is_ahead_of_its_log` and the two tests beside it. The independent test's script passes.
 - **Cost:** One field in `guard.json`. To restore beside a replica with a truncated log, the operator must stop it.
 - **Limit:** A checkpoint is up to 1 s old, so a peer that stopped within that second can still rank higher.

@@ -9,6 +9,6 @@
   the command log, and the revocations and renewals from the node's files. As after `restore`, the counters jump, training is paused,
   and the leader collects the known sums again. A replica of a larger cluster still refuses, because its peers have the record.
 - **Test:** `tests/administration/test_state_rebuild.py`, and `test_training_continues_from_a_rebuilt_state` on real processes.
-  The tester's script passes.
+  The independent test's script passes.
 - **Cost:** What only that record held must be repeated: a later policy, by `authority sync`; a revert or replacement without a version
   yet; and settings that the command log lacks. The sum of an open attempt is known only to the sites, as after `restore`.

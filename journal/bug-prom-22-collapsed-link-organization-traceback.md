@@ -1,6 +1,6 @@
 # PROM-22: a collapsed link, a failing organization and filtered tracebacks
 
-**Found by.** A review of the journal and the history, by a model (K33, K37, K38).
+**Found by.** A review of the journal and the history, by a model.
 
 **How it showed.** After an uplink fell to 0.2 Mbit/s, every 20 s round lasted until its upload deadline (14.2 s in the
 simulation; with 60 and 600 s rounds, only the first was longer). An organization whose trainers always failed left the verdict

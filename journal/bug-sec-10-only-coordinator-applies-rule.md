@@ -1,6 +1,6 @@
 # SEC-10: only the coordinator applied the retry rule
 
-**Found by** reading the documents against the brief, by a model.
+**Found by** reading the documents against the requirements, by a model.
 
 **Cause.** A member checked each run by itself, so two attempts gave a lying coordinator any site's update.
 

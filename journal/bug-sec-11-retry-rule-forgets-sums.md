@@ -1,6 +1,6 @@
 # SEC-11: the retry rule forgot sums
 
-**Found by** reading the documents against the brief, by a model. An independent test of the operator's tools added a replacement that is
+**Found by** reading the documents against the requirements, by a model. An independent test of the operator's tools added a replacement that is
 repeated after `recover --version`.
 
 **Cause.** The state evicted its 17th set. A restore, a recovery and an upgrade kept only some sets, and any operator's `retry allow`

@@ -1,6 +1,6 @@
 # SEC-12: equal survivor sets showed one retrained site's change
 
-**Found by** reading the documents against the brief, by a model.
+**Found by** reading the documents against the requirements, by a model.
 
 **Cause.** A site that restarts trains again, and an equal set was always permitted.
 

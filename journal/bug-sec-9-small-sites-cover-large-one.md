@@ -29,7 +29,7 @@ site dominates the difference.
 
 **No choice without the weights is safe.** At most 12 of the 39 live sites can be left out. Whatever their distribution, 7 large sites placed
 uniformly avoid them with a probability of at least C(32, 12) / C(39, 12) = 5.8%, so some placement leaks that often. A choice by the sites' own weights
-would publish those weights in the survivor set, and make an upload depend on its site's weight, which job.md forbids.
+would publish those weights in the survivor set, and make an upload depend on its site's weight, which the requirements forbid.
 
 **No rule at all is safe and live.** If the absent site outweighs all spare ones, every admissible set leaks. The only safe outcome is the table's last
 row, where one site stops training, against P7.

@@ -1,4 +1,4 @@
-# TEST-3: The overload schedule was halved after it failed (K40)
+# TEST-3: The overload schedule was halved after it failed
 
 - **Found by:** An independent review of the tests' history, run by a model.
 - **Cause:** 227818d cut the schedule from two overloaded versions to one. Its links had already been doubled, from 1.2 to 2.4 times

@@ -1,4 +1,4 @@
-# TEST-4: The test of "at most 20 seconds" omitted the cases that exceed them (K39)
+# TEST-4: The test of "at most 20 seconds" omitted the cases that exceed them
 
 - **Found by:** An independent review of the tests' history, run by a model.
 - **Cause:** 8d25e7f chose three passing cases.
