@@ -133,3 +133,30 @@ def test_collapsed_uplink_holds_only_one_short_round():
         record = world.checker.attempts[-1]
         assert list(record.exclusions) == [Exclusion.LINK_TOO_SLOW]
         assert record.ended_at - record.opened_at < 5
+
+
+@pytest.mark.parametrize(
+    "link_mbps",
+    [
+        1.9,
+        pytest.param(
+            1.3,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="PROM-54: a delta and a narrow upload exceed the upload window",
+            ),
+        ),
+    ],
+)
+def test_slow_link_of_the_main_job_is_counted_in_consecutive_rounds(link_mbps):
+    """The window of 54 s carries as many bits a parameter as 570 s do for 20M parameters."""
+    window_bits = link_mbps * 570 / 20
+    with open_slow_world() as (world, site):
+        world.checker.is_exclusion_allowed = True
+        site.set_link_rate(window_bits * LAYOUT.parameter_count / 8 / 54)
+        world.wait_for_version(3, 4 * LAYOUT.round_seconds)
+
+    for record in world.checker.attempts[1:]:
+        if record.exclusions:
+            pytest.fail(f"exclusions={list(record.exclusions)} at {link_mbps=}, expected none")
