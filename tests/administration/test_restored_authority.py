@@ -1,15 +1,17 @@
 """An authority directory from a backup loses no revocation, key, renewal or policy."""
 
 import asyncio
+import contextlib
 import time
 from datetime import timedelta
 from unittest.mock import AsyncMock
 
 import pytest
+from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec.structs import replace
 
-from secagg.administration.authority import Authority
+from secagg.administration.authority import Authority, write_authority_state
 from secagg.administration.client import ClusterClient
 from secagg.administration.credentials import revoke_keys
 from secagg.administration.enrollment import create_node_request, install_certificate
@@ -31,7 +33,13 @@ from secagg.administration.synchronization import (
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.identity.certificates import compute_key_digest, generate_key, load_certificate
-from secagg.identity.issuance import CertificateRequest, decode_request, encode_request
+from secagg.identity.issuance import (
+    CertificateAuthority,
+    CertificateRequest,
+    decode_request,
+    encode_request,
+    read_node_address,
+)
 from secagg.identity.renewal import sign_renewal
 from secagg.identity.revocations import RevocationSet, store_revocations
 from secagg.protocol.credentials import (
@@ -466,3 +474,48 @@ def test_only_a_signed_later_revocation_of_the_operator_is_adopted(scenario):
     assert adopt_operator_revocation(federation, "operator", entry)
     assert not adopt_operator_revocation(federation, "operator", entry)
     assert scenario.authority.read_state().signed_revocations == (entry,)
+
+
+@contextlib.contextmanager
+def emulate_legacy_issuance(scenario, age_days):
+    """Like 0.1.0, certify no port, use random serial numbers, and register or revoke no key."""
+    issue_certificate = CertificateAuthority.issue_certificate
+
+    def issue_without_port(*arguments, **options):
+        return issue_certificate(*arguments)
+
+    with pytest.MonkeyPatch.context() as patch:
+        module = "secagg.identity.issuance"
+        patch.setattr(CertificateAuthority, "issue_certificate", issue_without_port)
+        patch.setattr(f"{module}._create_serial_number", lambda _: x509.random_serial_number())
+        patch.setattr(f"{module}.BACKDATING", timedelta(days=age_days, hours=25))
+        yield
+    state = replace(scenario.authority.read_state(), signed_renewals=None, signed_revocations=())
+    write_authority_state(scenario.authority.path, state)
+
+
+def test_legacy_aggregator_is_adopted_and_renewed_without_a_guessed_port(scenario):
+    with emulate_legacy_issuance(scenario, age_days=1):
+        node = add_aggregator(scenario.federation.path, "later", host="127.0.0.2:9000")
+    scenario.restore_backup()
+
+    state = scenario.synchronize_cluster()
+
+    assert load_certificate(node.certificate_path) in state.certificates
+    for _ in range(2):
+        state = scenario.commit_change(renew_certificates, [], ["later"])
+        renewed = x509.load_pem_x509_certificate(state.nodes["later"].certificate)
+        assert read_node_address(renewed) == ("127.0.0.2", None)
+
+
+def test_restored_record_of_a_replaced_legacy_key_does_not_revoke_its_successor(scenario):
+    with emulate_legacy_issuance(scenario, age_days=2):
+        predecessor = scenario.replace_node("predecessor")
+    scenario.create_backup()
+    with emulate_legacy_issuance(scenario, age_days=1):
+        successor = scenario.replace_node("successor")
+    create_operator(scenario.federation, "alice")
+    scenario.restore_backup()
+
+    assert successor in scenario.synchronize_cluster().certificates
+    assert scenario.is_revoked(predecessor) and not scenario.is_refused(successor)

@@ -56,6 +56,11 @@ class NodeRecord(wire.Document, frozen=True):
     """The newest certificate, as PEM; None until the node has enrolled, and once it is revoked."""
     earlier_serial_numbers: tuple[str, ...] = ()
     """Of the other certificates for the same key, in hexadecimal."""
+    is_site_port_known: bool = True
+    """False for a node that was adopted from a certificate without a port."""
+
+    def remove_certificates(self) -> Self:
+        return replace(self, certificate=None, earlier_serial_numbers=())
 
 
 class AuthorityState(wire.Document, frozen=True, kw_only=True):
@@ -154,11 +159,11 @@ class Authority:
         if (self.path / _STATE_FILE_NAME).exists():
             stored_certificates = self.read_state().certificates
             if any(item not in stored_certificates for item in state.certificates):
-                state = self._register_certificates(state)
+                state = self.register_certificates(state)
         write_authority_state(self.path, state)
         return state
 
-    def _register_certificates(self, state: AuthorityState) -> AuthorityState:
+    def register_certificates(self, state: AuthorityState) -> AuthorityState:
         renewals = register_certificates(self.signing_key, state.renewals, state.certificates)
         if renewals == state.renewals:
             return state

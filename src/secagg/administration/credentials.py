@@ -69,7 +69,7 @@ def revoke_node(authority: Authority, state: AuthorityState, name: str) -> Autho
     state = _add_revocation(
         authority, state, "node", name, record.certificate, record.earlier_serial_numbers
     )
-    return replace(state, nodes={**state.nodes, name: NodeRecord(record.config)})
+    return replace(state, nodes={**state.nodes, name: record.remove_certificates()})
 
 
 def revoke_operator(authority: Authority, state: AuthorityState, name: str) -> AuthorityState:
@@ -160,7 +160,7 @@ def adopt_revocations(state: AuthorityState, signed_revocations: Iterable[bytes]
         state,
         operators={name: pem for name, pem in state.operators.items() if not is_revoked(pem)},
         nodes={
-            name: NodeRecord(record.config) if is_revoked(record.certificate) else record
+            name: record.remove_certificates() if is_revoked(record.certificate) else record
             for name, record in state.nodes.items()
         },
     )

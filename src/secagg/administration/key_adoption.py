@@ -18,8 +18,9 @@ from secagg.administration.nodes import create_node_config
 from secagg.administration.ports import LOOPBACK_HOST, allocate_loopback_address, parse_address
 from secagg.administration.renewals import list_node_and_operator_certificates
 from secagg.configuration import NodeConfig
+from secagg.errors import ConfigurationError
 from secagg.identity.certificates import compute_key_digest, encode_certificate, parse_subject
-from secagg.identity.issuance import get_issue_time_ns, read_node_address
+from secagg.identity.issuance import get_issue_time_ns, is_legacy_certificate, read_node_address
 from secagg.identity.renewal import rank_certificate
 from secagg.protocol.credentials import Revocation
 from secagg.protocol.wire import format_fingerprint
@@ -49,15 +50,18 @@ def adopt_certificates(
         description = f"key {format_fingerprint(key_digest)} of {role} {name}"
         recorded = [item for item in state.certificates if _identify_key(item)[:2] == key[:2]]
         revocations = [item for item in state.revocations if item.key_digest == key_digest]
-        is_covered = min(map(get_issue_time_ns, certificates)) < state.get_min_issue_time_ns(
-            role, name
-        )
+        time_ns = min(map(get_issue_time_ns, certificates))
+        is_covered = time_ns < state.get_min_issue_time_ns(role, name)
         serial_numbers = {f"{item.serial_number:x}" for item in certificates}.difference(
             *(item.serial_numbers for item in revocations)
         )
         if recorded and _identify_key(recorded[0]) == key and not is_covered:
             state = _record_certificates(state, key, recorded + certificates)
-        elif not (recorded or revocations or is_covered):
+        elif not (revocations or is_covered) and all(
+            _is_superseded(item, time_ns) for item in recorded
+        ):
+            if recorded:
+                state = _revoke_recorded_key(load_authority(), state, recorded[0])
             state = _record_certificates(state, key, certificates)
             notes.append(f"Adopted {description} from the cluster.")
         elif not revocations or (role == "node" and serial_numbers):
@@ -67,6 +71,39 @@ def adopt_certificates(
     return state
 
 
+def register_legacy_certificates(
+    state: AuthorityState, load_authority: Callable[[], Authority], notes: list[str]
+) -> AuthorityState:
+    """Add the keys that 0.1.0 and 0.2.0 issued to the renewals, for a later restore."""
+    if not (certificates := set(filter(is_legacy_certificate, state.certificates))):
+        return state
+    authority_key = state.operator_config.authority_key
+    if certificates.issubset(list_node_and_operator_certificates(authority_key, state.renewals)):
+        return state
+    try:
+        return load_authority().register_certificates(state)
+    except ConfigurationError as error:  # Revocations must still be sent without the passphrase.
+        notes.append(f"The cluster has no record of the keys from before the upgrade: {error}.")
+        return state
+
+
+def _is_superseded(recorded: x509.Certificate, other_key_time_ns: int) -> bool:
+    """Release 0.1.0 replaced a node's key without a revocation, so only the times order them."""
+    is_node = _identify_key(recorded)[0] == "node"
+    is_earlier = get_issue_time_ns(recorded) < other_key_time_ns
+    return is_node and is_legacy_certificate(recorded) and is_earlier
+
+
+def _revoke_recorded_key(
+    authority: Authority, state: AuthorityState, certificate: x509.Certificate
+) -> AuthorityState:
+    """Unlike `revoke_node`, this covers no other key of the node."""
+    role, name, key_digest = _identify_key(certificate)
+    serial_numbers = (*state.nodes[name].earlier_serial_numbers, f"{certificate.serial_number:x}")
+    revocation = Revocation(role, name, key_digest, serial_numbers)
+    return adopt_revocations(append_revocation(authority, state, revocation), ())
+
+
 def _record_certificates(
     state: AuthorityState, key: _Key, certificates: list[x509.Certificate]
 ) -> AuthorityState:
@@ -74,12 +111,17 @@ def _record_certificates(
     newest = max(certificates, key=rank_certificate)
     if role == "operator":
         return replace(state, operators={**state.operators, name: encode_certificate(newest)})
-    record = state.nodes.get(name) or NodeRecord(_create_aggregator_config(state, name, newest))
+    record = state.nodes.get(name) or NodeRecord(
+        _create_aggregator_config(state, name, newest),
+        is_site_port_known=read_node_address(newest)[1] is not None,
+    )
     serial_numbers = dict.fromkeys(
         (*record.earlier_serial_numbers, *(f"{item.serial_number:x}" for item in certificates))
     )
     del serial_numbers[f"{newest.serial_number:x}"]
-    record = NodeRecord(record.config, encode_certificate(newest), tuple(serial_numbers))
+    record = replace(
+        record, certificate=encode_certificate(newest), earlier_serial_numbers=tuple(serial_numbers)
+    )
     return replace(state, nodes={**state.nodes, name: record})
 
 

@@ -12,7 +12,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from msgspec.structs import replace
 
-from secagg.administration.authority import Authority, AuthorityState, NodeRecord
+from secagg.administration.authority import Authority, AuthorityState
 from secagg.administration.credentials import get_node_record, get_operator_certificate, revoke_node
 from secagg.administration.policy import (
     MAX_DEFAULT_SAMPLE_SIZE,
@@ -347,7 +347,8 @@ def _issue_certificates(
             if record.certificate and _read_public_key(record.certificate) != request.public_key:
                 state = revoke_node(authority, state, request.name)
             address = record.config.address
-            ca, host, site_port = authority.node_ca, address.host, address.ports.site
+            ca, host = authority.node_ca, address.host
+            site_port = address.ports.site if record.is_site_port_known else None
         time_ns = state.get_min_issue_time_ns(request.role, request.name)
         certificate = ca.issue_certificate(
             request, host, site_port=site_port, min_issue_time_ns=time_ns
@@ -368,5 +369,9 @@ def _record_node_certificate(
     if record.certificate is not None:
         previous = x509.load_pem_x509_certificate(record.certificate)
         serial_numbers = [*record.earlier_serial_numbers, f"{previous.serial_number:x}"]
-    record = NodeRecord(record.config, encode_certificate(certificate), tuple(serial_numbers))
+    record = replace(
+        record,
+        certificate=encode_certificate(certificate),
+        earlier_serial_numbers=tuple(serial_numbers),
+    )
     return replace(state, nodes={**state.nodes, name: record})

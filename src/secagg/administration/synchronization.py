@@ -24,7 +24,7 @@ from secagg.administration.credentials import adopt_revocations
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.earlier_site_keys import adopt_earlier_site_keys
 from secagg.administration.failover import MissingFileError
-from secagg.administration.key_adoption import adopt_certificates
+from secagg.administration.key_adoption import adopt_certificates, register_legacy_certificates
 from secagg.administration.membership import Decision, raise_serials
 from secagg.administration.policy import infer_policy_values
 from secagg.administration.renewals import merge_renewals
@@ -166,7 +166,8 @@ async def _adopt_later_documents(
             await client.send_command(ChangeMembership(state.signed_roster, state.signed_policy))
         state = _skip_lost_serials(state, status.min_serial, load_authority, notes)
     state = await _adopt_renewals(client, status.renewals_digest, state, load_authority)
-    return adopt_certificates(state, load_authority, notes)
+    state = adopt_certificates(state, load_authority, notes)
+    return register_legacy_certificates(state, load_authority, notes)
 
 
 def _skip_lost_serials(

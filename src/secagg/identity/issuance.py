@@ -43,12 +43,15 @@ _SERIAL_PART_BITS = 64
 """A serial number is the time of issue in Unix nanoseconds, followed by this many random bits."""
 
 
+def is_legacy_certificate(certificate: x509.Certificate) -> bool:
+    """Releases 0.1.0 and 0.2.0 use 159 random bits as serial number."""
+    return certificate.serial_number.bit_length() > 2 * _SERIAL_PART_BITS
+
+
 def get_issue_time_ns(certificate: x509.Certificate) -> int:
-    """Releases 0.1.0 and 0.2.0 use 159 random bits as serial number, and the same `BACKDATING`."""
-    time_ns = certificate.serial_number >> _SERIAL_PART_BITS
-    if time_ns.bit_length() <= _SERIAL_PART_BITS:
-        return time_ns
-    return int((certificate.not_valid_before_utc + BACKDATING).timestamp()) * 10**9
+    if is_legacy_certificate(certificate):  # Every release has the same `BACKDATING`.
+        return int((certificate.not_valid_before_utc + BACKDATING).timestamp()) * 10**9
+    return certificate.serial_number >> _SERIAL_PART_BITS
 
 
 def _create_serial_number(min_issue_time_ns: int) -> int:
