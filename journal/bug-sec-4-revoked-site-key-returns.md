@@ -12,3 +12,6 @@
   earlier release replaced and that is in no remaining roster cannot be told from a new key, because no record of it exists.
 - **Corrections after an independent test:** A key that the cluster's newest roster still had, because 0.2.0 replaced it
   offline, was not recorded (`guard/earlier_site_key_returns`). It is now.
+- **Open:** Nodes refuse a key that is in no roster, but `approve --replace-key` enrolls it again from its old request
+  (`test_replaced_site_key_that_is_in_no_roster_is_refused`, an expected failure). Refusing every request of an earlier release was
+  considered: it refuses pending valid requests too, and `site request` in the old directory gives a new request for the same key.

@@ -382,19 +382,21 @@ def test_sync_does_not_overwrite_a_policy_that_an_earlier_restore_lacked(scenari
     assert scenario.synchronize_cluster().policy.min_survivors == 4
 
 
+def replace_key(authority, state, key):
+    requests = [CertificateRequest("site", "site-1", key)]
+    return approve_requests(authority, state, requests, [], {}, replace_key=True).state
+
+
+def replace_key_without_record(authority, state):
+    state = replace_key(authority, state, generate_key("site").public_key())
+    roster = replace(state.roster, replaced_keys=())
+    signed_roster = sign_document(authority.signing_key, roster)
+    return replace(state, signed_roster=signed_roster, earlier_site_keys=None)
+
+
 @pytest.mark.parametrize(("was_sent", "is_offline"), [(True, False), (True, True), (False, False)])
 def test_site_key_that_an_earlier_release_replaced_is_refused(scenario, was_sent, is_offline):
     site = scenario.federation.get_site_directory("site-1")
-
-    def replace_key(authority, state, key):
-        requests = [CertificateRequest("site", "site-1", key)]
-        return approve_requests(authority, state, requests, [], {}, replace_key=True).state
-
-    def replace_key_without_record(authority, state):
-        state = replace_key(authority, state, generate_key("site").public_key())
-        roster = replace(state.roster, replaced_keys=())
-        signed_roster = sign_document(authority.signing_key, roster)
-        return replace(state, signed_roster=signed_roster, earlier_site_keys=None)
 
     expected = scenario.commit_change(
         replace_key_without_record, is_offline=not was_sent
@@ -410,6 +412,19 @@ def test_site_key_that_an_earlier_release_replaced_is_refused(scenario, was_sent
         scenario.synchronize_cluster()
 
     assert scenario.replica.signed_roster == expected
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="SEC-4: no record of the key exists"
+)
+def test_replaced_site_key_that_is_in_no_roster_is_refused(scenario):
+    key = generate_key("site").public_key()
+    scenario.commit_change(replace_key, key, is_offline=True)
+    scenario.commit_change(replace_key_without_record, is_offline=True)
+    scenario.synchronize_cluster()
+
+    with pytest.raises(ConfigurationError, match="is revoked"):
+        scenario.commit_change(replace_key, key)
 
 
 def approve_node_request(scenario, data, **options):

@@ -114,17 +114,27 @@ def test_port_that_only_the_coordinator_names_is_not_selected(tmp_path):
     )
 
 
-def test_certificate_of_an_earlier_release_proves_the_host_alone(tmp_path):
-    federation = create_small_federation(tmp_path)
+def select_with_legacy_certificate(path, endpoints):
+    """The certificate is that of aggregator-1 on 127.0.0.2. Nothing opens a connection."""
+    federation = create_small_federation(path)
     request = CertificateRequest("node", "aggregator-1", generate_key("node").public_key())
     node_ca = Authority.load(federation.authority_path).node_ca
     certificate = node_ca.issue_certificate(request, "127.0.0.2").public_bytes(Encoding.DER)
-    endpoints = tuple(Endpoint(request.name, host, 7000) for host in ("127.0.0.2", "127.0.0.3"))
     endpoint_filter = EndpointFilter(federation.get_site_directory("site-1"))
+    return endpoint_filter.select_endpoints(Endpoints(endpoints, False, (certificate,)))
 
-    selected = endpoint_filter.select_endpoints(Endpoints(endpoints, False, (certificate,)))
 
-    assert selected == [endpoints[0]]
+def test_certificate_of_an_earlier_release_proves_the_host_alone(tmp_path):
+    endpoints = tuple(Endpoint("aggregator-1", host, 7000) for host in ("127.0.0.2", "127.0.0.3"))
+    assert select_with_legacy_certificate(tmp_path, endpoints) == [endpoints[0]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SEC-24: it names no port")
+def test_certificate_of_an_earlier_release_permits_only_one_port(tmp_path):
+    endpoints = [Endpoint("aggregator-1", "127.0.0.2", port) for port in (7000, 7001)]
+    assert not all(
+        select_with_legacy_certificate(tmp_path / str(item.port), (item,)) for item in endpoints
+    )
 
 
 def test_audit_log_stops_growing_at_the_free_space_until_it_is_rotated(scenario, monkeypatch):
@@ -163,6 +173,15 @@ def test_model_that_grows_without_a_signed_base_is_refused(scenario, has_verifie
 
 def test_large_initial_model_is_downloaded_only_after_the_policy(scenario, monkeypatch):
     monkeypatch.setattr("secagg.site.agent._MAX_UNSIGNED_MODEL_BYTES", 1)
+    assert_download_follows_policy(scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SEC-24: up to 1 GiB is prefetched")
+def test_small_initial_model_is_downloaded_only_after_the_policy(scenario):
+    assert_download_follows_policy(scenario)
+
+
+def assert_download_follows_policy(scenario):
     parts = []
     scenario.transform_blob = lambda part, data: parts.append(part) or data
     scenario.heartbeat_seconds = 0.5
