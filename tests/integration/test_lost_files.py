@@ -1,6 +1,7 @@
 """A file that no replica has any longer stops nothing that does not need it."""
 
 import contextlib
+import json
 import shutil
 import sqlite3
 
@@ -254,3 +255,29 @@ def test_damaged_sqlite_log_loses_no_version(create_deployment):
     deployment.cluster.start_nodes(name)
 
     assert deployment.get_status().head_version == 3
+
+
+@pytest.mark.parametrize("lost_file", ["roster", "certificate"])
+def test_list_and_verify_continue_after_a_lost_file(create_deployment, lost_file):
+    deployment, node, path = publish_under_second_roster(create_deployment)
+    run_command("authority", "add", deployment.path, "later", "--organization", "later")
+    run_command("authority", "revoke", deployment.path, "later")
+    deployment.change_settings(max_versions=2)
+    deployment.wait_for_version(2)
+    if lost_file == "certificate":
+        blob = deployment.list_versions(1)[0].manifest.evidence
+        path = BlobStore(node.blob_directory).get_path(blob.attempt, blob.digest)
+    deployment.cluster.stop_nodes(node.config.name)
+    path.unlink()
+    deployment.cluster.start_all_nodes()
+    deployment.get_status()
+    arguments = (deployment.path, "--timeout", 3)
+
+    listing = run_command("model", "list", *arguments, "--json", expected_exit_code=1)
+    verification = read_error_output("model", "verify", *arguments)
+
+    assert "version(s) 1," in listing.stderr
+    survivors = [item["survivors"] for item in json.loads(listing.stdout)]
+    assert survivors == [[], None, list(ALL_SITES)]
+    assert "version(s) 1," in verification
+    assert "1 certificate(s) and 3 model(s) are verified" in verification

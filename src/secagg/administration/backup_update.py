@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Literal
 
 from secagg.administration.backup import REPAIR_REMEDY, Backup, BackupIndex
-from secagg.administration.client import ClusterClient, EncodedManifest
+from secagg.administration.client import ClusterClient, EncodedManifest, iterate_available_evidence
 from secagg.administration.failover import MissingFileError
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
@@ -241,34 +241,27 @@ class _BackupRun:
                 await self._copy_evidence(list(group))
 
     async def _copy_evidence(self, items: list[EncodedManifest]) -> None:
-        """A page fails as a whole, so a lost file is located by bisection."""
-        copied_count, roster, roster_digest = 0, None, b""
-        try:
-            async for item, data in self._client.iterate_evidence(items):
-                if roster_digest != chain.get_roster_digest(data):
-                    roster, roster_digest = None, chain.get_roster_digest(data)
-                    with contextlib.suppress(MissingFileError):
-                        roster = await self._copy_roster(roster_digest)
-                if roster is None:
-                    self._unverified_versions.add(item.manifest.version)
-                else:
-                    evidence = chain.verify_evidence(
-                        item.manifest, data, roster, self._config.authority_key
-                    )
-                    self._policies.add(evidence.signed_policy)
-                    self._unverified_versions.discard(item.manifest.version)
-                blob = item.manifest.evidence
-                if blob and not self._has_blob(self._backup.blobs, blob):
-                    _write_protected(self._backup.blobs, blob, data)
-                    self._downloaded_count += 1
-                copied_count += 1
-        except MissingFileError:
-            if len(items) == 1:
-                self._incomplete_versions.add(items[0].manifest.version)
-                return
-            middle = (copied_count + len(items)) // 2
-            await self._copy_evidence(items[copied_count:middle])
-            await self._copy_evidence(items[middle:])
+        roster, roster_digest = None, b""
+        missing_versions = {item.manifest.version for item in items} - {0}
+        async for item, data in iterate_available_evidence(self._client, items):
+            if roster_digest != chain.get_roster_digest(data):
+                roster, roster_digest = None, chain.get_roster_digest(data)
+                with contextlib.suppress(MissingFileError):
+                    roster = await self._copy_roster(roster_digest)
+            if roster is None:
+                self._unverified_versions.add(item.manifest.version)
+            else:
+                evidence = chain.verify_evidence(
+                    item.manifest, data, roster, self._config.authority_key
+                )
+                self._policies.add(evidence.signed_policy)
+                self._unverified_versions.discard(item.manifest.version)
+            blob = item.manifest.evidence
+            if blob and not self._has_blob(self._backup.blobs, blob):
+                _write_protected(self._backup.blobs, blob, data)
+                self._downloaded_count += 1
+            missing_versions.discard(item.manifest.version)
+        self._incomplete_versions |= missing_versions
 
     async def _copy_versions(
         self, items: list[EncodedManifest], report_progress: ProgressCallback

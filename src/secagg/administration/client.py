@@ -16,6 +16,7 @@ from secagg.administration.directories import find_client_directory
 from secagg.administration.download import STALL_TIMEOUT_SECONDS, BlobDownload
 from secagg.administration.failover import (
     RETRY_DELAY_SECONDS,
+    MissingFileError,
     StaleReplicaError,
     request_all,
     request_first,
@@ -67,6 +68,11 @@ class Version:
     manifest: Manifest
     manifest_digest: bytes
     survivor_ids: list[str]
+    """Empty for version 0, and if no reachable replica has the certificate or its roster."""
+
+    @property
+    def has_unknown_survivors(self) -> bool:
+        return self.manifest.version > 0 and not self.survivor_ids
 
 
 class ClusterClient:
@@ -256,21 +262,34 @@ class ClusterClient:
             for pair in page:
                 yield pair
 
+    async def iterate_evidence_with_rosters(
+        self, manifests: list[EncodedManifest]
+    ) -> AsyncIterator[tuple[EncodedManifest, bytes, Roster]]:
+        """Omit the versions whose evidence or roster no reachable replica has."""
+        missing_digests: set[bytes] = set()
+        async for item, data in iterate_available_evidence(self, manifests):
+            if (digest := chain.get_roster_digest(data)) in missing_digests:
+                continue
+            try:
+                roster = await self.get_roster(digest)
+            except MissingFileError:
+                missing_digests.add(digest)
+            else:
+                yield item, data, roster
+
     async def list_versions(
         self, start: int = 0, report_progress: ProgressCallback = ignore_progress
     ) -> list[Version]:
         manifests = await self.list_manifests(start)
-        versions = [
-            Version(item.manifest, item.digest, [])
+        survivor_ids: dict[int, list[str]] = {} if start else {0: []}
+        async for item, data, roster in self.iterate_evidence_with_rosters(manifests):
+            evidence = wire.decode(data, Evidence)
+            survivor_ids[item.manifest.version] = chain.list_survivor_ids(evidence, roster)
+            report_progress(len(survivor_ids), len(manifests))
+        return [
+            Version(item.manifest, item.digest, survivor_ids.get(item.manifest.version, []))
             for item in manifests
-            if item.manifest.version == 0
         ]
-        async for item, data in self.iterate_evidence(manifests):
-            roster = await self.get_roster(chain.get_roster_digest(data))
-            survivor_ids = chain.list_survivor_ids(wire.decode(data, Evidence), roster)
-            versions.append(Version(item.manifest, item.digest, survivor_ids))
-            report_progress(len(versions), len(manifests))
-        return versions
 
     async def _get_by_digest(self, path: str, digest: bytes, description: str) -> bytes:
         def verify_digest(data: bytes) -> bytes:
@@ -421,3 +440,21 @@ class ClusterClient:
             self._client, f"/v1/versions/{version}/{kind}", blob, file, report_progress
         )
         await download.run(self._endpoints, self.timeout_seconds)
+
+
+async def iterate_available_evidence(
+    client: ClusterClient, manifests: list[EncodedManifest]
+) -> AsyncIterator[tuple[EncodedManifest, bytes]]:
+    """Omit lost files. A page fails as a whole, so they are located by bisection."""
+    items, yielded_count = [item for item in manifests if item.manifest.version], 0
+    try:
+        async for pair in client.iterate_evidence(items):
+            yield pair
+            yielded_count += 1
+    except MissingFileError:
+        if len(items) == 1:
+            return
+        middle = (yielded_count + len(items)) // 2
+        for half in (items[yielded_count:middle], items[middle:]):
+            async for pair in iterate_available_evidence(client, half):
+                yield pair

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 from secagg.administration.client import ClusterClient, EncodedManifest
+from secagg.administration.failover import MissingFileError
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.errors import ProtocolError
 from secagg.protocol import chain
@@ -12,7 +13,7 @@ from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_policy
 from secagg.protocol.signed_base import SignedBase
 from secagg.protocol.wire import BlobRef, BytesLike
-from secagg.storage.history import is_snapshot, rebuild_model
+from secagg.storage.history import format_versions, is_snapshot, rebuild_model
 
 
 @dataclass(frozen=True)
@@ -32,15 +33,17 @@ async def verify_chain(
 ) -> VerificationReport:
     """Check links, signed policies and rosters, committee certificates and blob digests.
 
-    `model_count` limits the downloads to the newest versions.
+    `model_count` limits the downloads to the newest versions. A lost file raises
+    `MissingFileError`, but only after every other check has passed.
     """
     config = client.directory.config
     manifests = await client.list_manifests()
     selected = manifests[::-1][:model_count]
     step_count = len(manifests) - 1 + len(selected)
     serials, policies = (0, 0), []
-    async for item, data in client.iterate_evidence(manifests):
-        roster = await client.get_roster(chain.get_roster_digest(data))
+    incomplete_versions = set(range(1, len(manifests)))
+    async for item, data, roster in client.iterate_evidence_with_rosters(manifests):
+        incomplete_versions.discard(item.manifest.version)
         evidence = chain.verify_evidence(item.manifest, data, roster, config.authority_key)
         policy = verify_policy(config.authority_key, evidence.signed_policy)
         if policy.serial < serials[0] or roster.serial < serials[1]:
@@ -52,6 +55,7 @@ async def verify_chain(
         serials = (policy.serial, roster.serial)
         policies.append(policy)
         report_progress(item.manifest.version, step_count)
+    certificate_count = len(policies)
     if not policies:
         status = await client.get_status()
         policies.append(verify_policy(config.authority_key, status.signed_policy))
@@ -62,13 +66,25 @@ async def verify_chain(
         ):
             raise ProtocolError("version 0 is not the one that the authority signed")
     model: BytesLike | None = None
+    head, verified_model_count = manifests[-1], 0
     for count, item in enumerate(reversed(selected), len(manifests)):
-        model = await _verify_model(client, item.manifest, model, is_head=item is manifests[-1])
+        try:
+            model = await _verify_model(client, item.manifest, model, is_head=item is head)
+            verified_model_count += 1
+        except MissingFileError:
+            model = None
+            incomplete_versions.add(item.manifest.version)
         report_progress(count, step_count)
-    head = manifests[-1]
+    if incomplete_versions:
+        raise MissingFileError(
+            f"cannot verify version(s) {format_versions(incomplete_versions)}, because no "
+            f"reachable replica has all their files and rosters; every link, {certificate_count} "
+            f"certificate(s) and {verified_model_count} model(s) are verified. Start the other "
+            "replicas, or see the warnings of `secagg status`"
+        )
     base_count = sum(item.manifest.signed_base is not None for item in manifests)
     return VerificationReport(
-        head.manifest.version, head.digest.hex(), len(manifests) - 1, len(selected), base_count
+        head.manifest.version, head.digest.hex(), certificate_count, len(selected), base_count
     )
 
 

@@ -22,6 +22,7 @@ from secagg.cli.output import (
     show_progress,
 )
 from secagg.cli.session import run_with_client
+from secagg.errors import UnavailableError
 
 if TYPE_CHECKING:
     from secagg.protocol.manifest import Manifest
@@ -70,6 +71,8 @@ def list_versions(
 
 
 def _print_versions_as_json(directory: Path, start: int, timeout_seconds: float) -> None:
+    from secagg.storage.history import format_versions
+
     with show_progress("Reading versions") as report_progress:
         versions = run_with_client(
             directory, timeout_seconds, lambda client: client.list_versions(start, report_progress)
@@ -80,7 +83,7 @@ def _print_versions_as_json(directory: Path, start: int, timeout_seconds: float)
             "digest": version.manifest.model.digest.hex(),
             "manifest_digest": version.manifest_digest.hex(),
             "size_bytes": version.manifest.model.size,
-            "survivors": version.survivor_ids,
+            "survivors": None if version.has_unknown_survivors else version.survivor_ids,
             "error_bound": version.manifest.error_bound,
             "tensor_error_bounds": version.manifest.list_tensor_error_bounds(),
             "metrics": version.manifest.metrics,
@@ -92,6 +95,12 @@ def _print_versions_as_json(directory: Path, start: int, timeout_seconds: float)
         }
         for version in versions
     )
+    if numbers := [item.manifest.version for item in versions if item.has_unknown_survivors]:
+        raise UnavailableError(
+            f"survivors=null for version(s) {format_versions(numbers)}, because no reachable "
+            "replica has their certificates or rosters. Start the other replicas, or see the "
+            "warnings of `secagg status`"
+        )
 
 
 @app.command("get")
