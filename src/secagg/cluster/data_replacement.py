@@ -2,7 +2,9 @@
 
 The new entries are prepared in `data/replacement.partial`. Renaming that to `data/replacement` is
 the commit: before it the node is unchanged, and after it whoever next locks the node finishes the
-move. The replaced entries stay in the data directory, which may be a mount point.
+move. The replaced entries stay in the data directory, which may be a mount point. If
+`data/consensus` is one, it cannot be renamed: its old entries are copied before the commit, and the
+new ones are copied over them after it, as often as that is interrupted.
 """
 
 import contextlib
@@ -15,6 +17,7 @@ from pathlib import Path
 import msgspec
 import psutil
 
+from secagg.cluster.guarded_disk import GuardedDisk
 from secagg.cluster.status import get_service_user_id
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
@@ -57,11 +60,15 @@ def stage_replacement(node: NodeDirectory) -> Iterator[NodeDirectory]:
         shutil.rmtree(staged.path, ignore_errors=True)
 
 
-def require_movable_entries(node: NodeDirectory, names: Collection[str]) -> None:
-    """A mount point cannot be renamed, so a replacement of one could never finish."""
+def _select_mounted_names(node: NodeDirectory, names: Collection[str]) -> list[str]:
     mount_points = {Path(item.mountpoint) for item in psutil.disk_partitions(all=True)}
-    for name in names:
-        if node.data_directory.resolve() / name in mount_points:
+    return [name for name in names if node.data_directory.resolve() / name in mount_points]
+
+
+def require_movable_entries(node: NodeDirectory, names: Collection[str]) -> None:
+    """A mount point cannot be renamed, and only etcd's directory is small enough to copy."""
+    for name in _select_mounted_names(node, names):
+        if name != GuardedDisk(node).path.name:
             raise ConfigurationError(
                 f"{node.data_directory / name} is a mount point, which cannot be replaced, and "
                 f"nothing was changed; move its files to the file system of {node.data_directory} "
@@ -75,7 +82,13 @@ def commit_replacement(node: NodeDirectory, replaced_names: Collection[str]) -> 
     names = [name for name in sorted(os.listdir(directory)) if name in replaced_names]
     require_movable_entries(node, names)
     plan = _Plan(f"{_ARCHIVE_PREFIX}{time.time_ns() // 1_000_000}", names)
-    _sync_tree(directory / _PARTIAL_NAME / directory.name)
+    staged = NodeDirectory(directory / _PARTIAL_NAME)
+    for name in _select_mounted_names(node, names):
+        (staged.path / name).mkdir()
+        _copy_entries(
+            directory / name, staged.path / name, os.listdir(staged.data_directory / name)
+        )
+    _sync_tree(staged.data_directory)
     write_state_file(directory / _PARTIAL_NAME / _PLAN_NAME, msgspec.json.encode(plan))
     (directory / _PARTIAL_NAME).rename(directory / _COMMITTED_NAME)
     finish_replacement(node)
@@ -86,12 +99,30 @@ def list_archives(node: NodeDirectory) -> list[Path]:
     return list(node.data_directory.glob(f"{_ARCHIVE_PREFIX}*"))
 
 
+def _sync_file(path: Path) -> None:
+    with path.open("rb") as file:
+        os.fsync(file.fileno())
+
+
 def _sync_tree(root: Path) -> None:
     for directory, _, file_names in os.walk(root):
         for name in file_names:
-            with open(os.path.join(directory, name), "rb") as file:
-                os.fsync(file.fileno())
+            _sync_file(Path(directory, name))
         sync_directory(Path(directory))
+
+
+def _copy_entries(source: Path, target: Path, names: Collection[str]) -> None:
+    """Durably replace those of `names` in `target` that exist in `source`. Idempotent."""
+    for name in names:
+        if (source / name).is_dir():
+            with contextlib.suppress(FileNotFoundError):
+                shutil.rmtree(target / name)
+            shutil.copytree(source / name, target / name)
+            _sync_tree(target / name)
+        elif (source / name).exists():
+            shutil.copy2(source / name, target / name)
+            _sync_file(target / name)
+    sync_directory(target)
 
 
 def finish_replacement(node: NodeDirectory) -> None:
@@ -108,11 +139,15 @@ def finish_replacement(node: NodeDirectory) -> None:
         archive_path.mkdir(mode=0o700, exist_ok=True)
         # A plan of format 2 also names the staging directory, which may be a mount point.
         if name != node.staging_directory.name and not os.path.lexists(archive_path / name):
-            (directory / name).rename(archive_path / name)
+            copy_path = committed.path / name  # Exists only for a mount point.
+            (copy_path if copy_path.exists() else directory / name).rename(archive_path / name)
             sync_directory(archive_path)
     sync_directory(directory)
     for path in sorted(committed.data_directory.iterdir()):
-        path.rename(directory / path.name)
+        if _select_mounted_names(node, [path.name]):
+            _copy_entries(path, directory / path.name, os.listdir(path))
+        else:
+            path.rename(directory / path.name)
     sync_directory(directory)
     committed.path.rename(directory / _PARTIAL_NAME)
     sync_directory(directory)
