@@ -53,6 +53,18 @@ def serve_unless_isolated(config, context, create_report, run_barrier):
     return serve_peers(config, context, create_report_unless_isolated, run_barrier)
 member.PeerClient.fetch_reports, member.serve_peers = fetch_reachable_reports, serve_unless_isolated
 """
+PROMOTION_GATE_PREAMBLE = """
+import asyncio, pathlib
+from secagg.cluster import membership
+promote_learner, gate_path = membership.promote_learner, pathlib.Path({path!r})
+async def promote_and_block(*arguments):
+    gate_path.touch()
+    while gate_path.exists():
+        await asyncio.sleep(0.02)
+    await promote_learner(*arguments)
+    await asyncio.sleep(900)
+membership.promote_learner = promote_and_block
+"""
 NO_CHECKPOINT_PREAMBLE = "import secagg.cluster.witness as m; m.CHECKPOINT_INTERVAL_SECONDS = 1e9"
 
 
@@ -304,6 +316,47 @@ def test_override_completes_after_a_crash_at_each_step(replicas, killed_index, f
     start_replicas(*replicas[:2])
     start_replicas(replicas[2])
 
+    assert_all_are_voters(replicas, {"key": b"1"})
+
+
+def lose_power_during_first_promotion(replicas):
+    """The learner has stored the entry of its promotion, and the chosen replica has not."""
+    chosen, learner, _ = replicas
+    start_replicas(*replicas)
+    chosen.write_value("key", b"1")
+    kill_replicas(*replicas)
+    chosen.override_cluster()
+    gate_path = chosen.path.with_name("promotion-gate")
+    chosen.start()
+    learner.start(preamble=PROMOTION_GATE_PREAMBLE.format(path=str(gate_path)))
+    wait_until(gate_path.exists, "the learner is about to be promoted")
+    chosen.copy_disk()
+    gate_path.unlink()
+    wait_until(lambda: not learner.call_gateway(lambda g: g.get_status()).is_learner, "it votes")
+    kill_replicas(chosen, learner)
+    chosen.restore_disk(as_block_snapshot=True)
+    for replica in replicas:
+        replica.start()
+
+
+@pytest.mark.xfail(strict=True, reason="HANG-78: the chosen disk looks like a snapshot")
+def test_override_completes_after_a_power_loss_during_the_first_promotion(replicas):
+    lose_power_during_first_promotion(replicas)
+
+    wait_until_serving(*replicas)
+
+
+def test_wait_after_a_power_loss_during_the_first_promotion_names_a_step_that_ends_it(replicas):
+    chosen, learner, _ = replicas
+    lose_power_during_first_promotion(replicas)
+    chosen.wait_for_reason("If they elect no leader: Follow 'Quorum loss'")
+
+    learner.kill()
+    asyncio.run(check_override(learner.directory, None))
+    learner.override_cluster()
+    learner.start()
+
+    wait_until_serving(*replicas)
     assert_all_are_voters(replicas, {"key": b"1"})
 
 

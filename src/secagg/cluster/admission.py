@@ -399,6 +399,8 @@ def decide_without_quorum(
         remedy = _LOSS_REMEDY
     else:
         remedy = "The other replicas start first"
+        if any(finding.endswith(PREDATES_MEMBERS) for finding in findings):
+            remedy += f". If they elect no leader: {_LOSS_REMEDY}"
     return Decision(Action.WAIT, f"{cause}: {'; '.join(findings)}. {remedy}")
 
 
