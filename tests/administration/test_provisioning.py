@@ -4,12 +4,14 @@ from concurrent.futures import ThreadPoolExecutor
 import ml_dtypes
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from secagg.administration import provisioning
+from secagg.administration.launcher import validate_node
 from secagg.administration.nodes import add_aggregator, recreate_node
 from secagg.administration.ports import allocate_ports, parse_address
 from secagg.administration.roster import RosterRow
-from secagg.configuration import Genesis
+from secagg.configuration import Genesis, NodeDirectory, encode_config
 from secagg.errors import ConfigurationError
 from secagg.identity.certificates import load_identity_key
 from secagg.protocol import wire
@@ -207,3 +209,17 @@ def test_replacement_replica_is_not_marked_for_first_boot(tmp_path):
     replacement = recreate_node(tmp_path / "federation", "replica-2", tmp_path / "replacement")
     assert replacement.config == original.config
     assert not replacement.data_directory.exists()
+
+
+def test_aggregator_refuses_a_site_port_that_its_certificate_lacks(tmp_path):
+    federation = create_small_federation(tmp_path)
+    node = add_aggregator(federation.path, host="four.example.org:9000")
+    config, ports = node.config, replace(node.config.address.ports, site=9100)
+    node.config_path.write_bytes(encode_config(replace(config, listen_ports=ports)))
+    validate_node(NodeDirectory(node.path))
+
+    address = replace(config.address, ports=ports)
+    node.config_path.write_bytes(encode_config(replace(config, address=address)))
+
+    with pytest.raises(ConfigurationError, match="site=9100, expected 9000"):
+        validate_node(NodeDirectory(node.path))

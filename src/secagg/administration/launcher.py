@@ -13,7 +13,8 @@ from secagg.cluster.processes import start_process
 from secagg.concurrency import run_until_first_returns
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError, SecaggError
-from secagg.identity.certificates import get_expiry
+from secagg.identity.certificates import get_expiry, load_certificate
+from secagg.identity.issuance import read_node_address
 from secagg.identity.renewal import has_expired
 from secagg.identity.server_tls import ServerCredentials
 from secagg.identity.tls import create_peer_client_context
@@ -35,6 +36,19 @@ def validate_node(directory: NodeDirectory) -> None:
         )
     if runs_etcd_member(directory.config):
         require_etcd()
+    if not directory.config.is_replica:
+        _validate_aggregator_port(directory)
+
+
+def _validate_aggregator_port(directory: NodeDirectory) -> None:
+    """Sites would ignore the aggregator, while its peers find it healthy."""
+    _, certified_port = read_node_address(load_certificate(directory.certificate_path))
+    if certified_port not in (None, port := directory.config.address.ports.site):
+        raise ConfigurationError(
+            f"{directory.config_path} has address.ports.site={port}, expected {certified_port}, "
+            "because sites use only the port in an aggregator's certificate; undo the edit, or "
+            "revoke this aggregator and create one with `secagg aggregator add --host HOST:PORT`"
+        )
 
 
 async def run_local_nodes(path: Path) -> None:
