@@ -12,9 +12,10 @@ from secagg.administration.restore import recover_from_disk
 from secagg.identity.revocations import load_revocations
 from secagg.protocol.credentials import Revocation, sign_revocation
 from secagg.protocol.operations import AuditRecord
-from secagg.protocol.rounds.state import STATE_KEY, get_audit_key
+from secagg.protocol.rounds.state import STATE_KEY, get_attempt_key, get_audit_key, get_version_key
 from secagg.protocol.wire import encode
 from secagg.storage.blobs import BlobStore
+from secagg.storage.store import ChecksumError
 from tests.administration.test_interruptions import read_stored_state, write_record
 from tests.support.commands import run_command
 from tests.upgrade.released import HEAD_VERSION, extract_archive
@@ -72,3 +73,56 @@ def test_recover_reads_a_state_record_that_the_index_hides(tmp_path):
 
     assert not asyncio.run(recover_from_disk(node)).is_state_rebuilt
     assert read_stored_state(node).abort_count == 7
+
+
+def read_row_ids(node):
+    with contextlib.closing(sqlite3.connect(node.sqlite_path)) as connection:
+        assert connection.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+        return dict(connection.execute("SELECT key, rowid FROM records NOT INDEXED"))
+
+
+def set_row_id(node, key, row_id):
+    with contextlib.closing(sqlite3.connect(node.sqlite_path)) as connection, connection:
+        connection.execute("UPDATE records SET rowid = ? WHERE key = ?", (row_id, key))
+
+
+def replace_bytes(node, original, damaged):
+    content = node.sqlite_path.read_bytes()
+    assert original in content
+    node.sqlite_path.write_bytes(content.replace(original, damaged))
+
+
+@pytest.mark.parametrize("damaged_row_id", [0x7001, 0x7002], ids=["of_a_version", "unused"])
+def test_wrong_row_id_in_the_index_costs_no_record(tmp_path, damaged_row_id):
+    [node] = extract_archive(tmp_path, 1).node_directories
+    read_stored_state(node)
+    set_row_id(node, STATE_KEY, 0x7000)
+    set_row_id(node, get_version_key(HEAD_VERSION), 0x7001)
+    expected_keys, key = read_row_ids(node).keys(), STATE_KEY.encode()
+    replace_bytes(node, key + b"\x70\x00", key + damaged_row_id.to_bytes(2))
+
+    assert not asyncio.run(recover_from_disk(node)).is_state_rebuilt
+
+    assert read_row_ids(node).keys() == expected_keys
+
+
+@pytest.mark.parametrize("key", [get_audit_key(10**6), get_attempt_key(10**6)])
+def test_corrupt_log_record_does_not_prevent_the_rebuild(tmp_path, key):
+    [node] = extract_archive(tmp_path, 1).node_directories
+    write_record(node, key, b"original value")
+    execute_query(node, CORRUPT_STATE)
+    replace_bytes(node, b"original value", b"original valud")
+
+    assert asyncio.run(recover_from_disk(node)).head.manifest.version == HEAD_VERSION
+
+
+def test_repair_does_not_hide_a_corrupt_newest_version(tmp_path):
+    [node] = extract_archive(tmp_path, 1).node_directories
+    write_record(node, key := get_version_key(HEAD_VERSION), b"original value")
+    execute_query(node, CORRUPT_STATE)
+    set_row_id(node, STATE_KEY, 0x7000)
+    replace_bytes(node, b"state\x70\x00", b"state\x70\x02")
+    replace_bytes(node, b"original value", b"original valud")
+
+    with pytest.raises(ChecksumError, match=key):
+        asyncio.run(recover_from_disk(node))

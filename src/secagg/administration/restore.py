@@ -36,7 +36,6 @@ from secagg.cluster.offline_store import (
     copy_store,
     list_store_paths,
     open_staged_store,
-    rebuild_index,
 )
 from secagg.cluster.override import check_override, fetch_peer_generation, read_disk_order
 from secagg.configuration import Genesis, NodeDirectory
@@ -65,6 +64,7 @@ from secagg.protocol.settings import Settings
 from secagg.protocol.signed_base import SignedBase
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import is_snapshot, list_stored_blobs, read_intact_blob, read_model
+from secagg.storage.sqlite_repair import repair_database
 from secagg.storage.store import (
     MAX_OPERATION_COUNT,
     MAX_TRANSACTION_BYTES,
@@ -199,7 +199,8 @@ async def recover_from_disk(node: NodeDirectory, version: int | None = None) -> 
                 raise ConfigurationError(conflict)
         with stage_replacement(node) as staged:
             copy_store(node, staged)
-            rebuild_index(staged)
+            if staged.sqlite_path.exists():
+                repair_database(staged.sqlite_path)
             async with open_staged_store(node, staged, await fetch_peer_generation(node)) as store:
                 stored_state = await _read_intact_state(store)
                 state = stored_state or await _rebuild_state(node, store, genesis)
@@ -259,12 +260,14 @@ async def _rebuild_state(node: NodeDirectory, store: Store, genesis: Genesis) ->
     evidence = next(filter(None, (read_intact_blob(blobs, b) for b in evidence_blobs if b)), None)
     policy = wire.decode(evidence, Evidence).signed_policy if evidence else genesis.signed_policy
     values, sequence_number = asdict(genesis.settings), 0
-    for item in await _list_records(store, get_audit_key(0), get_audit_key(2**62)):
+    for item in await _list_readable_records(store, get_audit_key(0), get_audit_key(2**62)):
         command = wire.decode(item.value, AuditRecord)
         sequence_number = command.sequence_number + 1
         if command.command == ChangeSettings.__name__:
             values |= command.values
-    attempts = await _list_records(store, get_attempt_key(0), get_attempt_key(_MAX_KEY_NUMBER))
+    attempts = await _list_readable_records(
+        store, get_attempt_key(0), get_attempt_key(_MAX_KEY_NUMBER)
+    )
     attempt_numbers = [wire.decode(item.value, AttemptRecord).attempt for item in attempts[-1:]]
     renewals = select_latest_renewals(authority_key, None, blobs)
     settings = msgspec.convert(values, Settings)
@@ -292,7 +295,7 @@ async def _rewrite_state(
         raise ConfigurationError(f"the store in {node.data_directory} lacks version {head_version}")
     deleted_keys = [item.key for item in versions[version + 1 :]]
     if version < head_version:
-        attempts = await _list_records(
+        attempts = await _list_readable_records(
             store, get_attempt_key(0), get_attempt_key(state.attempt_count + 1)
         )
         deleted_keys += [
@@ -352,6 +355,11 @@ async def _list_records(store: Store, start: str, end: str) -> list[Record]:
         records += page
         start = page[-1].key + "\0"
     return records
+
+
+async def _list_readable_records(store: Store, start: str, end: str) -> list[Record]:
+    """For the command log and the attempt log, in which a corrupt record costs only itself."""
+    return (await list_intact_records(store, start, end, limit=_MAX_KEY_NUMBER))[0]
 
 
 async def _write_records(store: Store, puts: Mapping[str, bytes], deletes: Sequence[str]) -> None:

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import shutil
-import sqlite3
 import time
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -33,7 +32,7 @@ from secagg.errors import UnavailableError
 from secagg.protocol.rounds.state import STATE_KEY
 from secagg.storage.etcd_gateway import EtcdGateway
 from secagg.storage.files import TEMPORARY_SUFFIX
-from secagg.storage.store import Store
+from secagg.storage.store import ChecksumError, Store
 from secagg.transport.loopback_ports import LOOPBACK_HOST, allocate_loopback_address
 
 _START_TIMEOUT_SECONDS = 120.0
@@ -49,25 +48,14 @@ def list_store_paths(node: NodeDirectory) -> list[Path]:
 
 
 def copy_store(node: NodeDirectory, staged: NodeDirectory) -> None:
-    ignore = shutil.ignore_patterns(f"*{TEMPORARY_SUFFIX}", "etcd.discarded", "etcd.log*")
+    ignore = shutil.ignore_patterns(
+        f"*{TEMPORARY_SUFFIX}", "etcd.discarded", "etcd.log*", "lost+found"
+    )
     for path in list_store_paths(node):
         if path.is_dir():
             shutil.copytree(path, staged.data_directory / path.name, ignore=ignore)
         else:
             shutil.copy2(path, staged.data_directory)
-
-
-def rebuild_index(staged: NodeDirectory) -> None:
-    """Rebuild SQLite's index if it lacks `STATE_KEY`: a corrupt key hides an intact record."""
-    if staged.sqlite_path.exists():
-        with (
-            contextlib.suppress(sqlite3.DatabaseError),  # A read reports the damage that matters.
-            contextlib.closing(sqlite3.connect(staged.sqlite_path)) as connection,
-        ):
-            if not connection.execute(
-                "SELECT 1 FROM records WHERE key = ?", (STATE_KEY,)
-            ).fetchall():
-                connection.execute("REINDEX")
 
 
 @contextlib.asynccontextmanager
@@ -109,8 +97,8 @@ async def override_with_own_log(node: NodeDirectory) -> None:
     """Make the member a cluster of one with unchanged records. The caller must lock `node`."""
     with stage_replacement(node) as staged:
         await asyncio.to_thread(copy_store, node, staged)
-        async with open_staged_store(node, staged):
-            pass
+        async with open_staged_store(node, staged) as store:
+            await store.get(STATE_KEY)  # Raises rather than give every replica a corrupt state.
         # Not on a thread: a cancellation would delete the staged files during their commit.
         commit_replacement(node, [path.name for path in list_store_paths(node)])
 
@@ -150,8 +138,12 @@ async def _run_etcd(
     command = build_etcd_command(staged, disk.etcd_directory, flags, MIN_ELECTION_MILLISECONDS)
     log_path = disk.path / "etcd.log"
 
+    async def probe_store() -> None:
+        with contextlib.suppress(ChecksumError):  # etcd has answered, and a retry repairs nothing.
+            await store.get(STATE_KEY)
+
     async def wait_for_store() -> int | None:
-        await retry_until_available(lambda: store.get(STATE_KEY), 0.05)
+        await retry_until_available(probe_store, 0.05)
         return None
 
     async with start_etcd(command, log_path) as process:

@@ -34,12 +34,12 @@ COMMIT;
 ResultT = TypeVar("ResultT")
 
 
-def _compute_checksum(key: str, value: bytes, revision: int) -> int:
+def compute_checksum(key: str, value: bytes, revision: int) -> int:
     """SQLite has no checksums of its own."""
     return zlib.crc32(value, zlib.crc32(f"{revision} {key}".encode()))
 
 
-def _open_database(path: Path) -> sqlite3.Connection:
+def open_database(path: Path) -> sqlite3.Connection:
     path.parent.mkdir(parents=True, exist_ok=True)
     # Changing journal_mode ignores the busy timeout, so concurrent openers need their own lock.
     with path.with_suffix(".lock").open("w") as lock_file:
@@ -52,7 +52,7 @@ def _open_database(path: Path) -> sqlite3.Connection:
             if schema_version == 0:
                 connection.executescript(_FIRST_SCHEMA)
             if schema_version in (0, 1):
-                connection.create_function("compute_checksum", 3, _compute_checksum)
+                connection.create_function("compute_checksum", 3, compute_checksum)
                 connection.executescript(_CHECKSUM_MIGRATION)
             elif schema_version != SCHEMA_VERSION:
                 raise ConfigurationError(
@@ -76,7 +76,7 @@ class _ConnectionThread:
     async def run_operation(self, operation: Callable[[sqlite3.Connection], ResultT]) -> ResultT:
         def run_on_thread() -> ResultT:
             try:
-                self._connection = self._connection or _open_database(self._path)
+                self._connection = self._connection or open_database(self._path)
                 with self._connection:
                     return operation(self._connection)
             except (sqlite3.DatabaseError, OSError) as error:
@@ -123,7 +123,7 @@ class SqliteStore:
         )
 
     def _decode_row(self, key: str, value: bytes | None, revision: int, checksum: int) -> Record:
-        if value is None or checksum != _compute_checksum(key, value, revision):
+        if value is None or checksum != compute_checksum(key, value, revision):
             raise ChecksumError(
                 f"the record of key={key!r} in {self._path} does not match its checksum; "
                 "run `secagg backup` on an existing backup, and then restore it. For the "
@@ -151,7 +151,7 @@ class SqliteStore:
             connection.executemany(
                 "INSERT OR REPLACE INTO records VALUES (?, ?, ?, ?)",
                 [
-                    (key, value, revision, _compute_checksum(key, value, revision))
+                    (key, value, revision, compute_checksum(key, value, revision))
                     for key, value in puts.items()
                 ],
             )

@@ -1,0 +1,82 @@
+"""Rebuilds an SQLite store whose table or index is damaged. A write to one can delete other rows.
+
+Invariant: a key without an intact row stays, as a record that fails its checksum. Omitting it could
+hide the loss of the newest version.
+"""
+
+import contextlib
+import sqlite3
+from pathlib import Path
+from typing import Any
+
+from secagg.errors import UnavailableError
+from secagg.storage.sqlite_store import compute_checksum, open_database
+
+_Row = tuple[str, bytes, int, int | None]
+"""The key, the value, the revision and the checksum."""
+
+_TABLE_QUERY = """
+SELECT rowid, CAST(key AS BLOB), CAST(value AS BLOB), CAST(revision AS INT), CAST(checksum AS INT)
+FROM records NOT INDEXED
+"""
+_INDEX_QUERY = "SELECT rowid, CAST(key AS BLOB) FROM records ORDER BY key"
+
+
+def repair_database(path: Path) -> None:
+    """Replace `path` unless its structure is intact. It must be a private copy."""
+    new_path = path.with_name(f"repaired-{path.name}")
+    try:
+        with contextlib.closing(open_database(path)) as source:
+            if _read_rows(source, "PRAGMA integrity_check(1)") == ([("ok",)], True):
+                return
+            rows = _collect_records(source)
+        with contextlib.closing(open_database(new_path)) as target, target:
+            target.execute("BEGIN")
+            target.executemany("INSERT INTO records VALUES (?, ?, ?, ?)", rows)
+            target.execute("UPDATE store SET revision = ?", (max([1, *(row[2] for row in rows)]),))
+    except sqlite3.DatabaseError as error:
+        raise UnavailableError(
+            f"cannot read {path.name}, and nothing was changed: {error}; run `secagg restore`"
+        ) from error
+    new_path.with_suffix(".lock").unlink()
+    new_path.replace(path)
+
+
+def _read_rows(
+    connection: sqlite3.Connection, query: str, *parameters: int
+) -> tuple[list[Any], bool]:
+    """Return the rows before the first damaged page, and whether those are all."""
+    rows: list[Any] = []
+    with contextlib.suppress(sqlite3.DatabaseError):
+        rows.extend(connection.execute(query, parameters))
+        return rows, True
+    return rows, False
+
+
+def _collect_records(connection: sqlite3.Connection) -> list[_Row]:
+    """The table and the index each name every row, so either makes up for the other."""
+    table_rows, is_table_complete = _read_rows(connection, _TABLE_QUERY)
+    index_rows, is_index_complete = _read_rows(connection, _INDEX_QUERY)
+    if not (is_table_complete or is_index_complete):
+        raise sqlite3.DatabaseError("both the table and its index are damaged")
+    index_keys = dict(index_rows)
+    for row_id in index_keys.keys() - {row[0] for row in table_rows}:
+        table_rows += _read_rows(connection, f"{_TABLE_QUERY} WHERE rowid = ?", row_id)[0]
+
+    records: dict[str, _Row] = {}
+    intact_row_ids = set()
+    for row_id, table_key, value, revision, checksum in table_rows:
+        for key in map(_decode_key, (table_key, index_keys.get(row_id))):
+            if value is not None and checksum == compute_checksum(key, value, revision):
+                intact_row_ids.add(row_id)
+                if key not in records or revision > records[key][2]:
+                    records[key] = (key, value, revision, checksum)
+    unindexed_rows = [row[:2] for row in table_rows if row[0] not in index_keys]
+    for row_id, encoded_key in index_rows + unindexed_rows:
+        if row_id not in intact_row_ids and (key := _decode_key(encoded_key)):
+            records.setdefault(key, (key, b"", 1, None))
+    return list(records.values())
+
+
+def _decode_key(encoded_key: bytes | None) -> str:
+    return (encoded_key or b"").decode(errors="replace")
