@@ -739,3 +739,61 @@ def test_tie_that_the_code_added_is_refused_in_every_call(tmp_path):
     for _ in range(3):
         with pytest.raises(SecaggError, match="values of 'local"):
             train()
+
+
+TIE_AND_ORDER_CHANGES = {
+    "untied_first_name": lambda local: setattr(local, "first", nn.Parameter(torch.randn(2))),
+    "untied_second_name": lambda local: setattr(local, "second", nn.Parameter(torch.randn(2))),
+    "resized_second_name": lambda local: setattr(local, "second", nn.Parameter(torch.randn(3))),
+    "deleted_first_name": lambda local: delattr(local, "first"),
+    "new_tie": lambda local: setattr(local, "third", local.first),
+    "moved_tie": lambda local: setattr(local, "first", local.third),
+    "removed_key": lambda local: local.heads.pop("z"),
+    "moved_key": lambda local: local.heads.update({"z": local.heads.pop("z")}),
+}
+
+
+def create_network_with_heads(keys="zyx"):
+    local = nn.Module()
+    local.first = local.second = nn.Parameter(torch.ones(2))
+    local.third = nn.Parameter(torch.zeros(2))
+    local.heads = nn.ParameterDict([(key, nn.Parameter(torch.randn(2))) for key in keys])
+    local.heads["t"] = local.first
+    return create_network(local)
+
+
+@pytest.mark.parametrize("kind", TIE_AND_ORDER_CHANGES)
+def test_failed_call_changes_no_tie_and_no_key_order(kind, tmp_path):
+    changes = [TIE_AND_ORDER_CHANGES[kind]]
+
+    def fit(module, context):
+        if changes:
+            changes.pop()(module["local"])
+            raise OSError
+        return 1
+
+    def describe_parameters():
+        parameters = module["local"].named_parameters(remove_duplicate=False)
+        return {name: (id(tensor), tensor.tolist()) for name, tensor in parameters}
+
+    train = start_trainer(module := create_network_with_heads(), tmp_path, fit)
+    expected = describe_parameters()
+    with pytest.raises(OSError):
+        train()
+    train()
+
+    assert list(module["local"].heads) == list("zyxt")
+    assert describe_parameters() == expected
+
+
+@pytest.mark.parametrize(("is_moved_by_fit", "expected"), [(True, "yxtz"), (False, "xzyt")])
+def test_restart_restores_only_a_key_order_that_fit_changed(is_moved_by_fit, expected, tmp_path):
+    def fit(module, context):
+        if is_moved_by_fit:
+            TIE_AND_ORDER_CHANGES["moved_key"](module["local"])
+        return 1
+
+    start_trainer(create_network_with_heads(), tmp_path, fit)()
+    start_trainer(restarted := create_network_with_heads("xzy"), tmp_path)()
+
+    assert list(restarted["local"].heads) == list(expected)

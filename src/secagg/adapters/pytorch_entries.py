@@ -19,13 +19,13 @@ class ModuleEntries:
         matches = _match_patterns(self.state, exclude)
         self.federated_groups: list[list[str]] = []
         """The names of each federated tensor. A tied tensor has several."""
-        self.excluded: dict[str, Any] = {}
         for names in _group_tied_names(self.state):
             if matches.isdisjoint(names):
                 self.federated_groups.append(names)
             else:
                 # One excluded name excludes all, or the tensor would still be uploaded.
-                self.excluded |= {name: self.state[name] for name in names}
+                matches.update(names)
+        self.excluded = {name: value for name, value in self.state.items() if name in matches}
         self.federated: dict[str, torch.Tensor] = {
             name: self.state[name] for names in self.federated_groups for name in names
         }

@@ -56,6 +56,12 @@ def _list_changed_names(before: _Summary, after: _Summary) -> set[str]:
     return {name for name, _ in before.layouts.items() ^ after.layouts.items()}
 
 
+def _list_reordered_names(before: _Summary, after: _Summary) -> set[str]:
+    old_names = (name for name in before.layouts if name in after.layouts)
+    new_names = (name for name in after.layouts if name in before.layouts)
+    return {old for old, new in zip(old_names, new_names, strict=True) if old != new}
+
+
 def _get_layout(tensor: Any) -> object:
     return tensor.dtype, tensor.shape
 
@@ -84,6 +90,7 @@ class ExcludedState:
         self._dynamic_tensors: dict[str, _Registration] = {}
         self._before_call: _Summary | None = None
         self._registrations_before_call: dict[str, _Registration] = {}
+        self._tensors_before_call: dict[str, torch.Tensor] = {}
         self._rank_file_hash: int | None = None
 
     def has_first_rank_failed(self, directory: Path | None) -> bool:
@@ -99,11 +106,13 @@ class ExcludedState:
             entries = ModuleEntries(self._module, self._exclude).excluded
             if saved_names is not None and self._before_call is not None:
                 # What the failed call added stays, and is checked as a result of this one.
-                entries = {name: entries[name] for name in saved_names}
+                entries = {name: value for name, value in entries.items() if name in saved_names}
             elif saved_names != entries.keys():  # A failed call must return to these values.
                 self.save_entries(directory, entries)
         self._before_call = _summarize_entries(entries)
         self._registrations_before_call = self._list_registrations(entries.keys(), ())
+        tensors = _get_named_tensors(self._module)
+        self._tensors_before_call = {name: tensors[name] for name in entries if name in tensors}
 
     def save_result(self, directory: Path | None, entries: Mapping[str, Any]) -> None:
         before, after = self._before_call, _summarize_entries(entries)
@@ -111,13 +120,22 @@ class ExcludedState:
         require_no_divergence(before.counts, after.counts)
         names = _list_changed_names(before, after) | (self._dynamic_tensors.keys() & after.layouts)
         names |= self._list_retied_names(after.layouts.keys() & before.layouts)
+        names |= _list_reordered_names(before, after)
         aliases = {
             name for name, (_, first_name) in self._dynamic_tensors.items() if name != first_name
         }
         defined_names = before.layouts.keys() - aliases
         self._dynamic_tensors |= self._list_registrations(names, defined_names)
         self.save_entries(directory, entries)
-        self._before_call = None
+        self._before_call, self._tensors_before_call = None, {}
+
+    def _restore_ties(self) -> None:
+        """Give retied names their tensors from before the call, to which an optimizer refers."""
+        owners = dict(self._module.named_modules(remove_duplicate=False))
+        for name in sorted(self._list_retied_names(self._tensors_before_call.keys())):
+            owner_name, _, attribute = name.rpartition(".")
+            if owner_name in owners:
+                _register_tensor(owners[owner_name], attribute, self._tensors_before_call[name])
 
     def _list_retied_names(self, names: Set[str]) -> set[str]:
         """Return all names of each tensor that has gained or lost a name during the call."""
@@ -132,7 +150,7 @@ class ExcludedState:
     ) -> dict[str, _Registration]:
         """A tied name of `defined_names` comes first, because a restart has its tensor."""
         parameters = dict(self._module.named_parameters(remove_duplicate=False))
-        tensors = parameters | dict(self._module.named_buffers(remove_duplicate=False))
+        tensors = _get_named_tensors(self._module)
         owners = dict(self._module.named_modules(remove_duplicate=False))
         first_names: dict[int, str] = {}
         for name in sorted(tensors, key=lambda item: (item not in defined_names, item)):
@@ -170,6 +188,7 @@ class ExcludedState:
             return None
         saved = _load_bytes(data)
         self._dynamic_tensors = saved.pop(_DYNAMIC_KEY, {})
+        self._restore_ties()
         entries = ModuleEntries(self._module, self._exclude)
         dynamic_names = set(self._dynamic_tensors)
         registrations = self._dynamic_tensors
@@ -199,6 +218,8 @@ class ExcludedState:
             if owner is not None and not name.endswith("_extra_state"):
                 registration = registrations.get(name, (None, name))
                 self._restore_layout(owner, name, saved.get(name), registration, tensors)
+        if isinstance(saved, OrderedDict):
+            _restore_key_order(owners, list(saved), dynamic_names if before is None else saved)
         entries = ModuleEntries(self._module, self._exclude)
         if unknown_names := sorted(saved.keys() - entries.excluded.keys()):
             raise self._file.create_mismatch_error(
@@ -257,11 +278,7 @@ class ExcludedState:
                 tensors[first_name] = (
                     tensor if is_buffer else torch.nn.Parameter(tensor, requires_grad is not False)
                 )
-            vars(owner).pop(attribute, None)
-            if isinstance(tensor := tensors[first_name], torch.nn.Parameter):
-                _add_parameter(owner, attribute, tensor)
-            else:
-                owner.register_buffer(attribute, tensor)
+            _register_tensor(owner, attribute, tensors[first_name])
         elif _get_layout(current) != _get_layout(saved):
             # The tensor keeps its identity, to which an optimizer or a tied name may refer.
             current.data, current.grad = saved.to(current.device, copy=True), None
@@ -278,6 +295,34 @@ def _drop_outdated_ties(tensors: dict[str, Any], first_names: Mapping[str, str])
     for name, first_name in first_names.items():
         if first_name and name in tensors and tensors[name] is not tensors.get(first_name):
             del tensors[name]
+
+
+def _restore_key_order(
+    owners: Mapping[str, torch.nn.Module], saved_names: Sequence[str], changed_names: Iterable[str]
+) -> None:
+    """Order each ParameterDict that holds one of `changed_names` as `saved_names` are."""
+    for owner_name in {name.rpartition(".")[0] for name in changed_names}:
+        if isinstance(owner := owners.get(owner_name), torch.nn.ParameterDict):
+            parts = (name.rpartition(".") for name in saved_names)
+            saved_keys = [key for prefix, _, key in parts if prefix == owner_name and key in owner]
+            unsaved_keys, ordered_keys = set(owner) - set(saved_keys), iter(saved_keys)
+            for key in [item if item in unsaved_keys else next(ordered_keys) for item in owner]:
+                owner[key] = owner.pop(key)
+
+
+def _get_named_tensors(module: torch.nn.Module) -> dict[str, torch.Tensor]:
+    parameters = module.named_parameters(remove_duplicate=False)
+    return dict([*parameters, *module.named_buffers(remove_duplicate=False)])
+
+
+def _register_tensor(owner: torch.nn.Module, attribute: str, tensor: torch.Tensor) -> None:
+    vars(owner).pop(attribute, None)
+    if isinstance(tensor, torch.nn.Parameter):
+        owner._buffers.pop(attribute, None)
+        _add_parameter(owner, attribute, tensor)
+    else:
+        owner._parameters.pop(attribute, None)
+        owner.register_buffer(attribute, tensor)
 
 
 def _add_parameter(owner: torch.nn.Module, attribute: str, parameter: torch.nn.Parameter) -> None:
