@@ -28,3 +28,28 @@ The last two rows are the cost: those sites exceed 2,500 times the majority's no
 
 **Later.** Counts that grow over several rounds (WRONG-38) need the power sums in main runs too, so any run after a strongly skewed one has them.
 The room for a common jump (PROM-50) lowers the cost in the last row, and turns part of it into aborted attempts.
+
+## Three clusters
+
+Two clusters merge an outlier with healthy large sites (WRONG-39). A seeded sweep passed sizes through the production trailer and rule: 6,000 federations
+with samples of 5 to 60, up to 25% dropouts, and 15 kinds of skew and bug. A version is wrong if it counts 10,000 times the small sites' typical size.
+
+| Option | Result |
+| --- | --- |
+| A Gauss-Radau fit whose highest node matches the plain sum | With one bad norm, 1 wrong version instead of 85. But noise in that sum passed for a fraction of an outlier: healthy sites missed 55 versions instead of 14. |
+| The same with at least 0.9 sites at that node, and a middle cluster of up to half of the sample | Chosen: 0 and 15. |
+| A further fit of one outlier, two clusters and tiny sites | 7 wrong versions instead of 18 beside a tiny count, but healthy sites missed 68 instead of 15. Removed. |
+| Always dividing the plain sum by its largest bias, 1.19 | 87 wrong versions: the fit needs that sum within a few percent. |
+| Dividing only where the flags show that every site has that bias | Chosen: 4 aborts instead of 52 beside a tiny norm, and no further wrong version. |
+
+**Result** for new seeds and samples from 7 on. Each row has 6,300 to 6,500 versions.
+
+| Federations | Wrong versions | Versions without a healthy site | Aborts | No version in 6 attempts |
+| --- | --- | --- | --- | --- |
+| Healthy, skewed norms | 0 to 0 | 13 to 13 | 54 to 5 | 0 to 0 |
+| Healthy, skewed counts | 0 to 0 | 0 to 8 | 1 to 64 | 0 to 0 |
+| Buggy norms | 264 to 0 | 101 to 110 | 3,134 to 3,415 | 248 to 247 |
+| Buggy counts | 497 to 44 | 210 to 218 | 2,726 to 3,422 | 267 to 317 |
+
+The sweep includes rounds in which outliers and dropouts together exceed a third, and no version is possible. Samples of 5 had 137 wrong versions of 2,155 before
+and 140 after: coarser flags had aborted a few by chance.

@@ -91,12 +91,9 @@ class Federation:
         if len(run.survivors) < min_survivors:
             self.scales, self.typical_sizes = None, TypicalSizes()
             return AbortReason.UPDATE_SCALE_CHANGED
-        totals, limits = (
-            run.compute_totals(run.create_format(self.scales)),
-            self.typical_sizes.limits,
-        )
+        totals, sizes = run.compute_totals(run.create_format(self.scales)), self.typical_sizes
         self._adopt_sizes(run, sample, totals)
-        if find_possible_outlier(totals.sizes, limits, run.base):
+        if find_possible_outlier(totals.sizes, sizes.limits, run.base, sizes.trimmed_limits):
             return AbortReason.POSSIBLE_OUTLIER
         outcome = run.aggregate(self.scales)
         self.scales = outcome.scales

@@ -126,10 +126,23 @@ def test_noise_of_the_weights_keeps_seven_digits_of_a_mean_that_nearly_cancels()
     assert Aggregation({"weight": np.zeros(2)}, results).aggregate().metrics == {"loss": 1e-7}
 
 
-def test_only_a_calibration_sums_the_powers_of_counts_without_extreme_skew():
+@pytest.mark.parametrize(
+    "sample_count",
+    [
+        200_000,
+        pytest.param(
+            12_000_000,
+            marks=pytest.mark.xfail(
+                strict=True, reason="SEC-46: a run after extreme skew has them"
+            ),
+        ),
+    ],
+)
+def test_only_a_calibration_sums_the_powers_of_healthy_counts(sample_count):
     base = {"weight": np.zeros(2), "counter": np.zeros(1, np.int64)}
     results = [TrainResult({"weight": np.ones(2), "counter": np.array([5])}, 2000)] * 9
-    results.append(TrainResult({"weight": np.ones(2), "counter": np.array([500])}, 200_000))
+    counter = np.array([sample_count // 400])
+    results.append(TrainResult({"weight": np.ones(2), "counter": counter}, sample_count))
     aggregation = Aggregation(base, results, narrow_positions=[])
     calibration = aggregation.compute_totals(aggregation.create_calibration_format())
     aggregation.typical_sizes = derive_typical_sizes(

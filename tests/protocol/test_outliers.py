@@ -478,7 +478,8 @@ def test_two_buggy_sites_in_a_calibration_of_six_are_left_out():
 
 
 @pytest.mark.parametrize(
-    ("sample_size", "buggy_count", "absent_count"), [(7, 2, 2), (9, 3, 1), (9, 3, 3), (12, 4, 1)]
+    ("sample_size", "buggy_count", "absent_count"),
+    [(7, 2, 2), (9, 3, 1), (9, 3, 3), (12, 4, 1), (12, 4, 5)],
 )
 def test_absent_sites_do_not_make_outliers_typical(sample_size, buggy_count, absent_count):
     changes = [1e6] * buggy_count + [1.0] * (sample_size - buggy_count)
@@ -504,7 +505,6 @@ def test_minority_that_grows_over_several_rounds_is_left_out(name):
         assert publish_changes(federation, rows.__getitem__, 3) == [0, 1, 2] * (factor > 10_000)
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-38: mild skew raises the limit, without power sums")
 def test_minority_whose_counts_jump_from_a_mild_skew_is_left_out():
     federation = Federation({"weight": np.zeros(2)}, 10)
     for factor in (20, 12_000):
@@ -530,3 +530,81 @@ def test_healthy_large_updates_do_not_hide_an_outlier():
         rows = [{"weight": item} for item in (change, 1000, 1000, *[1] * 7)]
 
         assert publish_changes(federation, rows.__getitem__, 2) == expected
+
+
+def publish_factors(name, rounds, max_attempt_count=3):
+    """Return each version's outliers. A round holds each site's multiple of the size `name`."""
+    model = {"weight": np.zeros(2), "counter": np.zeros(1, np.int64)}
+    federation, versions = Federation(model, len(rounds[0])), []
+    for factors in rounds:
+        rows = [{"weight": 1.0, name: round(2000 * factor)} for factor in factors]
+        versions.append(publish_changes(federation, rows.__getitem__, max_attempt_count))
+    return versions
+
+
+@pytest.mark.parametrize("name", ["sample_count", "counter", "weight"])
+@pytest.mark.parametrize("healthy_version_count", [0, 2])
+@pytest.mark.parametrize(
+    ("site_count", "large_count", "factor"),
+    [(13, 4, 20_000), (12, 4, 30_000), (10, 2, 10_000), (30, 10, 10_000)],
+)
+def test_large_sites_do_not_hide_the_outlier_of_a_small_site(
+    name, healthy_version_count, site_count, large_count, factor
+):
+    healthy = [1] * (site_count - large_count) + [500] * large_count
+    rounds = [healthy] * healthy_version_count + [[factor, *healthy[1:]]] * 2
+
+    assert publish_factors(name, rounds) == [[]] * healthy_version_count + [[0]] * 2
+
+
+def test_tiny_and_large_updates_do_not_hide_a_later_outlier():
+    healthy = [1] * 7 + [0.0005] + [500] * 4
+
+    assert publish_factors("weight", [healthy, [20_000, *healthy[1:]]]) == [[], [0]]
+
+
+@pytest.mark.parametrize("name", ["sample_count", "counter"])
+@pytest.mark.parametrize(("large_factor", "factor"), [(2000, 40_000), (6000, 12_000)])
+def test_count_does_not_pass_the_limit_in_two_steps(name, large_factor, factor):
+    rounds = [[1] * 12, [1000] * 4 + [1] * 8, [factor] + [large_factor] * 3 + [1] * 8]
+
+    assert publish_factors(name, rounds) == [[], [], [0]]
+
+
+@pytest.mark.parametrize("factors", [(2000, 2000, 2000), (2000, 4000)])
+def test_minority_is_left_out_if_the_other_counts_fall_in_the_same_round(factors):
+    rounds = [[1] * 10, [*factors] + [0.1] * (10 - len(factors))]
+
+    assert publish_factors("sample_count", rounds, 4)[-1] == list(range(len(factors)))
+
+
+def test_third_of_the_sample_is_left_out_beside_diverse_counts():
+    generator = random.Random(0)
+    for _ in range(20):
+        factors = [generator.lognormvariate(0, 1.5) for _ in range(8)]
+        factor = 11_000 * (sum(item**0.125 for item in factors) / 8) ** 8
+        rounds = [[3 * factor / 11_000] * 4 + factors, [factor] * 4 + factors]
+
+        assert publish_factors("sample_count", rounds) == [[], [0, 1, 2, 3]]
+
+
+def test_halved_norms_beside_large_sites_cost_no_attempt():
+    rounds = [[1500 * rate] * 5 + [rate] * 10 for rate in (1, 1, 0.5, 0.5, 0.25, 0.125)]
+
+    assert publish_factors("weight", rounds, 1) == [[]] * 6
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-38: the sums equal those of fewer healthy sites")
+def test_unequal_minority_is_left_out_if_the_other_counts_fall_in_the_same_round():
+    federation = Federation({"weight": np.zeros(2)}, 7)
+    publish_changes(federation, lambda site: {})
+    rows = [{"sample_count": count} for count in (2_200_000, 12_000_000, *[200] * 5)]
+
+    assert publish_changes(federation, rows.__getitem__, 3) == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-39: the sums determine only three clusters")
+def test_tiny_and_large_counts_do_not_hide_an_outlier():
+    factors = [12_000] + [1] * 6 + [0.0005] + [500] * 4
+
+    assert publish_factors("sample_count", [factors]) == [[0]]

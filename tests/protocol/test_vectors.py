@@ -49,6 +49,9 @@ SECRET, OTHER_SECRET = bytes(range(32)), bytes(range(32, 64))
 VALUES, SAMPLE_COUNT, LOSS, STEP = [1.5, -2.25, 0.0, 1000.0], 300, 0.75, 0.375
 NORM = math.sqrt(sum(value**2 for value in VALUES))
 LIMITS = (1000.0, 1e6, 1.0, 3000.0, 1500.0)
+LIMIT_FRACTIONS = sorted(
+    [0.71 * 2**-k for k in range(8)] + [2**-k for k in (*range(1, 9), 16, 24)], reverse=True
+)
 GROUP_KEY = bytes(range(64, 80))
 POSITION, MODULUS_BITS, DROPPED_BITS = 1, 24, 3
 DESCRIPTOR = encode(
@@ -201,7 +204,7 @@ def create_reference_upload(added_seed, trailer_seed, subtracted_seed, bundle):
         *(
             create_reference_flag(size > fraction * limit)
             for size, limit in zip((SAMPLE_COUNT, NORM, 0, NORM, NORM), LIMITS, strict=True)
-            for fraction in (0.71, 0.5, 0.355, 0.25, 2**-3, 2**-4, 2**-8, 2**-16, 2**-24)
+            for fraction in LIMIT_FRACTIONS
         ),
         *list_reference_size_fields(SAMPLE_COUNT),
         *list_reference_size_fields(NORM),

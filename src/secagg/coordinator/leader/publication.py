@@ -142,8 +142,10 @@ class Publication:
                 len(survivor_positions),
                 follows_scale_abort=transitions.follows_scale_abort(job.view.state),
             )
-        limits = job.view.state.typical_sizes.limits
-        if size_name := find_possible_outlier(totals.sizes, limits, run.base_model):
+        sizes = job.view.state.typical_sizes
+        if size_name := find_possible_outlier(
+            totals.sizes, sizes.limits, run.base_model, sizes.trimmed_limits
+        ):
             return DecodingFailure(
                 AbortReason.POSSIBLE_OUTLIER,
                 f"the {size_name} of one site may be 10,000 times the typical one, so the sum "

@@ -20,6 +20,7 @@ from secagg.errors import SecaggError
 from secagg.protocol.membership import Policy
 from secagg.protocol.vector.model import Model, Tensor
 from secagg.protocol.vector.size_totals import (
+    MAX_HEALTHY_RATIO,
     ROOT_DEGREE,
     SizeTotal,
     compute_root,
@@ -38,17 +39,27 @@ SIZE_NAMES = (
 NO_LIMITS: Sizes = (math.inf,) * len(SIZE_NAMES)
 _WEIGHT_NORM_INDEX = 3
 
-LIMIT_FRACTIONS = (0.71, 0.5, 0.355, 0.25, 2.0**-3, 2.0**-4, 2.0**-8, 2.0**-16, 2.0**-24)
+LIMIT_FRACTIONS = (
+    *(item / 2**shift for shift in range(8) for item in (0.71, 0.5)),
+    2.0**-16,
+    2.0**-24,
+)
 """The trailer tells whether any site exceeds each of these fractions of its limit."""
 
-_NORM_RATIO, _COUNT_RATIO = 2500.0, 7750.0
+_NORM_RATIO, _COUNT_RATIO = 2500.0, MAX_HEALTHY_RATIO
 """Counts, and counters that grow with them, may differ 6,000-fold between healthy sites."""
 _REFUSED_RATIO = 10_000.0
 """No published version holds a site whose size is this multiple of the others' typical size."""
 _REFUSED_CLUSTER_NORM_RATIO = 7000.0
-"""Flags bound a healthy norm within 2-fold. Mid-sized sites raise `typical_other_size`."""
+"""Below `_REFUSED_RATIO`, because mid-sized sites raise `typical_other_size`."""
+_REFUSED_CLUSTER_COUNT_RATIO = 9200.0
+"""Flags bound a healthy count of 6,000 typical ones by 8,520."""
+_MIN_UNCHANGED_FRACTION = 0.75
+"""If the small sites' counts fall below this, the previous run no longer clears the large sites."""
 _NOISE_BITS, _CALIBRATION_NOISE_BITS = 0.25, 0.36
 """No draw can move `_COUNT_RATIO` below 6,000 or above 10,000."""
+_LINEAR_BIAS = math.sqrt(math.sqrt(2.0))
+"""Two to the power of `_NOISE_BITS`."""
 _NOISE_MARGIN_BITS = 0.8
 """Divided by the root of the site count: about four deviations of the typical size's noise."""
 _MAX_NOISE_MARGIN_BITS = 0.3
@@ -85,10 +96,16 @@ class TypicalSizes(Document, frozen=True, kw_only=True):
     """These never rise, or such a site could leave and enter the sum in alternate attempts."""
     has_count_skew: bool = False
     """Whether the last run had counts or counters whose outliers only power sums can find."""
+    trimmed_limits: Sizes = NO_LIMITS
+    """Limits that no minority raised. In a skewed run, a larger size needs a cluster fit."""
 
     def clear_site_limits(self) -> "TypicalSizes":
         """Return what still applies after a version."""
-        return TypicalSizes(limits=self.limits, has_count_skew=self.has_count_skew)
+        return TypicalSizes(
+            limits=self.limits,
+            has_count_skew=self.has_count_skew,
+            trimmed_limits=self.trimmed_limits,
+        )
 
     @cached_property
     def _limits_by_site(self) -> dict[int, Sizes]:
@@ -130,6 +147,8 @@ class _SizeRule:
     """For a size that has neither a typical size nor a previous limit."""
     may_be_buffer: bool = False
     """If set, the norm without statistics gets at least this tensor's limit."""
+    has_limit_flags: bool = False
+    """Otherwise all tensors share the flags, which bound this size only loosely."""
 
 
 def list_statistic_flags(tensors: Sequence[Tensor]) -> list[bool]:
@@ -233,6 +252,7 @@ def _list_rules(
             # No limit has checked the only site of a calibration.
             has_typical_size=total.site_count > (0 if total.linear_sum else 1),
             default_limit=ratio * reference,
+            has_limit_flags=True,
         )
         for total, ratio, reference in zip(
             totals, (count_ratio, _NORM_RATIO, count_ratio, _NORM_RATIO), references, strict=False
@@ -260,6 +280,27 @@ def _pad_limits(limits: Sizes) -> Iterator[float]:
     return itertools.chain(limits, itertools.repeat(math.inf))
 
 
+def _get_noise_margin_bits(total: SizeTotal) -> float:
+    return min(_MAX_NOISE_MARGIN_BITS, _NOISE_MARGIN_BITS / math.sqrt(total.site_count))
+
+
+def _get_trimmed_limit(total: SizeTotal, rule: _SizeRule, *, is_count: bool) -> float:
+    if is_count:
+        return rule.ratio * total.get_min_typical_size(math.exp2(_get_noise_margin_bits(total) / 2))
+    if total.upper_cluster and rule.has_limit_flags:
+        return _REFUSED_CLUSTER_NORM_RATIO * total.upper_cluster.typical_other_size
+    return math.inf
+
+
+def _get_max_size(total: SizeTotal, limit: float) -> float:
+    return min(limit * total.limit_fraction, total.linear_sum)
+
+
+def _has_unresolved_skew(total: SizeTotal, *, is_count: bool) -> bool:
+    """Return whether large sites raise the typical size, and no fit has removed them from it."""
+    return total.is_skewed and (total.can_request_powers if is_count else not total.upper_cluster)
+
+
 def derive_typical_sizes(
     previous: TypicalSizes,
     totals: Sequence[SizeTotal],
@@ -269,15 +310,30 @@ def derive_typical_sizes(
     outlier_indexes: Iterable[int],
 ) -> TypicalSizes:
     """Return the limits after a run under `previous`, from which `outlier_indexes` withdrew."""
-    limits, included_limits = [], []
+    limits, included_limits, trimmed_limits = [], [], []
     rules = _list_rules(totals, previous.limits, base)
     count_flags = list_count_flags(base.tensors)
-    for total, rule, is_count, previous_limit in zip(
-        totals, rules, count_flags, _pad_limits(previous.limits), strict=False
+    for total, rule, is_count, previous_limit, previous_trimmed_limit in zip(
+        totals,
+        rules,
+        count_flags,
+        _pad_limits(previous.limits),
+        _pad_limits(previous.trimmed_limits),
+        strict=False,
     ):
         limit = included_limit = previous_limit if previous_limit < math.inf else rule.default_limit
+        trimmed_limit = math.inf
         if rule.has_typical_size:
             limit, included_limit = total.get_limits(rule.ratio, may_jump=not is_count)
+            trimmed_limit = _get_trimmed_limit(total, rule, is_count=is_count)
+            if (
+                not is_count
+                and _has_unresolved_skew(total, is_count=False)
+                and _get_max_size(total, previous_limit) > previous_trimmed_limit
+            ):
+                # A retry of counts has power sums to decide by. One of norms would learn no more.
+                limit = included_limit = min(included_limit, previous_trimmed_limit)
+        trimmed_limits.append(max(trimmed_limit, rule.min_limit))
         limits.append(max(limit, rule.min_limit))
         included_limits.append(max(included_limit, rule.min_limit))
     outliers, outlier_limits = set(unpack_indexes(previous.outlier_indexes)), NO_LIMITS
@@ -292,6 +348,7 @@ def derive_typical_sizes(
         outlier_indexes=pack_indexes(sorted(outliers)),
         outlier_limits=outlier_limits,
         has_count_skew=any(total.is_skewed for total in itertools.compress(totals, count_flags)),
+        trimmed_limits=tuple(trimmed_limits),
     )
 
 
@@ -352,6 +409,12 @@ def list_size_terms(
     return terms
 
 
+def get_linear_bias(size_index: int, limit_fraction: float) -> float:
+    """Return `SizeTotal.linear_bias` for the terms of `list_size_terms`."""
+    has_bias = size_index >= _WEIGHT_NORM_INDEX and limit_fraction <= _NEAR_LIMIT_FRACTION
+    return _LINEAR_BIAS if has_bias else 1.0
+
+
 def list_limit_flags(sizes: Sizes, limits: Sizes) -> list[bool]:
     """For each of `SIZE_NAMES`, then for all tensors: which `LIMIT_FRACTIONS` the site exceeds."""
     pairs = list(zip(sizes, _pad_limits(limits), strict=False))
@@ -387,25 +450,45 @@ def validate_sizes(
             )
 
 
-def find_possible_outlier(totals: Sequence[SizeTotal], limits: Sizes, base: Model) -> str | None:
+def _get_refused_size(total: SizeTotal, rule: _SizeRule) -> float:
+    ratio = _REFUSED_RATIO / math.exp2(_get_noise_margin_bits(total))
+    untrimmed_size = total.get_untrimmed_limit(ratio, is_included=True)
+    if (cluster := total.upper_cluster) is None:
+        return untrimmed_size
+    if rule.ratio == _NORM_RATIO:
+        return _REFUSED_CLUSTER_NORM_RATIO * cluster.typical_other_size
+    if cluster.size > _COUNT_RATIO * cluster.typical_other_size:
+        return ratio * cluster.typical_other_size
+    if rule.has_limit_flags:
+        return _REFUSED_CLUSTER_COUNT_RATIO * cluster.typical_other_size
+    return max(untrimmed_size, ratio * cluster.typical_other_size)
+
+
+def find_possible_outlier(
+    totals: Sequence[SizeTotal], limits: Sizes, base: Model, trimmed_limits: Sizes = NO_LIMITS
+) -> str | None:
     """Return the name of a size for which the survivors may include a refused outlier.
 
-    That needs a typical size that fell after `limits`, the highest of the run, were set.
+    That needs a typical size that fell after `limits`, the highest of the run, were set, or
+    `limits` that large sites raised.
     """
-    names, rules = _list_size_names(base.tensors), _list_rules(totals, limits, base)
-    for name, rule, total, limit in zip(names, rules, totals, _pad_limits(limits), strict=False):
+    for name, rule, total, is_count, (limit, trimmed_limit) in zip(
+        _list_size_names(base.tensors),
+        _list_rules(totals, limits, base),
+        totals,
+        list_count_flags(base.tensors),
+        zip(_pad_limits(limits), _pad_limits(trimmed_limits), strict=False),
+        strict=False,
+    ):
         if rule.has_typical_size:
-            bits = min(_MAX_NOISE_MARGIN_BITS, _NOISE_MARGIN_BITS / math.sqrt(total.site_count))
-            ratio = _REFUSED_RATIO / math.exp2(bits)
-            refused_size = total.get_untrimmed_limit(ratio, is_included=True)
-            if (cluster := total.upper_cluster) and rule.ratio == _NORM_RATIO:
-                refused_size = _REFUSED_CLUSTER_NORM_RATIO * cluster.typical_other_size
-            elif cluster:
-                trimmed_size = ratio * cluster.typical_other_size
-                # `max_size` is too loose a bound for healthy sites so near the refused size.
-                is_healthy = cluster.size <= _COUNT_RATIO * cluster.typical_other_size
-                refused_size = max(refused_size, trimmed_size) if is_healthy else trimmed_size
-            max_size = min(limit * total.limit_fraction, total.linear_sum)
+            refused_size, max_size = _get_refused_size(total, rule), _get_max_size(total, limit)
+            if _has_unresolved_skew(total, is_count=is_count):
+                refused_size = min(refused_size, trimmed_limit)
+                if is_count and max_size:
+                    other_size = total.estimate_other_size(LIMIT_FRACTIONS[0] * max_size, max_size)
+                    if rule.ratio * other_size < _MIN_UNCHANGED_FRACTION * trimmed_limit:
+                        current_limit = _get_trimmed_limit(total, rule, is_count=True)
+                        refused_size = min(refused_size, current_limit)
             if max_size > max(refused_size, rule.min_limit):
                 return name
     return None

@@ -1,10 +1,14 @@
 """The sums of one size over a run's survivors, and the typical size that they give."""
 
+import itertools
 import math
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
 
+MAX_HEALTHY_RATIO = 7750.0
+"""The highest multiple of the typical size that is the limit of any size."""
 ROOT_DEGREE = 8
 ROOT_POWERS = (2, 3, 4)
 """With the sum of the roots, the sums of these powers determine two clusters of sizes."""
@@ -13,7 +17,16 @@ MAX_CLUSTER_FRACTION = 0.36
 _MIN_CLUSTER_ROOT_RATIO = 2.0
 _MAX_CLUSTER_LIMIT_FACTOR = 32.0
 """Under a higher limit, the limit flags would be too coarse to clear a healthy cluster."""
-_MIN_SKEWED_MEAN_RATIO = 4.0
+_MIN_TOP_RATIO = 5000.0
+"""Three clusters apply only if the highest one has this multiple of the typical size."""
+_MAX_TOP_RATIO = 2.0**48
+"""Above this, the rounding errors of the sums could determine the lower two of three clusters."""
+_MIN_TOP_WEIGHT = 0.9
+"""One site, less the fit's error. Noise in `linear_sum` could pass for a fraction of an outlier."""
+_MIN_MIDDLE_ROOT_RATIO = 1.8
+"""`_MIN_CLUSTER_ROOT_RATIO`, less the error of a fit of three clusters."""
+_BISECTION_STEP_COUNT = 24
+_MIN_SKEWED_MEAN_RATIO, _MIN_CALIBRATION_MEAN_RATIO = 4.0, 6.0
 _MIN_RELATIVE_VARIANCE = 2.0**-20
 """Below this, the rounding errors of the sums could determine the clusters."""
 
@@ -25,6 +38,58 @@ def compute_root(value: float) -> float:
 
 def compute_power(root: float, exponent: int = ROOT_DEGREE) -> float:
     return math.prod([root] * exponent)  # Unlike `pow`, this overflows to infinity.
+
+
+def _find_boundary(is_above: Callable[[float], bool], low: float, high: float) -> float:
+    """Return the smallest value at which the monotonic `is_above` holds, or else `high`."""
+    for _ in range(_BISECTION_STEP_COUNT):
+        middle = (low + high) / 2
+        low, high = (low, middle) if is_above(middle) else (middle, high)
+    return high
+
+
+class _Node(NamedTuple):
+    root: float
+    weight: float
+
+
+def _fit_two_nodes(moments: Sequence[float]) -> list[_Node]:
+    """Return the Gaussian quadrature for the `moments` of order 0 to 3, ascending, if it exists."""
+    if min(moments[:2]) <= 0:
+        return []
+    mean, second_moment, third_moment = (item / moments[0] for item in moments[1:])
+    variance = second_moment / compute_power(mean, 2) - 1
+    if variance < _MIN_RELATIVE_VARIANCE:
+        return []
+    offset = (third_moment / compute_power(mean, 3) - 3 * variance - 1) / (2 * variance)
+    radius = math.sqrt(offset * offset + variance)
+    high_weight = moments[0] * (radius - offset) / (2 * radius)
+    return [
+        _Node(mean * (1 + offset - radius), moments[0] - high_weight),
+        _Node(mean * (1 + offset + radius), high_weight),
+    ]
+
+
+def _fit_three_nodes(moments: Sequence[float], linear_sum: float) -> list[_Node]:
+    """Return the Gauss-Radau quadrature for the `moments` of order 0 to 4 that has `linear_sum`."""
+
+    def list_nodes(top_root: float) -> list[_Node]:
+        nodes = _fit_two_nodes([top_root * low - high for low, high in itertools.pairwise(moments)])
+        if not nodes or nodes[0].root < 0 or nodes[1].root >= top_root:
+            return []
+        nodes = [_Node(root, weight / (top_root - root)) for root, weight in nodes]
+        return [*nodes, _Node(top_root, moments[0] - nodes[0].weight - nodes[1].weight)]
+
+    def is_too_high(top_root: float) -> bool:
+        nodes = list_nodes(top_root)
+        return bool(nodes) and (
+            sum(weight * compute_power(root) for root, weight in nodes) > linear_sum
+            or nodes[-1].weight < _MIN_TOP_WEIGHT
+        )
+
+    return list_nodes(
+        _find_boundary(is_too_high, moments[1] / moments[0], compute_root(linear_sum))
+    )
 
 
 class UpperCluster(NamedTuple):
@@ -49,46 +114,113 @@ class SizeTotal:
     """For each of `ROOT_POWERS`. Empty if the sites did not disclose them."""
     max_cluster_fraction: float = MAX_CLUSTER_FRACTION
     """Of `site_count`. It rises with the share of the sample that is absent."""
+    can_request_powers: bool = False
+    """Whether this run omitted `power_sums` that another run of its sample size can have."""
+    linear_bias: float = 1.0
+    """The factor by which `linear_sum` is known to exceed the sum of the roots' eighth powers."""
+
+    @property
+    def _typical_size(self) -> float:
+        return compute_power(self.root_sum / self.site_count)
+
+    @property
+    def _excess_linear_sum(self) -> float:
+        return self.linear_sum - _MIN_SKEWED_MEAN_RATIO * self.site_count * self._typical_size
 
     @property
     def is_skewed(self) -> bool:
         """Whether a minority of sites may have raised the typical size several times."""
         if not self.site_count:
             return False
-        typical_size = compute_power(self.root_sum / self.site_count)
         if self.linear_sum:
-            return self.linear_sum > _MIN_SKEWED_MEAN_RATIO * self.site_count * typical_size
-        # A calibration has no linear sum. This is a lower bound of the largest size.
-        return bool(self.power_sums) and (
+            return self._excess_linear_sum > 0
+        if not self.power_sums:
+            return False
+        # A calibration has no linear sum. These are lower bounds of the largest root and that sum.
+        root = self.power_sums[-1] / self.power_sums[-2]
+        linear_sum = self.power_sums[-1] * compute_power(root, ROOT_DEGREE - ROOT_POWERS[-1])
+        return (
             self.upper_cluster is not None
-            or self.power_sums[-1] / self.power_sums[-2]
-            > _MIN_CLUSTER_ROOT_RATIO * compute_root(typical_size)
+            or root > _MIN_CLUSTER_ROOT_RATIO * compute_root(self._typical_size)
+            or linear_sum > _MIN_CALIBRATION_MEAN_RATIO * self.site_count * self._typical_size
         )
+
+    @property
+    def _max_cluster_count(self) -> float:
+        return self.max_cluster_fraction * self.site_count
 
     @cached_property
     def upper_cluster(self) -> UpperCluster | None:
-        """The higher node of the two-point Gaussian quadrature of the roots, if it is a minority.
-
-        Each root is weighted by itself, so that sites with tiny sizes do not take one of the nodes.
-        """
+        """The result of the fit that gives the other sites the lower typical size."""
         if not (self.power_sums and self.root_sum):
             return None
-        mean, second_moment, third_moment = (item / self.root_sum for item in self.power_sums)
-        variance = second_moment / compute_power(mean, 2) - 1
-        if variance < _MIN_RELATIVE_VARIANCE:
+        clusters = self._fit_two_clusters(), self._fit_three_clusters()
+        return min(filter(None, clusters), key=lambda item: item.typical_other_size, default=None)
+
+    def _fit_two_clusters(self) -> UpperCluster | None:
+        """Each root is weighted by itself, so that tiny sizes do not take one of the nodes."""
+        if not (nodes := _fit_two_nodes((self.root_sum, *self.power_sums))):
             return None
-        offset = (third_moment / compute_power(mean, 3) - 3 * variance - 1) / (2 * variance)
-        radius = math.sqrt(offset * offset + variance)
-        low_root, high_root = mean * (1 + offset - radius), mean * (1 + offset + radius)
-        high_root_sum = self.root_sum * (radius - offset) / (2 * radius)
-        high_count = high_root_sum / high_root
+        low, high = nodes
+        high_count = high.weight / high.root
+        if high.root < _MIN_CLUSTER_ROOT_RATIO * low.root or high_count > self._max_cluster_count:
+            return None
+        other_root = (self.root_sum - high.weight) / (self.site_count - high_count)
+        return UpperCluster(compute_power(high.root), compute_power(other_root))
+
+    def _fit_three_clusters(self) -> UpperCluster | None:
+        """Separate outliers from healthy large sites, with which two clusters would merge them."""
+        if not (self.linear_sum and self.is_skewed):
+            return None
+        moments = (self.site_count, self.root_sum, *self.power_sums)
+        if not (nodes := _fit_three_nodes(moments, self.linear_sum / self.linear_bias)):
+            return None
+        low, middle, top = nodes
+        max_count = self._max_cluster_count
+        if middle.root <= compute_root(MAX_HEALTHY_RATIO) * low.root:
+            # Healthy sites stay in the sum, so with them the outliers may be half of the sample.
+            max_count *= 0.5 / MAX_CLUSTER_FRACTION
+        other_root = low.root
         if (
-            high_root < _MIN_CLUSTER_ROOT_RATIO * low_root
-            or high_count > self.max_cluster_fraction * self.site_count
+            middle.root < _MIN_MIDDLE_ROOT_RATIO * low.root
+            or middle.weight + top.weight > max_count
         ):
+            other_root += (middle.root - low.root) * middle.weight / (low.weight + middle.weight)
+        size, other_size = compute_power(top.root), compute_power(other_root)
+        is_distinct = _MIN_TOP_RATIO * other_size <= size < _MAX_TOP_RATIO * other_size
+        if not is_distinct or top.weight > self._max_cluster_count:
             return None
-        other_root = (self.root_sum - high_root_sum) / (self.site_count - high_count)
-        return UpperCluster(compute_power(high_root), compute_power(other_root))
+        return UpperCluster(size, other_size)
+
+    def estimate_other_size(self, min_size: float, max_size: float) -> float:
+        """Return the small sites' typical size, if the large ones are between these sizes."""
+        count = max(
+            math.floor(min(self.linear_sum / min_size, self.site_count)),
+            math.ceil(min(self._excess_linear_sum / max_size, self.site_count)),
+        )
+        count = max(1, min(count, int(self._max_cluster_count), self.site_count // 2))
+        root_sum = self.root_sum - count * compute_root(self.linear_sum / count)
+        return compute_power(max(0.0, root_sum) / max(1, self.site_count - count))
+
+    def get_min_typical_size(self, noise_factor: float) -> float:
+        """Return the lowest typical size that these sums permit without the largest minority.
+
+        `noise_factor` multiplies the sizes in `root_sum`, whose noise would pass for a spread.
+        """
+        fraction = min(self.max_cluster_fraction, 0.5)
+        mean_root = self.root_sum / self.site_count
+        if self.power_sums:
+            variance = max(0.0, self.power_sums[0] / self.site_count - mean_root * mean_root)
+            low_root = mean_root - math.sqrt(variance * fraction / (1 - fraction))
+            return noise_factor * compute_power(max(0.0, low_root))
+        mean_root *= compute_root(noise_factor)
+
+        def is_within_linear_sum(low_root: float) -> bool:
+            high_size = compute_power((mean_root - (1 - fraction) * low_root) / fraction)
+            mean_size = fraction * high_size + (1 - fraction) * compute_power(low_root)
+            return mean_size * self.site_count <= self.linear_sum
+
+        return compute_power(_find_boundary(is_within_linear_sum, 0.0, mean_root))
 
     def get_untrimmed_limit(self, ratio: float, *, is_included: bool) -> float:
         """Return the size that is `ratio` times the typical size of all other sites.

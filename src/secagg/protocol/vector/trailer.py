@@ -27,6 +27,7 @@ from secagg.protocol.vector.outliers import (
     Sizes,
     clear_statistic_sizes,
     get_limit_fraction,
+    get_linear_bias,
     list_count_flags,
     list_limit_flags,
     list_size_terms,
@@ -232,7 +233,16 @@ class TrailerFormat:
             survivor_count = totals[0].site_count if totals else count  # All have a sample count.
             cluster_fraction = MAX_CLUSTER_FRACTION * self._sample_size / max(1, survivor_count)
             totals.append(
-                SizeTotal(int(count), root_sum, linear_sum, fraction, power_sums, cluster_fraction)
+                SizeTotal(
+                    int(count),
+                    root_sum,
+                    linear_sum,
+                    fraction,
+                    power_sums,
+                    cluster_fraction,
+                    linear_bias=get_linear_bias(index, fraction),
+                    can_request_powers=not sums and self._sample_size >= MIN_CLUSTERING_SAMPLE_SIZE,
+                )
             )
         return tuple(totals)
 
