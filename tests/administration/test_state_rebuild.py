@@ -9,12 +9,14 @@ from msgspec.structs import replace
 
 from secagg.administration.authority import lock_authority
 from secagg.administration.restore import recover_from_disk
+from secagg.errors import ConfigurationError
 from secagg.identity.revocations import load_revocations
 from secagg.protocol.credentials import Revocation, sign_revocation
 from secagg.protocol.operations import AuditRecord
 from secagg.protocol.rounds.state import STATE_KEY, get_attempt_key, get_audit_key, get_version_key
 from secagg.protocol.wire import encode
 from secagg.storage.blobs import BlobStore
+from secagg.storage.sqlite_store import open_database
 from secagg.storage.store import ChecksumError
 from tests.administration.test_interruptions import read_stored_state, write_record
 from tests.support.commands import run_command
@@ -126,3 +128,30 @@ def test_repair_does_not_hide_a_corrupt_newest_version(tmp_path):
 
     with pytest.raises(ChecksumError, match=key):
         asyncio.run(recover_from_disk(node))
+
+
+def corrupt_record(node, key):
+    with contextlib.closing(open_database(node.sqlite_path)) as connection:
+        connection.execute(CORRUPT_STATE, (key,))
+
+
+def test_recover_rewrites_the_newest_version_from_the_state(tmp_path):
+    [node] = extract_archive(tmp_path, 1).node_directories
+    corrupt_record(node, get_version_key(HEAD_VERSION))
+
+    head = asyncio.run(recover_from_disk(node)).head
+
+    assert head.manifest.version == HEAD_VERSION
+    corrupt_record(node, STATE_KEY)
+    assert asyncio.run(recover_from_disk(node)).head == head
+
+
+def test_recover_keeps_the_versions_before_a_corrupt_one(tmp_path):
+    [node] = extract_archive(tmp_path, 1).node_directories
+    corrupt_record(node, get_version_key(20))
+
+    with pytest.raises(ConfigurationError, match="pass --version 19"):
+        asyncio.run(recover_from_disk(node))
+
+    assert asyncio.run(recover_from_disk(node, 19)).head.manifest.version == 19
+    assert max(read_row_ids(node)) == get_version_key(19)

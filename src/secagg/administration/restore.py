@@ -64,7 +64,6 @@ from secagg.protocol.settings import Settings
 from secagg.protocol.signed_base import SignedBase
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import is_snapshot, list_stored_blobs, read_intact_blob, read_model
-from secagg.storage.sqlite_repair import repair_database
 from secagg.storage.store import (
     MAX_OPERATION_COUNT,
     MAX_TRANSACTION_BYTES,
@@ -199,13 +198,13 @@ async def recover_from_disk(node: NodeDirectory, version: int | None = None) -> 
                 raise ConfigurationError(conflict)
         with stage_replacement(node) as staged:
             copy_store(node, staged)
-            if staged.sqlite_path.exists():
-                repair_database(staged.sqlite_path)
             async with open_staged_store(node, staged, await fetch_peer_generation(node)) as store:
                 stored_state = await _read_intact_state(store)
                 state = stored_state or await _rebuild_state(node, store, genesis)
                 items = await _rewrite_state(node, store, state, version, created_at)
-            peers = await check_override(node, backup_version=None)
+            # Without its guard state a disk has no known generation, so it ranks as a backup.
+            is_unranked = GuardedDisk(node).read_state().is_lost
+            peers = await check_override(node, state.head_manifest.version if is_unranked else None)
             if read_disk_order(node) and not read_disk_order(staged):
                 # The store lacks versions that its checkpoint counts, so it ranks as a backup.
                 await check_override(node, items[-1].manifest.version)
@@ -287,13 +286,14 @@ async def _rewrite_state(
     blobs = BlobStore(node.blob_directory)
     head_version = state.head_manifest.version
     version = select_version(version, head_version, node.data_directory)
-    versions = await _list_records(store, get_version_key(0), get_version_key(head_version + 1))
-    items = [EncodedManifest(item.value) for item in versions]
-    for number, (previous, item) in enumerate(itertools.pairwise(items)):
-        verify_link(number, previous.digest, item.manifest)
-    if not items or items[-1].data != state.head:
-        raise ConfigurationError(f"the store in {node.data_directory} lacks version {head_version}")
-    deleted_keys = [item.key for item in versions[version + 1 :]]
+    items = await _list_intact_manifests(store, state)
+    if version >= len(items):
+        raise ConfigurationError(
+            f"the store in {node.data_directory} lacks an intact record of version {len(items)}, "
+            "and nothing was changed; use a replica or a backup that has it"
+            + (f", or pass --version {len(items) - 1} to discard the later ones" if items else "")
+        )
+    deleted_keys = [get_version_key(number) for number in range(version + 1, head_version + 1)]
     if version < head_version:
         attempts = await _list_readable_records(
             store, get_attempt_key(0), get_attempt_key(state.attempt_count + 1)
@@ -321,8 +321,20 @@ async def _rewrite_state(
         )
     state = advance_counters(_add_node_revocations(state, node), created_at, time.time())
     _prepare_head(node, [item.manifest for item in items[: version + 1]], state)
-    await _write_records(store, {STATE_KEY: wire.encode(state)}, deleted_keys)
+    records = {get_version_key(version): state.head, STATE_KEY: wire.encode(state)}
+    await _write_records(store, records, deleted_keys)
     return items[: version + 1]
+
+
+async def _list_intact_manifests(store: Store, state: ClusterState) -> list[EncodedManifest]:
+    """Return the chain before the first lost record. The state has a copy of the head's."""
+    keys = [get_version_key(number) for number in range(state.head_manifest.version + 1)]
+    records = await _list_readable_records(store, keys[0], keys[-1])
+    values = {record.key: record.value for record in records} | {keys[-1]: state.head}
+    items = [EncodedManifest(values[key]) for key in itertools.takewhile(values.get, keys)]
+    for number, (previous, item) in enumerate(itertools.pairwise(items)):
+        verify_link(number, previous.digest, item.manifest)
+    return items
 
 
 def _add_node_revocations(state: ClusterState, node: NodeDirectory) -> ClusterState:
@@ -358,7 +370,7 @@ async def _list_records(store: Store, start: str, end: str) -> list[Record]:
 
 
 async def _list_readable_records(store: Store, start: str, end: str) -> list[Record]:
-    """For the command log and the attempt log, in which a corrupt record costs only itself."""
+    """Omit the records that fail their checksum."""
     return (await list_intact_records(store, start, end, limit=_MAX_KEY_NUMBER))[0]
 
 

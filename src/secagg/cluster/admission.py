@@ -95,6 +95,11 @@ class GuardState(msgspec.Struct, frozen=True, kw_only=True):
     etcd_version: tuple[int, int, int] = (0, 0, 0)
     """The release that last ran on this disk."""
 
+    @property
+    def is_lost(self) -> bool:
+        """Whether this stands for a missing or corrupt file."""
+        return not (self.peer_url or self.is_new or self.history_id or self.generation)
+
 
 class Report(msgspec.Struct, frozen=True, kw_only=True):
     """A supervisor's answer to its peers."""
@@ -113,6 +118,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     degradations: dict[str, str] = {}
     """Why each node counts as lost, according to this replica's children."""
     log_position: LogPosition | None = None
+    has_unranked_log: bool = False
+    """The disk has a log, but no guard state. Only an operator's override considers it."""
     override_names: frozenset[str] = frozenset()
     """Every member that its own override has had, from `OverrideRecord`. Empty means unknown."""
 

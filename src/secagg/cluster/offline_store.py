@@ -32,6 +32,7 @@ from secagg.errors import UnavailableError
 from secagg.protocol.rounds.state import STATE_KEY
 from secagg.storage.etcd_gateway import EtcdGateway
 from secagg.storage.files import TEMPORARY_SUFFIX
+from secagg.storage.sqlite_repair import repair_database
 from secagg.storage.store import ChecksumError, Store
 from secagg.transport.loopback_ports import LOOPBACK_HOST, allocate_loopback_address
 
@@ -48,6 +49,7 @@ def list_store_paths(node: NodeDirectory) -> list[Path]:
 
 
 def copy_store(node: NodeDirectory, staged: NodeDirectory) -> None:
+    """The copy of an SQLite store is rebuilt if its table or index is damaged."""
     ignore = shutil.ignore_patterns(
         f"*{TEMPORARY_SUFFIX}", "etcd.discarded", "etcd.log*", "lost+found"
     )
@@ -56,6 +58,7 @@ def copy_store(node: NodeDirectory, staged: NodeDirectory) -> None:
             shutil.copytree(path, staged.data_directory / path.name, ignore=ignore)
         else:
             shutil.copy2(path, staged.data_directory)
+    repair_database(staged.sqlite_path)
 
 
 @contextlib.asynccontextmanager

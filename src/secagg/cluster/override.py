@@ -91,10 +91,12 @@ def get_disk_order(state: GuardState, log_position: LogPosition | None) -> DiskO
 
 
 def read_disk_order(node: NodeDirectory) -> DiskOrder | None:
-    """Also return None without a log."""
+    """Also return None without a log or without a guard state."""
     disk = GuardedDisk(node)
     log_position = read_log_position(disk.etcd_directory)
-    return log_position and get_disk_order(disk.read_state(), log_position)
+    if log_position is None or (state := disk.read_state()).is_lost:
+        return None
+    return get_disk_order(state, log_position)
 
 
 def _list_candidate_disks(node: NodeDirectory, reports: Collection[Report]) -> list[Report]:
@@ -115,6 +117,8 @@ def _list_candidate_disks(node: NodeDirectory, reports: Collection[Report]) -> l
 
 def _compare_disk(node: NodeDirectory, peer: Report, backup_version: int | None) -> str | None:
     """Return the evidence that `peer` is more recent than the source of the override."""
+    if peer.has_unranked_log:
+        return "has lost its guard.json, but has a log that may be more recent"
     if backup_version is None:
         state = GuardedDisk(node).read_state()
         own_order = read_disk_order(node)
@@ -141,7 +145,7 @@ def find_override_refusal(
             f"{majority}, and would lose their data. Start {node.config.name}, which catches up "
             "by itself; to discard their data, stop them first"
         )
-    for peer in _list_candidate_disks(node, reports):
+    for peer in _list_candidate_disks(node, reports) + [r for r in reports if r.has_unranked_log]:
         if finding := _compare_disk(node, peer, backup_version):
             return (
                 f"{peer.name} {finding}: stop {peer.name} and run `secagg coordinator recover` "

@@ -14,6 +14,7 @@ from secagg.cluster.guarded_disk import lock_node_directory
 from secagg.cluster.member import ReplicaMember
 from secagg.cluster.processes import Child, collect_degradations
 from secagg.cluster.receipts import HeadReceipts, is_single_replica
+from secagg.cluster.sqlite_scrub import repair_damaged_store, wait_for_store_damage
 from secagg.cluster.status import StatusWriter, SupervisorState
 from secagg.concurrency import run_until_first_returns, wait_until_cancelled
 from secagg.configuration import NodeConfig, NodeDirectory
@@ -78,12 +79,14 @@ async def run_supervisor(
     async def run_without_member() -> None:
         if not is_single_replica(directory):
             return await run_children()
-        receipts = HeadReceipts(directory)
-        reason = await receipts.find_rollback() or await run_until_first_returns(
-            run_children(), receipts.wait_for_rollback()
-        )
+        receipts, reason = HeadReceipts(directory), None
+        while not reason:
+            repair_damaged_store(directory)
+            reason = await receipts.find_rollback() or await run_until_first_returns(
+                run_children(), receipts.wait_for_rollback(), wait_for_store_damage(directory)
+            )
         logger.error("not serving: %s", reason)
-        status.set_status(SupervisorState.WAITING, reason or "")
+        status.set_status(SupervisorState.WAITING, reason)
         await wait_until_cancelled()
 
     loop = asyncio.get_running_loop()

@@ -22,19 +22,31 @@ FROM records NOT INDEXED
 _INDEX_QUERY = "SELECT rowid, CAST(key AS BLOB) FROM records ORDER BY key"
 
 
+def is_database_damaged(path: Path) -> bool:
+    """A missing file, a held lock or a failed read is no evidence of damage."""
+    with (
+        contextlib.suppress(sqlite3.OperationalError),
+        contextlib.closing(
+            sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", uri=True)
+        ) as connection,
+    ):
+        return _read_rows(connection, "PRAGMA integrity_check(1)") != ([("ok",)], True)
+    return False
+
+
 def repair_database(path: Path) -> None:
-    """Replace `path` unless its structure is intact. It must be a private copy."""
+    """Replace `path` if it is damaged. It must be a private copy."""
+    if not is_database_damaged(path):
+        return
     new_path = path.with_name(f"repaired-{path.name}")
     try:
         with contextlib.closing(open_database(path)) as source:
-            if _read_rows(source, "PRAGMA integrity_check(1)") == ([("ok",)], True):
-                return
             rows = _collect_records(source)
         with contextlib.closing(open_database(new_path)) as target, target:
             target.execute("BEGIN")
             target.executemany("INSERT INTO records VALUES (?, ?, ?, ?)", rows)
             target.execute("UPDATE store SET revision = ?", (max([1, *(row[2] for row in rows)]),))
-    except sqlite3.DatabaseError as error:
+    except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
         raise UnavailableError(
             f"cannot read {path.name}, and nothing was changed: {error}; run `secagg restore`"
         ) from error
@@ -47,10 +59,13 @@ def _read_rows(
 ) -> tuple[list[Any], bool]:
     """Return the rows before the first damaged page, and whether those are all."""
     rows: list[Any] = []
-    with contextlib.suppress(sqlite3.DatabaseError):
+    try:
         rows.extend(connection.execute(query, parameters))
-        return rows, True
-    return rows, False
+    except sqlite3.OperationalError:
+        raise
+    except (sqlite3.DatabaseError, UnicodeDecodeError):  # A message may quote a damaged schema.
+        return rows, False
+    return rows, True
 
 
 def _collect_records(connection: sqlite3.Connection) -> list[_Row]:

@@ -126,8 +126,8 @@ class SqliteStore:
         if value is None or checksum != compute_checksum(key, value, revision):
             raise ChecksumError(
                 f"the record of key={key!r} in {self._path} does not match its checksum; "
-                "run `secagg backup` on an existing backup, and then restore it. For the "
-                "state record, stop the replica and run `secagg coordinator recover` instead",
+                "if a backup has that record, run `secagg backup` on it, and then restore it. "
+                "Otherwise stop the replica and run `secagg coordinator recover`",
                 key,
             )
         return Record(key, value, revision)

@@ -32,9 +32,10 @@ from secagg.coordinator.leader.status import build_status
 from secagg.coordinator.link_messages import LINK_PATH, MAX_MISSED_TICKS
 from secagg.coordinator.services import NodeServices
 from secagg.errors import UnavailableError
+from secagg.logs import warn_once
 from secagg.protocol.health import Degradations, Judge, NodeSample
 from secagg.protocol.operations import AuditPage, AuditRecord, OperatorCommand
-from secagg.protocol.rounds.state import Checkpoint, get_audit_key
+from secagg.protocol.rounds.state import Checkpoint, get_attempt_key, get_audit_key
 from secagg.protocol.rounds.transitions import claim_leadership, create_initial_state
 from secagg.protocol.wire import decode
 from secagg.storage.store import Store, list_intact_records
@@ -45,6 +46,7 @@ logger = logging.getLogger(__name__)
 _AUDIT_PAGE_SIZE = 100
 _FAILED_CLAIM_DELAY_SECONDS = 1.0
 _MAX_SEQUENCE_NUMBER = 2**62
+_ATTEMPT_KEY_PREFIX = get_attempt_key(0).rstrip("0")
 
 
 class Leadership:
@@ -77,9 +79,14 @@ class Leadership:
             if stored is None or stored.state.first_prunable_attempt < recovery:
                 raise UnavailableError("this replica's store is from before the last recovery")
             self._stored_recovery = recovery
-        records = await self._store.list_range(
-            request.query["start"], request.query["end"], limit=limit, linearizable=False
-        )
+        start, end = request.query["start"], request.query["end"]
+        if start.startswith(_ATTEMPT_KEY_PREFIX) and len(self._services.config.replicas) == 1:
+            # No peer can answer instead, or repair the record.
+            records, corrupt_keys = await list_intact_records(self._store, start, end, limit=limit)
+            for key in corrupt_keys:
+                warn_once(logger, f"omitting the corrupt record of key={key!r}")
+        else:
+            records = await self._store.list_range(start, end, limit=limit, linearizable=False)
         return create_response([record.value for record in records])
 
     async def send_audit_records(self, request: web.Request) -> web.Response:
