@@ -6,8 +6,10 @@ The exit code is 1 if any case fails. tests/faults/test_matrix.py runs a subset.
 """
 
 import argparse
+import functools
 import itertools
 import json
+import os
 import random
 import re
 import shutil
@@ -24,6 +26,7 @@ from typing import Any
 
 from secagg.protocol.settings import Settings
 from secagg.simulation.workload.scenario import DROPOUT_PHASES
+from secagg.site.processes.lifetime import exit_with_parent
 
 FAULT_PHASES = ("keys", "shares", "upload", "confirm", "reveal", "publish")
 ACTIONS = ("kill", "pause", "partition", "wipe", "rollback")
@@ -218,6 +221,10 @@ def run_case(case: Case, output_directory: Path) -> tuple[list[str], Table]:
         [sys.executable, "-m", "secagg", "simulate", scenario_path, *options],
         capture_output=True,
         text=True,
+        # Linux's autogroups divide the CPU by session, and each replica has one. In a shared
+        # session, the partition proxies of all cases together would get one replica's share.
+        start_new_session=True,
+        preexec_fn=functools.partial(exit_with_parent, os.getpid()),
     )
     if not report_path.exists():
         return [f"no report: {result.stderr[-2000:]}"], {}

@@ -1,11 +1,17 @@
 """A subset of benchmarks/fault_matrix.py. Rounds of 8 s depend on speed, so they are left out."""
 
+import os
 import re
+import subprocess
+import sys
+from pathlib import Path
 
+import psutil
 import pytest
 
 from benchmarks.fault_matrix import list_cases, list_report_failures, run_case
 from benchmarks.soak import MAX_GROWTH, Sample, Soak, run_soak
+from tests.support.replica_group import has_exited, wait_until
 
 STRIDE_BY_PATTERN = {
     "minority_3x61s": 1,
@@ -37,6 +43,30 @@ def test_fault_breaks_no_promise(tmp_path, case):
     failures, _ = run_case(case, tmp_path)
 
     assert failures == []
+
+
+def test_simulator_has_its_own_session_and_exits_with_the_matrix(tmp_path):
+    """Simulators in one session would divide one autogroup's CPU share among their proxies."""
+    options = ["--match", "slow_links-kill-leader", "--output-directory", tmp_path]
+    command = [sys.executable, "-m", "benchmarks.fault_matrix", *options]
+    with subprocess.Popen(command, cwd=Path(__file__).parents[2]) as matrix:
+
+        def list_simulators():
+            children = psutil.Process(matrix.pid).children()
+            return [child for child in children if "simulate" in child.cmdline()]
+
+        try:
+            (simulator,) = wait_until(list_simulators, "the simulator starts")
+            session_id = os.getsid(simulator.pid)
+        finally:
+            matrix.kill()
+    try:
+        assert session_id == simulator.pid
+        wait_until(lambda: has_exited(simulator), "the simulator exits")
+        assert not list(tmp_path.glob("*/report.json"))
+    finally:
+        if not has_exited(simulator):
+            simulator.kill()
 
 
 def test_short_soak(tmp_path):
