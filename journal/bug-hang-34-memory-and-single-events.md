@@ -10,4 +10,6 @@
 - **After [bounding the connections](bug-hang-34-connections-after-a-pause.md):** The same soak, with 192 faults, had 240.4, 244.2, 249.6 and 249.3 MiB, and
   a constant number of files. That is within the limit, but the rise has another cause than connections. One attempt aborted with
   `update_scale_changed`, without a change of the updates, which failed the run.
+- **`tracemalloc` in the deterministic simulation,** over 100 versions without faults: none of the 25 lines that grew most is in `coordinator`.
+  The checker and the sites share that heap, and retain decoded messages, so this neither shows nor excludes a leak.
 - **Fix and test:** None. No cause was found, and no test can show these events. The single events got no further investigation.
