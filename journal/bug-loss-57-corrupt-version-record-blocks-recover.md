@@ -8,3 +8,5 @@
 - **Test:** `test_recover_rewrites_the_newest_version_from_the_state` and `test_recover_keeps_the_versions_before_a_corrupt_one`.
   The tester's case keeps version 8.
 - **Cost:** None. As in LOSS-47, an earlier record of which no copy exists cannot be replaced, so `recover` must end the chain before it.
+- **Remainder:** That case stays open, and `test_recover_keeps_the_versions_after_a_corrupt_one` is expected to fail. The manifest's time
+  exists nowhere else. A single flipped bit could be searched for and confirmed by the successor's link, which was not built.

@@ -155,3 +155,11 @@ def test_recover_keeps_the_versions_before_a_corrupt_one(tmp_path):
 
     assert asyncio.run(recover_from_disk(node, 19)).head.manifest.version == 19
     assert max(read_row_ids(node)) == get_version_key(19)
+
+
+@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="LOSS-57: the record has no copy")
+def test_recover_keeps_the_versions_after_a_corrupt_one(tmp_path):
+    [node] = extract_archive(tmp_path, 1).node_directories
+    corrupt_record(node, get_version_key(20))
+
+    assert asyncio.run(recover_from_disk(node)).head.manifest.version == HEAD_VERSION

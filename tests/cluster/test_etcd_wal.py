@@ -42,6 +42,8 @@ def test_position_equals_the_one_that_etcd_reports_across_segments(tmp_path):
         replica.call_store(write_two_segments)
         wait_until(has_reported_position, "the position matches in a later segment")
         assert len(list(etcd_directory.glob("member/wal/*.wal"))) > 1
+        kill_replicas(*replicas)
+        assert not etcd_wal.truncate_at_invalid_record(etcd_directory)
 
 
 def encode_frame(record):

@@ -13,6 +13,7 @@ from secagg.cluster.override import (
     check_override,
     fetch_peer_generation,
     find_override_delay,
+    find_override_refusal,
     get_disk_order,
     list_rejected_generations,
 )
@@ -512,3 +513,15 @@ def test_override_of_a_database_behind_its_checkpoint_is_ranked_by_version(repli
     chosen.override_cluster()
 
     assert chosen.read_guard_state().source_order is None
+
+
+def test_override_is_refused_beside_a_later_log_on_which_etcd_exits(replicas):
+    state = GuardState(history_id="history", log_index=90, version_count=9)
+    report = Report(
+        name="replica-1", state=state, condition=DiskCondition.UNUSABLE, log_position=(2, 90)
+    )
+
+    assert "replica-1 has version 8" in str(
+        find_override_refusal(replicas[0].directory, [report], 3)
+    )
+    assert find_override_refusal(replicas[0].directory, [report], 8) is None

@@ -1,4 +1,4 @@
-"""Damage to an index, an attempt record or a guard state hides no intact record."""
+"""Damage to an index, an attempt record, a log entry or a guard state hides no intact record."""
 
 import contextlib
 import os
@@ -123,4 +123,34 @@ def test_recover_prefers_a_later_disk_whose_guard_state_is_corrupt(create_deploy
     lagging.wait_for_reason("unreachable")
     run_command("coordinator", "recover", damaged.path, "--yes")
     cluster.start_nodes("replica-1")
+    assert deployment.get_status().head_version == 1
+
+
+def test_recover_uses_the_database_after_a_corrupt_log_entry(create_deployment, request):
+    deployment = create_deployment(replica_count=3)
+    cluster = deployment.cluster
+    damaged, _, lagging = (Replica(node.path) for node in cluster.nodes.values())
+    deployment.wait_until_complete("replica-3")
+    lagging.read_value("absent")  # The member catches up before it answers.
+    cluster.stop_nodes("replica-3")
+    damaged.write_value("early", b"e" * 100)
+    deployment.start_training()
+    deployment.wait_for_version(1)
+    deployment.wait_until_complete("replica-1")
+    wait_until(lambda: damaged.read_guard_state().version_count == 2, "the version is counted")
+    damaged.call_gateway(lambda gateway: gateway.call_method("maintenance/hash", {}))  # Flushes.
+    cluster.stop_nodes("replica-1", "replica-2")
+    [path] = GuardedDisk(damaged.directory).etcd_directory.glob("member/wal/*.wal")
+    flip_bit(path, path.read_bytes().index(b"e" * 100))
+    cluster.start_nodes("replica-1")
+    damaged.wait_for_reason("unreachable")
+    output = read_error_output("coordinator", "recover", lagging.path, "--yes")
+    assert "replica-1 has a more recent disk" in output
+    cluster.stop_nodes("replica-1")
+    if damaged.read_guard_state().etcd_version >= (3, 5):
+        request.applymarker(pytest.mark.xfail(reason="LOSS-48: etcd exits on a truncated log"))
+
+    run_command("coordinator", "recover", damaged.path, "--yes")
+
+    cluster.start_all_nodes()
     assert deployment.get_status().head_version == 1

@@ -31,6 +31,7 @@ from secagg.cluster.data_replacement import (
 )
 from secagg.cluster.etcd_binary import find_version_conflict
 from secagg.cluster.etcd_process import runs_etcd_member
+from secagg.cluster.etcd_wal import truncate_at_invalid_record
 from secagg.cluster.guarded_disk import GuardedDisk, lock_node_directory
 from secagg.cluster.offline_store import (
     copy_store,
@@ -198,6 +199,8 @@ async def recover_from_disk(node: NodeDirectory, version: int | None = None) -> 
                 raise ConfigurationError(conflict)
         with stage_replacement(node) as staged:
             copy_store(node, staged)
+            etcd_path = GuardedDisk(node).etcd_directory.relative_to(node.path)
+            is_truncated = truncate_at_invalid_record(staged.path / etcd_path)
             async with open_staged_store(node, staged, await fetch_peer_generation(node)) as store:
                 stored_state = await _read_intact_state(store)
                 state = stored_state or await _rebuild_state(node, store, genesis)
@@ -205,8 +208,8 @@ async def recover_from_disk(node: NodeDirectory, version: int | None = None) -> 
             # Without its guard state a disk has no known generation, so it ranks as a backup.
             is_unranked = GuardedDisk(node).read_state().is_lost
             peers = await check_override(node, state.head_manifest.version if is_unranked else None)
-            if read_disk_order(node) and not read_disk_order(staged):
-                # The store lacks versions that its checkpoint counts, so it ranks as a backup.
+            if is_truncated or (read_disk_order(node) and not read_disk_order(staged)):
+                # The store may lack versions of its log or its checkpoint, so it ranks as a backup.
                 await check_override(node, items[-1].manifest.version)
             replaced_path = commit_replacement(node, [path.name for path in list_store_paths(node)])
     has_blob = BlobStore(node.blob_directory).has_blob

@@ -128,8 +128,12 @@ def _is_frame_torn(file: BinaryIO, offset: int, previous_checksum: int) -> bool:
     starts = range(0, len(aligned), _SECTOR_BYTES)
     if all(any(aligned[start : start + _SECTOR_BYTES]) for start in starts):
         return False
+    return _is_record_invalid(data[:length], previous_checksum)
+
+
+def _is_record_invalid(data: bytes, previous_checksum: int) -> bool:
     try:
-        record, payload = _decode_message(data[:length])
+        record, payload = _decode_message(data)
         return record[2] != update_crc32c(previous_checksum, payload)
     except (IndexError, KeyError):
         return True
@@ -175,6 +179,26 @@ def read_log_position(etcd_directory: Path) -> LogPosition | None:
     return None if position == (0, 0) else position
 
 
+def _zero_remainder(file: BinaryIO, offset: int) -> None:
+    size = file.seek(0, os.SEEK_END)
+    file.truncate(offset)
+    file.truncate(size)
+
+
+def truncate_at_invalid_record(etcd_directory: Path) -> bool:
+    """Return whether the last segment had one. Later writes remain only in the database."""
+    for path in _list_segments(etcd_directory)[-1:]:
+        end = _scan_segment(path)
+        with path.open("r+b") as file:
+            # The first frame only carries over the checksum of the previous segment.
+            for offset, previous_checksum in end.frames[1:]:
+                length, _ = _read_frame_header(file, offset)
+                if _is_record_invalid(file.read(length), previous_checksum):
+                    _zero_remainder(file, offset)
+                    return True
+    return False
+
+
 def commit_whole_log(etcd_directory: Path) -> None:
     """Append a Raft state that marks every entry as committed. etcd must be stopped.
 
@@ -194,9 +218,7 @@ def commit_whole_log(etcd_directory: Path) -> None:
     header = len(record) | ((0x80 | padding_length) << 56 if padding_length else 0)
     with path.open("r+b") as file:
         if end.is_torn:  # Zero the remainder, which etcd would read as the next frame.
-            size = file.seek(0, os.SEEK_END)
-            file.truncate(end.offset)
-            file.truncate(size)
+            _zero_remainder(file, end.offset)
         file.seek(end.offset)
         file.write(header.to_bytes(_HEADER_BYTES, "little") + record + bytes(padding_length))
         file.flush()

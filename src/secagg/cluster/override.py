@@ -3,7 +3,7 @@
 from collections.abc import Collection
 from dataclasses import dataclass
 
-from secagg.cluster.admission import DiskCondition, DiskOrder, GuardState, Report, get_quorum_size
+from secagg.cluster.admission import DiskOrder, GuardState, Report, get_quorum_size
 from secagg.cluster.etcd_process import runs_etcd_member
 from secagg.cluster.etcd_wal import LogPosition, read_log_position
 from secagg.cluster.guarded_disk import GuardedDisk
@@ -105,8 +105,7 @@ def _list_candidate_disks(node: NodeDirectory, reports: Collection[Report]) -> l
     usable = {
         report.name: report
         for report in reports
-        if report.condition is not DiskCondition.UNUSABLE
-        and report.log_position
+        if report.log_position  # Also if etcd exits on that disk, which `recover` may still read.
         and report.state.generation not in rejected_generations
     }
     orders = {name: get_disk_order(r.state, r.log_position) for name, r in usable.items()}
