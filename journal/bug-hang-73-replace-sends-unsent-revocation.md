@@ -6,6 +6,4 @@
 - **Cause:** `check_running_majority` excluded only the names on the command line, but a command sends every recorded revocation.
 - **Fix:** It also excludes each voter whose recorded revocation no status has contained.
 - **Test:** `test_replica_with_an_unsent_revocation_is_no_remaining_voter`, on real processes.
-- **Cost:** If a successor already votes, its predecessor's revocation must still be sent first, with `authority sync`.
-- **Not changed:** `authority sync` and the other commands send recorded revocations without a check, because the key may be
-  stolen. Two replacements that were both recorded without a check can still end the quorum.
+- **Later:** [HANG-79](bug-hang-79-sync-ends-quorum.md) checks the other commands too, and tells a successor by its certificate.

@@ -9,10 +9,14 @@ import pytest
 
 from secagg.administration.authority import read_authority_state
 from secagg.administration.directories import FederationDirectory
+from secagg.administration.failover import request_first
 from secagg.administration.operators import create_operator
+from secagg.cli.session import run_with_client
 from secagg.cluster.etcd_binary import require_etcd
 from secagg.identity.certificates import generate_key
 from secagg.identity.issuance import encode_request
+from secagg.identity.revocations import RevocationSet
+from secagg.protocol.credentials import verify_revocation
 from tests.cli.steps import INIT, wait_for_status
 from tests.support.commands import read_error_output, run_command
 from tests.support.replica_group import wait_until
@@ -122,13 +126,85 @@ def test_revocation_needs_a_majority_of_other_voters(start_command, monkeypatch,
     assert not read_authority_state(FEDERATION.authority_path).revocations
 
 
-def test_replica_with_an_unsent_revocation_is_no_remaining_voter(start_command):
+def wait_for_all_votes():
+    async def confirm_votes(client):
+        for endpoint in client.directory.config.endpoints:
+            await request_first([endpoint], client.confirm_vote, 120)
+
+    run_with_client(FEDERATION.path, 10, confirm_votes)
+
+
+def start_replicas(start_command):
     run_command(*INIT, "--sites", 3, "--set", "worker_count=1")
-    for node in FEDERATION.node_directories:
-        start_command("coordinator", "run", node.path)
+    nodes = FEDERATION.node_directories
+    processes = [start_command("coordinator", "run", node.path) for node in nodes]
     wait_for_status(
         lambda report: all(node["state"] in ("leader", "following") for node in report["nodes"])
     )
+    wait_for_all_votes()
+    return processes
+
+
+def list_sent_revocations():
+    status = run_with_client(FEDERATION.path, 60, lambda client: client.get_status())
+    authority_key = FEDERATION.operator_directory.config.authority_key
+    return [verify_revocation(authority_key, entry).name for entry in status.signed_revocations]
+
+
+def test_unsent_revocations_are_sent_only_while_a_majority_remains(start_command):
+    processes = start_replicas(start_command)
+    for name in ("replica-1", "replica-2"):
+        run_command("coordinator", "replace", "federation", name, "--output", name, "--offline")
+
+    output = read_error_output("authority", "sync", "federation", "--timeout", 60)
+
+    assert "except the revocation of replica-2" in output
+    assert list_sent_revocations() == ["replica-1"]
+    processes[0].terminate()
+    processes[0].wait(60)
+    start_command("coordinator", "run", "replica-1")
+    wait_for_all_votes()
+    run_command("authority", "sync", "federation", "--timeout", 60)
+    assert list_sent_revocations() == ["replica-1", "replica-2"]
+
+
+def test_deferred_revocation_delays_no_other_change(start_command):
+    processes = start_replicas(start_command)
+    run_command("authority", "revoke", "federation", "--node", "replica-1", "--offline")
+    processes[2].terminate()
+    processes[2].wait(60)
+    assert list_sent_revocations() == []
+    run_command("authority", "add-operator", "federation", "alice", "--offline")
+
+    result = run_command("authority", "revoke", "federation", "--operator", "alice")
+
+    assert "still lacks the revocation of replica-1" in result.stdout + result.stderr
+    assert list_sent_revocations() == ["alice"]
+    # The quorum may end before the reply is sent.
+    run_command("authority", "sync", "federation", "--allow-stall", expected_exit_code=None)
+    wait_until(
+        lambda: any(len(RevocationSet(node).entries) == 2 for node in FEDERATION.node_directories),
+        "a replica has stored both revocations",
+    )
+
+
+def test_revocation_is_sent_if_the_successor_is_a_required_voter(start_command):
+    processes = start_replicas(start_command)
+    run_command("coordinator", "replace", "federation", "replica-1", "--output", "new", "--offline")
+    processes[0].terminate()
+    processes[0].wait(60)
+    start_command("coordinator", "run", "new")
+    wait_for_all_votes()
+    processes[2].terminate()
+    processes[2].wait(60)
+
+    run_command("authority", "sync", "federation", "--timeout", 60)
+
+    assert list_sent_revocations() == ["replica-1"]
+
+
+def test_replica_with_an_unsent_revocation_is_no_remaining_voter(start_command):
+    start_replicas(start_command)
     command = ("coordinator", "replace", "federation", "--allow-loss", "--timeout", 10)
     run_command(*command, "replica-1", "--output", "first", "--offline")
 

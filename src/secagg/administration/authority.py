@@ -23,13 +23,15 @@ from secagg.configuration import ClientConfig, NodeConfig
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.identity.certificates import (
     PUBLIC_FILE_MODE,
+    compute_key_digest,
     decode_private_key,
     encode_certificate,
     encode_private_key,
     load_certificate,
+    parse_subject,
     require_signing_key,
 )
-from secagg.identity.issuance import CertificateAuthority
+from secagg.identity.issuance import CertificateAuthority, get_issue_time_ns
 from secagg.protocol import wire
 from secagg.protocol.credentials import (
     Renewals,
@@ -107,6 +109,12 @@ class AuthorityState(wire.Document, frozen=True, kw_only=True):
         """Each certificate of this holder with an earlier time of issue is revoked."""
         entries = (item for item in self.revocations if (item.role, item.name) == (role, name))
         return max((item.issued_before_ns for item in entries), default=0)
+
+    def is_revoked(self, certificate: x509.Certificate) -> bool:
+        min_time_ns = self.get_min_issue_time_ns(*parse_subject(certificate.subject))
+        key_digest = compute_key_digest(certificate.public_key())
+        is_listed = any(item.key_digest == key_digest for item in self.revocations)
+        return is_listed or get_issue_time_ns(certificate) < min_time_ns
 
     def list_revoked_names(self, role: str) -> list[str]:
         return [revocation.name for revocation in self.revocations if revocation.role == role]

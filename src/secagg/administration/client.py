@@ -10,6 +10,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import IO, Literal, Self, TypeVar
 
+from cryptography import x509
 from msgspec.structs import replace
 
 from secagg.administration.directories import find_client_directory
@@ -147,9 +148,13 @@ class ClusterClient:
     async def get_storage_status(self, endpoint: Endpoint) -> StorageStatus:
         return wire.decode(await self._get_body(endpoint, "/v1/storage"), StorageStatus)
 
-    async def confirm_vote(self, endpoint: Endpoint) -> None:
-        """Raise `UnavailableError` unless the replica is a voter in a running quorum."""
-        await self._get_body(endpoint, "/v1/vote")
+    async def confirm_vote(self, endpoint: Endpoint) -> x509.Certificate:
+        """Return the replica's certificate. Raise `UnavailableError` unless it is in a quorum."""
+        pem = wire.decode(await self._get_body(endpoint, "/v1/vote"), bytes)
+        try:
+            return x509.load_pem_x509_certificate(pem)
+        except ValueError:
+            raise ProtocolError(f"the reply of {endpoint.name} is not a PEM certificate") from None
 
     async def get_replica_addresses(self, excluded_name: str) -> tuple[NodeAddress, ...] | None:
         """Return the addresses in the `node.json` of any other replica that answers at once."""

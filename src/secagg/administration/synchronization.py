@@ -1,13 +1,13 @@
 """Keeps the authority's record and the cluster's roster, policy and credentials equal.
 
 A change is stored first and sent second. If sending fails, the record is ahead of the cluster, and
-the next change or `secagg authority sync` sends it.
+the next change or `secagg authority sync` sends it, except for a revocation that ends the quorum.
 """
 
 import dataclasses
 import functools
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from msgspec.structs import replace
 
@@ -28,6 +28,7 @@ from secagg.administration.key_adoption import adopt_certificates, register_lega
 from secagg.administration.membership import Decision, raise_serials
 from secagg.administration.policy import infer_policy_values
 from secagg.administration.renewals import merge_renewals
+from secagg.administration.running_majority import describe_deferral, list_deferred_replicas
 from secagg.errors import ConfigurationError, SecaggError, UnavailableError
 from secagg.protocol.credentials import sign_renewals, verify_renewals
 from secagg.protocol.membership import Roster, verify_policy, verify_roster
@@ -46,6 +47,8 @@ class Synchronization:
     state: AuthorityState
     notes: list[str]
     previous_status: ClusterStatus
+    deferred_names: list[str]
+    """The replicas whose revocation was not sent."""
 
 
 def is_synchronized(state: AuthorityState, status: ClusterStatus) -> bool:
@@ -89,8 +92,12 @@ async def commit_decision(
     timeout_seconds: float,
     *,
     is_offline: bool = False,
+    checked_names: Collection[str] = (),
 ) -> Decision:
-    """Store the result of `decide` and install it in the cluster. `is_offline` only stores it."""
+    """Store the result of `decide` and install it in the cluster. `is_offline` only stores it.
+
+    The caller has passed or overridden `check_running_majority` for `checked_names`.
+    """
     with lock_authority(directory) as authority:
         state = authority.read_state()
         decision = decide(authority, state)
@@ -112,12 +119,15 @@ async def commit_decision(
             if current_state != state:
                 decision = decide(authority, current_state)
             state = authority.write_state(decision.state)
-            await _send_documents(client, status, state)
+            deferred_names = await list_deferred_replicas(client, status, state, checked_names)
+            await _send_documents(client, status, _omit_revocations(state, deferred_names))
+        if deferred_names:
+            notes.append(f"The cluster still lacks {describe_deferral(deferred_names)}.")
         return dataclasses.replace(decision, state=state, notes=[*notes, *decision.notes])
 
 
 async def synchronize_cluster(
-    directory: FederationDirectory, timeout_seconds: float
+    directory: FederationDirectory, timeout_seconds: float, *, allow_stall: bool = False
 ) -> Synchronization:
     """Send what is recorded. It needs the passphrase only after a restore."""
     with lock_authority_path(directory) as path:
@@ -128,8 +138,15 @@ async def synchronize_cluster(
             state = read_authority_state(path)
             state = await _adopt_later_documents(client, status, state, load_authority, notes)
             write_authority_state(path, state)
-            await _send_documents(client, status, state)
-        return Synchronization(state, notes, status)
+            names = [] if allow_stall else await list_deferred_replicas(client, status, state)
+            await _send_documents(client, status, _omit_revocations(state, names))
+        return Synchronization(state, notes, status, names)
+
+
+def _omit_revocations(state: AuthorityState, node_names: Collection[str]) -> AuthorityState:
+    entries = zip(state.signed_revocations, state.revocations, strict=True)
+    kept = (entry for entry, item in entries if item.role != "node" or item.name not in node_names)
+    return replace(state, signed_revocations=tuple(kept))
 
 
 async def _resend_lost_documents(

@@ -47,7 +47,12 @@ CertificateOutput = Annotated[
 
 
 def commit_and_report(
-    directory: Path, decide: "Decide", timeout_seconds: float, *, is_offline: bool = False
+    directory: Path,
+    decide: "Decide",
+    timeout_seconds: float,
+    *,
+    is_offline: bool = False,
+    checked_names: Sequence[str] = (),
 ) -> "Decision":
     import asyncio
 
@@ -56,7 +61,11 @@ def commit_and_report(
 
     decision = asyncio.run(
         commit_decision(
-            FederationDirectory(directory), decide, timeout_seconds, is_offline=is_offline
+            FederationDirectory(directory),
+            decide,
+            timeout_seconds,
+            is_offline=is_offline,
+            checked_names=checked_names,
         )
     )
     print_notes(decision.notes)
@@ -67,26 +76,42 @@ def commit_and_report(
     return decision
 
 
-def _synchronize(directory: Path, timeout_seconds: float) -> "Synchronization":
+def _synchronize(
+    directory: Path, timeout_seconds: float, *, allow_stall: bool = False
+) -> "Synchronization":
     import asyncio
 
     from secagg.administration.directories import FederationDirectory
     from secagg.administration.synchronization import synchronize_cluster
 
-    result = asyncio.run(synchronize_cluster(FederationDirectory(directory), timeout_seconds))
+    result = asyncio.run(
+        synchronize_cluster(
+            FederationDirectory(directory), timeout_seconds, allow_stall=allow_stall
+        )
+    )
     print_notes(result.notes)
     return result
+
+
+def _create_deferral_error(names: Sequence[str]) -> ConfigurationError:
+    from secagg.administration.running_majority import describe_deferral
+
+    return ConfigurationError(f"the cluster has every change except {describe_deferral(names)}")
 
 
 def send_if_reachable(
     directory: Path, change: str, timeout_seconds: float, *, is_offline: bool
 ) -> None:
     """For changes that a cluster may need before it can run, so that a failure is only a note."""
+    from secagg.administration.running_majority import describe_deferral
+
     cause = "--offline was passed"
     if not is_offline:
         try:
-            _synchronize(directory, timeout_seconds)
-            print_line(f"The cluster has {change}.")
+            if names := _synchronize(directory, timeout_seconds).deferred_names:
+                print_notes([f"The cluster has every change except {describe_deferral(names)}."])
+            else:
+                print_line(f"The cluster has {change}.")
             return
         except UnavailableError as error:
             cause = " ".join(str(error).split())
@@ -97,6 +122,8 @@ def send_if_reachable(
 def send_missing_revocation(directory: Path, node_name: str, timeout_seconds: float) -> bool:
     """Return whether the cluster lacked a recorded revocation of the node, and now has it."""
     result = _synchronize(directory, timeout_seconds)
+    if node_name in result.deferred_names:
+        raise _create_deferral_error(result.deferred_names)
     entries = zip(result.state.signed_revocations, result.state.revocations, strict=True)
     return any(
         (revocation.role, revocation.name) == ("node", node_name)
@@ -352,7 +379,9 @@ def revoke_enrollment(
             keyless_names=[holder for holder in holders if holder not in subjects],
         )
 
-    decision = commit_and_report(directory, decide, timeout, is_offline=offline)
+    decision = commit_and_report(
+        directory, decide, timeout, is_offline=offline, checked_names=node_names or ()
+    )
     state, keyless_names = decision.state, [name for _, name in decision.keyless_names]
     holder_names = (*(operator_names or ()), *(node_names or ()))
     if names := list_site_ids(state) + [name for name in holder_names if name not in keyless_names]:
@@ -419,10 +448,17 @@ def renew_enrollment(
 
 @app.command("sync")
 def synchronize_membership(
-    directory: FederationPath, timeout: Timeout = DEFAULT_TIMEOUT_SECONDS
+    directory: FederationPath,
+    allow_stall: Annotated[
+        bool, typer.Option("--allow-stall", help="Send a revocation even if it ends the quorum.")
+    ] = False,
+    timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Send the newest roster, policy, revocations and renewed certificates to the cluster."""
-    state = _synchronize(directory, timeout).state
+    result = _synchronize(directory, timeout, allow_stall=allow_stall)
+    if result.deferred_names:
+        raise _create_deferral_error(result.deferred_names)
+    state = result.state
     print_line(f"The cluster has roster {state.roster.serial} and policy {state.policy.serial}.")
 
 

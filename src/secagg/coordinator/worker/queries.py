@@ -229,7 +229,10 @@ class QueryHandlers:
         _require_operator(request)
         peers = self._services.peers
         core = peers.get_core_endpoint(self._services.config.address)
-        return web.Response(body=await peers.client.request(core, "GET", request.path))
+        await peers.client.request(core, "GET", request.path)
+        # A replica and its successor have the same name and address.
+        certificate_path = self._services.directory.certificate_path
+        return create_response(await asyncio.to_thread(certificate_path.read_bytes))
 
     async def forward_command(self, request: web.Request) -> web.Response:
         _require_operator(request)
