@@ -186,11 +186,73 @@ def test_common_frozen_tensor_makes_no_models_similar():
     assert list_similar_models(records, REPLACEMENT, {**frozen, "other": create_values(2)}) == []
 
 
-@pytest.mark.xfail(strict=True, reason="SEC-11: sketches compare values by their flat index")
-def test_model_with_appended_columns_is_similar_to_its_original():
-    values = np.pad(create_values(2).reshape(1000, 5), [(0, 0), (0, 1)])
+@pytest.mark.xfail(strict=True, reason="SEC-11: sketches compare values by name and flat index")
+@pytest.mark.parametrize(
+    "tensors",
+    [
+        pytest.param({"weight": np.delete(create_values(2), 4000)}, id="inner_row_removed"),
+        pytest.param({"renamed": create_values(2)}, id="renamed"),
+    ],
+)
+def test_model_with_moved_values_is_similar_to_its_original(tensors):
+    assert list_similar_models(create_lost_records(), REPLACEMENT, tensors) == [b"old-2"]
 
-    assert list_similar_models(create_lost_records(), REPLACEMENT, values) == [b"old-2"]
+
+def create_table(version, rows, noise=0.0):
+    """Training changes only `rows`."""
+    table = np.random.default_rng(1).normal(size=(5000, 16)).astype(np.float32)
+    table[rows] = create_values(version, noise)[: 16 * len(rows)].reshape(-1, 16)
+    return table
+
+
+def create_table_records(rows):
+    records = ()
+    for base in LOST_BASES:
+        records = add_record(records, base, create_table(base.version, rows))
+    return records
+
+
+@pytest.mark.parametrize("appended_row_count", [0, 100])
+@pytest.mark.parametrize("rows", [range(4984, 5000), [3001, 4100, 4700], [4999]], ids=str)
+def test_model_with_few_trained_rows_is_similar_only_to_its_original(rows, appended_row_count):
+    records = create_table_records(rows)
+    for version, expected in ((2, [b"old-2"]), (6, [])):
+        padding = [(0, appended_row_count), (0, 0)]
+        values = np.pad(create_table(version, rows, 1e-6), padding, constant_values=1)
+
+        assert list_similar_models(records, REPLACEMENT, values) == expected
+
+
+def test_revert_counts_the_sums_on_an_extended_copy():
+    values = create_table(2, [4999])
+    extended = np.pad(values, [(0, 100), (0, 0)])
+    records = add_record(create_table_records([4999]), REPLACEMENT, extended, is_signed=True)
+
+    assert list_similar_models(records, BaseId(6, b"new", b"old-2"), values) == [b"copy", b"old-2"]
+    assert sum(item.shapes is not None for item in records) == 2
+
+
+def test_training_of_appended_rows_alone_ends_the_repetition():
+    values = np.pad(create_table(4, [4999]), [(0, 100), (0, 0)])
+    records = add_record(create_table_records([4999]), REPLACEMENT, values, is_signed=True)
+    values[-1] += 0.02
+
+    assert not list_similar_models(
+        records, NEW_BASES[6], values, is_signed=False, includes_forks=True
+    )
+
+
+def test_model_with_many_further_tensors_is_similar_to_its_original():
+    tensors = {f"added.{index}.weight": create_values(0, seed=1) for index in range(50)}
+    tensors["weight"] = create_values(2)
+
+    assert list_similar_models(create_lost_records(), REPLACEMENT, tensors) == [b"old-2"]
+
+
+def test_model_with_appended_columns_is_similar_to_its_original():
+    values = np.pad(create_table(2, range(300)), [(0, 0), (0, 1)])
+
+    assert list_similar_models(create_table_records(range(300)), REPLACEMENT, values) == [b"old-2"]
 
 
 def find_models_similar_to_version_2(create_tensors):

@@ -16,10 +16,14 @@ from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.update import Update
 from secagg.protocol.wire import Document, encode
 from secagg.site.model_sketch import (
+    Shapes,
     compute_model_sketch,
     compute_sketch_distance,
     compute_sketch_norm,
+    contains_shapes,
     find_common_buckets,
+    get_sketched_shapes,
+    has_equal_layout,
 )
 
 _MAX_RECORD_COUNT = 256
@@ -41,6 +45,10 @@ class BaseRecord(Document, frozen=True):
     """Empty until the site has trained on this base."""
     predecessor: BaseId | None = None
     """The base that the site trained on before, if only training leads from it to this one."""
+    shapes: Shapes | None = None
+    """Of the sketched tensors. Of the records with equal shapes, only the newest has them."""
+    cropped_sketch: bytes = b""
+    """Of a signed base that extends an earlier model, within that model's shapes."""
 
 
 def get_record(records: Iterable[BaseRecord], base: BaseId) -> BaseRecord:
@@ -55,7 +63,8 @@ def insert_record(records: Iterable[BaseRecord], record: BaseRecord) -> tuple[Ba
             byte_count += sum(map(len, item.sums.revealed_sets + item.sums.trailer_sets))
             if len(result) == _MAX_RECORD_COUNT or byte_count > _MAX_SET_BYTES:
                 break
-            result.append(item)
+            is_duplicate = item.shapes is not None and item.shapes == record.shapes
+            result.append(replace(item, shapes=None) if is_duplicate else item)
     return tuple(result)
 
 
@@ -84,7 +93,13 @@ def create_sketched_record(
         return record
     previous = next((item.base for item in records if item.model_sketch), base)
     predecessor = previous if previous.version < base.version and not is_signed else None
-    return replace(record, model_sketch=compute_model_sketch(model), predecessor=predecessor)
+    shapes = get_sketched_shapes(model)
+    for item in records if is_signed else ():
+        if item.shapes and item.shapes != shapes and contains_shapes(shapes, item.shapes):
+            record = replace(record, cropped_sketch=compute_model_sketch(model, item.shapes))
+            break
+    sketch = compute_model_sketch(model, shapes)
+    return replace(record, model_sketch=sketch, predecessor=predecessor, shapes=shapes)
 
 
 def find_similar_sums(
@@ -102,11 +117,19 @@ def find_similar_sums(
     return (sums, KnownSums()) if is_signed else (KnownSums(), sums)
 
 
+def _select_sketches(first: BaseRecord, second: BaseRecord) -> tuple[bytes, bytes]:
+    for larger, smaller in ((first, second), (second, first)):
+        if has_equal_layout(larger.cropped_sketch, smaller.model_sketch):
+            return larger.cropped_sketch, smaller.model_sketch
+    return first.model_sketch, second.model_sketch
+
+
 def _find_similar_digests(records: Sequence[BaseRecord], base: BaseId) -> set[bytes]:
     """A similar model is closer than half of each step to or from it, `base` or a nearer one."""
-    sketches = {item.base.model_digest: item.model_sketch for item in records if item.model_sketch}
+    sketched = {item.base.model_digest: item for item in records if item.model_sketch}
+    sketches = {key: item.model_sketch for key, item in sketched.items()}
     digests = {base.model_digest}
-    if (sketch := sketches.get(base.model_digest)) is None:
+    if (record := sketched.get(base.model_digest)) is None:
         return digests
     steps: dict[bytes, list[tuple[bytes, bytes, int]]] = defaultdict(list)
     for item in records:
@@ -114,15 +137,14 @@ def _find_similar_digests(records: Sequence[BaseRecord], base: BaseId) -> set[by
             version_gap = item.base.version - start.version
             for digest in (start.model_digest, item.base.model_digest):
                 steps[digest].append((sketches[start.model_digest], item.model_sketch, version_gap))
+    pairs = {key: _select_sketches(record, item) for key, item in sketched.items()}
     buckets = {
         key: find_common_buckets(
-            sketch, item, [step[:2] for step in steps[key] + steps[base.model_digest]]
+            *pair, [step[:2] for step in steps[key] + steps[base.model_digest]]
         )
-        for key, item in sketches.items()
+        for key, pair in pairs.items()
     }
-    distances = {
-        key: compute_sketch_distance(sketch, item, buckets[key]) for key, item in sketches.items()
-    }
+    distances = {key: compute_sketch_distance(*pair, buckets[key]) for key, pair in pairs.items()}
     nearer_steps = steps[base.model_digest]
     for digest in sorted(sketches.keys() - digests, key=lambda key: (distances[key], key)):
         step_sizes = [
@@ -132,7 +154,7 @@ def _find_similar_digests(records: Sequence[BaseRecord], base: BaseId) -> set[by
         tolerance = (
             _SIMILAR_STEP_FRACTION * min(filter(None, step_sizes), default=0.0)
             if step_sizes
-            else _ROUNDING_TOLERANCE * compute_sketch_norm(sketch, buckets[digest])
+            else _ROUNDING_TOLERANCE * compute_sketch_norm(pairs[digest][0], buckets[digest])
         )
         if distances[digest] < tolerance:
             digests.add(digest)

@@ -1,6 +1,7 @@
 """Answers the coordinator's requests: guard state and audit log first, then the network."""
 
 import asyncio
+import functools
 import logging
 from concurrent.futures import Executor
 from dataclasses import dataclass
@@ -49,6 +50,9 @@ from secagg.site.versions import VersionTracker
 from secagg.transport.errors import RequestError
 
 logger = logging.getLogger(__name__)
+
+_MAX_INLINE_SKETCH_SIZE = 2**20
+"""In parameters. A larger model is sketched in a thread, so that heartbeats continue."""
 
 
 @dataclass
@@ -293,9 +297,15 @@ class RunHandler:
         for the main run's keys.
         """
         async with self._record_lock:
-            record = base_records.create_sketched_record(
-                self._guard.state.base_records, run.base, result[0], is_signed=run.has_signed_base
+            create_record = functools.partial(
+                base_records.create_sketched_record,
+                self._guard.state.base_records,
+                run.base,
+                result[0],
+                is_signed=run.has_signed_base,
             )
+            is_large = result[0].parameter_count > _MAX_INLINE_SKETCH_SIZE
+            record = await asyncio.to_thread(create_record) if is_large else create_record()
             if run.is_main:
                 secret = self._identity_key.private_bytes_raw()
                 fingerprint = base_records.compute_update_fingerprint(secret, *result)
