@@ -13,3 +13,5 @@
 - **Cost:** A deferred key stays valid until a later `sync`; `status` warns. For a stolen key, `sync --allow-stall` skips the check.
   A command that defers can first wait for its whole `--timeout`.
 - **Not changed:** A new node's directory holds every recorded revocation, so that node refuses a deferred replica at once.
+- **Observed:** On an overloaded machine, one run deferred the first revocation and sent the second, which keeps the quorum too. The
+  case's script stopped the deferred replica regardless, and so lost it. It now follows the name that `sync` prints.

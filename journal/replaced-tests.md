@@ -72,3 +72,11 @@ It implies the assertions of e3df128, and also covers the first version. It allo
 
 `test_revocation_on_a_clock_that_was_ahead_covers_no_later_key` approved a request without a time for a revoked name, which
 `approve` now refuses. It creates the request in the successor's directory instead. Its assertions are unchanged.
+
+## HANG-79, SEC-24 and SEC-47
+
+| Test | Change |
+| --- | --- |
+| `test_replica_with_an_unsent_revocation_is_no_remaining_voter` | It first waits until all three replicas confirm their votes. On an overloaded machine one that `status` showed as following confirmed none, so the command was refused with another message. Its assertions and timeouts are unchanged. |
+| `test_certificate_of_an_earlier_release_proves_the_host_alone` | Its setup moved to a function. |
+| `test_model_with_appended_columns_is_similar_to_its_original` | It is no longer an expected failure. Its original was a vector and its copy a matrix; both are matrices now. A reshaped tensor with appended columns still counts as new. |
