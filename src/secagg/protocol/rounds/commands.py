@@ -13,6 +13,7 @@ from secagg.protocol.operations import (
     ChangeCredentials,
     ChangeMembership,
     ChangeSettings,
+    Exclusion,
 )
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.known_sums import KnownSums
@@ -73,6 +74,12 @@ def _change_credentials(view: StateView, command: ChangeCredentials) -> Proposal
     return Proposal(replace(state, renewals=blob), [(blob, command.signed_renewals)])
 
 
+def _may_have_outliers(state: ClusterState) -> bool:
+    """A pending base may have aborted the last attempt before its outliers withdrew."""
+    exclusions = state.last_attempt.exclusions if state.last_attempt else {}
+    return state.signed_base is not None or Exclusion.OUTLIER in exclusions
+
+
 def change_base(view: StateView, base: SignedBase, now: float) -> Proposal | None:
     """Return None if `base` is already installed, so that a retry is harmless.
 
@@ -88,6 +95,9 @@ def change_base(view: StateView, base: SignedBase, now: float) -> Proposal | Non
             state, view.run, AbortReason.BASE_CHANGED, message, now
         )
     state = proposal.state.replace_known_sums(KnownSums(), is_complete=False)
+    # Results on another base may have any size, but a revert must not admit known outliers.
+    if base.source_version is None or not _may_have_outliers(view.state):
+        state = transitions.reset_size_limits(state)
     state = replace(
         transitions.require_calibration(state),
         signed_base=base,

@@ -34,7 +34,7 @@ from secagg.protocol.settings import Settings
 from secagg.protocol.sharing.keys import SIGNED_KEYS_BYTES
 from secagg.protocol.sharing.shares import encode_share_table
 from secagg.protocol.vector.error_bounds import ErrorBounds
-from secagg.protocol.vector.outliers import TypicalSizes, derive_typical_sizes
+from secagg.protocol.vector.outliers import SIZE_NAMES, TypicalSizes, derive_typical_sizes
 from secagg.protocol.vector.precision import Scales
 from secagg.protocol.vector.trailer import Totals
 from secagg.protocol.wire import (
@@ -298,6 +298,12 @@ def follows_scale_abort(state: ClusterState) -> bool:
 
 
 def require_calibration(state: ClusterState) -> ClusterState:
+    """Only the whole sizes keep their limits, because a new base may have other tensors."""
+    limits = state.typical_sizes.limits[: len(SIZE_NAMES)]
+    return replace(state, scales=None, typical_sizes=TypicalSizes(limits=limits))
+
+
+def reset_size_limits(state: ClusterState) -> ClusterState:
     return replace(state, scales=None, typical_sizes=TypicalSizes())
 
 

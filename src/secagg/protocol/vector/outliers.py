@@ -313,6 +313,8 @@ def derive_typical_sizes(
     limits, included_limits, trimmed_limits = [], [], []
     rules = _list_rules(totals, previous.limits, base)
     count_flags = list_count_flags(base.tensors)
+    # Outliers take part in a calibration, and without power sums would raise their own limits.
+    is_small_calibration = not (totals[0].linear_sum or totals[0].power_sums)
     for total, rule, is_count, previous_limit, previous_trimmed_limit in zip(
         totals,
         rules,
@@ -333,6 +335,10 @@ def derive_typical_sizes(
             ):
                 # A retry of counts has power sums to decide by. One of norms would learn no more.
                 limit = included_limit = min(included_limit, previous_trimmed_limit)
+            if is_small_calibration:
+                limit, included_limit = (
+                    min(item, previous_limit) for item in (limit, included_limit)
+                )
         trimmed_limits.append(max(trimmed_limit, rule.min_limit))
         limits.append(max(limit, rule.min_limit))
         included_limits.append(max(included_limit, rule.min_limit))

@@ -11,6 +11,7 @@ from secagg.protocol.rounds.retry_rule import RetryRule
 from secagg.protocol.rounds.survivor_search import select_survivors
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import RunView, StateView
+from secagg.protocol.vector.outliers import MIN_CLUSTERING_SAMPLE_SIZE
 from secagg.protocol.wire import list_positions, pack_positions, unpack_indexes
 
 _CALIBRATION_GRACE_FRACTION = 0.1
@@ -160,6 +161,12 @@ class UploadPlanner(PhasePlanner):
             f"{cause}. {remedy} accept the exposure with `secagg retry allow`"
         )
 
+    def _needs_new_limits(self, exclusions: transitions.Exclusions) -> bool:
+        """A small sample's calibration can admit outliers, so it waits if absent sites suffice."""
+        size = self.collection.view.context.size
+        others = (item for item in range(size) if exclusions.get(item) is not Exclusion.OUTLIER)
+        return size >= MIN_CLUSTERING_SAMPLE_SIZE or bool(self._find_validation_error(others))
+
     def _abort_without_survivors(
         self, view: StateView, available: set[int], now: float
     ) -> Proposal | None:
@@ -189,6 +196,6 @@ class UploadPlanner(PhasePlanner):
             reason = AbortReason.RETRY_RULE
             message = self._describe_refusal(view, available, set(exclusions.values()))
         state = view.state
-        if validation_error and outlier_count:
-            state = transitions.require_calibration(state)
+        if validation_error and outlier_count and self._needs_new_limits(exclusions):
+            state = transitions.reset_size_limits(state)
         return transitions.abort_attempt(state, run, reason, message, now, exclusions=exclusions)

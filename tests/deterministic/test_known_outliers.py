@@ -1,0 +1,85 @@
+"""A small sample's outliers stay out after a failed call, a revert or a recovery."""
+
+import contextlib
+import dataclasses
+
+import pytest
+from msgspec.structs import replace
+
+from secagg.administration.restore import advance_counters
+from secagg.protocol.operations import AbortReason
+from secagg.protocol.vector.outliers import TypicalSizes
+from tests.deterministic.federation import Layout
+from tests.deterministic.test_base_changes import list_abort_reasons, set_base
+from tests.deterministic.world import open_world
+
+BUGS = [
+    pytest.param(4, {0}, 1, 15_000, id="count_of_one_site"),
+    pytest.param(6, {0, 1}, 20_000, 1, id="norms_of_two_sites"),
+]
+
+
+@contextlib.contextmanager
+def open_scaled_world(site_count, scaled_sites, norm_factor, count_factor):
+    """From base version 2 on, the results of `scaled_sites` have these factors."""
+    layout = Layout(
+        replica_count=1,
+        site_count=site_count,
+        sample_size=site_count,
+        min_survivors=site_count - site_count // 3,
+        back_to_back=False,
+    )
+    with open_world(0, layout) as world:
+        create_result = world.workload.create_result
+
+        def create_scaled_result(site_index, version, base_values):
+            result = create_result(site_index, version, base_values)
+            if version < 2 or site_index not in scaled_sites:
+                return result
+            weight = base_values + norm_factor * (result.model["weight"] - base_values)
+            return dataclasses.replace(
+                result, model={"weight": weight}, sample_count=count_factor * result.sample_count
+            )
+
+        world.workload.create_result = create_scaled_result
+        world.checker.is_exclusion_allowed = world.checker.is_abort_allowed = True
+        world.wait_for_version(3, 600)
+        yield world
+
+
+@pytest.mark.parametrize(("site_count", "buggy_sites", "norm_factor", "count_factor"), BUGS)
+@pytest.mark.parametrize("is_revert", [False, True], ids=["failed_call", "revert"])
+def test_outliers_stay_out(site_count, buggy_sites, norm_factor, count_factor, is_revert):
+    async def raise_error(result):
+        raise RuntimeError("the trainer failed")
+
+    with open_scaled_world(site_count, buggy_sites, norm_factor, count_factor) as world:
+        if is_revert:
+            set_base(world, 2)
+        else:
+            world.workload.bugs_by_site[site_count - 1] = raise_error
+            assert world.run_for(
+                200, lambda: AbortReason.TOO_FEW_SURVIVORS in list_abort_reasons(world)
+            )
+            world.workload.bugs_by_site.clear()
+
+        world.wait_for_version(6, 900)
+
+        assert world.checker.survivor_sets[2:] == [set(range(site_count)) - buggy_sites] * 4
+
+
+def test_limits_are_measured_again_if_they_alone_prevent_a_version():
+    with open_scaled_world(4, {0, 1}, 5000, 1) as world:
+        assert world.checker.survivor_sets[-1] == {0, 1, 2, 3}
+
+
+def test_recovery_keeps_the_limits():
+    with open_world(0, Layout(replica_count=1)) as world:
+        world.wait_for_version(1, 200)
+        sizes = TypicalSizes(limits=(1e6, 10.0, 1e3, 5.0))
+
+        state = advance_counters(
+            replace(world.checker.state, typical_sizes=sizes), created_at=0.0, now=1000.0
+        )
+
+    assert (state.scales, state.typical_sizes) == (None, sizes)
