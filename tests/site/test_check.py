@@ -226,6 +226,10 @@ def test_check_fails_for_a_site_that_cannot_take_part(tmp_path, monkeypatch):
             assert "0 free bytes" in get_last_finding(path).detail
             patch.setattr(os, "access", lambda *_: False)
             assert "not writable" in get_last_finding(path).detail
+        (trainer_path := path / "data" / "trainer").mkdir(parents=True)
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "access", lambda item, *_: item != trainer_path)
+            assert "trainer is not writable" in get_last_finding(path).detail
         with open_guard(path / "data") as guard:
             asyncio.run(guard.reset_version(0, bytes(32)))
         assert "is forked" in run_check(path, expected_exit_code=1)["cluster"]["detail"]

@@ -146,8 +146,8 @@ class SiteCheck:
         model_path = data_path / "model"
         paths = [data_path, model_path, data_path / "lock", data_path / "audit.jsonl"]
         paths = [path for path in paths if path.exists()] or [self.directory.path]
-        for path in paths:
-            if not os.access(path, os.W_OK):
+        for path in [*paths, data_path / TRAINER_DIRECTORY_NAME]:
+            if path.exists() and not os.access(path, os.W_OK):
                 remedy = "give this user write access, on a writable file system"
                 raise _CheckFailedError("disk", f"{path} is not writable", remedy)
         for path in filter(Path.is_dir, paths):
