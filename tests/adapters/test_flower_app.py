@@ -306,3 +306,41 @@ def test_first_non_finite_values_are_undone_only_if_the_calls_fail_with_them_alo
             train({"parameter_0000": np.ones(1)}, TrainContext("site-1", 0, 0.0, tmp_path))
     assert seen_counts == expected_counts
     assert (tmp_path / "flower-state.undone.bin").exists() == (failed_indexes == {2, 3})
+
+
+def test_cache_of_fixed_size_may_gain_missing_values():
+    sales, seen_windows = [1, 2, 3, np.nan, np.nan, 4, 5, 6, 7], []
+    windows = [sales[index : index + 3] for index in range(7)]
+
+    def create_reply(content, context):
+        seen_windows.extend(context.state.get("sales", flower.ArrayRecord()).to_numpy_ndarrays())
+        context.state["sales"] = flower.ArrayRecord([np.array(windows[len(seen_windows)], float)])
+        return create_content(content["arrays"], {"num-examples": 2})
+
+    train = adapter.create_trainer(create_app(create_reply))
+    for _ in windows:
+        train({"parameter_0000": np.ones(1)}, CONTEXT)
+
+    np.testing.assert_array_equal(seen_windows, windows[:-1])
+
+
+@pytest.mark.parametrize("last_value", [0.0, np.nan])
+def test_nan_in_a_part_of_an_array_is_undone_if_the_next_calls_fail(last_value):
+    steps = [1, np.nan, 1]
+
+    def create_reply(content, context):
+        initial_head = flower.ArrayRecord([np.array([0, 0, last_value])])
+        [head] = context.state.get("head", initial_head).to_numpy_ndarrays()
+        if np.isnan(head[0]):
+            raise OSError
+        context.state["head"] = flower.ArrayRecord([head + np.array([steps.pop(0), 0, 0])])
+        return create_content(content["arrays"], {"num-examples": 1, "loss": head[0].item()})
+
+    train, model = adapter.create_trainer(create_app(create_reply)), {"parameter_0000": np.ones(1)}
+    for _ in range(2):
+        train(model, CONTEXT)
+    for _ in range(2):
+        with pytest.raises(OSError):
+            train(model, CONTEXT)
+
+    assert train(model, CONTEXT).metrics == {"loss": 1}

@@ -1,7 +1,8 @@
 """A Flower app's `Context.state` in the site's state file.
 
-A new or resized array with NaN or infinity may be a diverged layer, or cached records with missing
-values. So the file also retains the state before such a call, until a later call has succeeded.
+NaN in a part of an array, or any non-finite value in a new or resized one, may be a diverged layer
+or cached records with missing values. So the file also retains the state before such a call, until
+a later call has succeeded.
 """
 
 import logging
@@ -54,13 +55,13 @@ class CallState:
             return
         require_finite_model(trained)
         before, after = self._value_counts, _count_values(records)
-        overwritten_counts = {
-            name: counts
-            for name, counts in after.items()
-            if counts.size == before.get(name, ValueCounts()).size
-        }
-        require_no_divergence(before, overwritten_counts)
-        if _list_non_finite_names(after) - _list_non_finite_names(before):
+        needs_fallback = bool(_list_non_finite_names(after) - _list_non_finite_names(before))
+        for name, new in after.items():
+            if (old := before.get(name, ValueCounts())).size == new.size:
+                if new.nan_count == new.size or new.infinity_count > old.infinity_count:
+                    require_no_divergence(before, {name: new})
+                needs_fallback |= new.nan_count > old.nan_count
+        if needs_fallback:
             fallback = ConfigRecord({"state": self._initial_data, "call_count": 0})
             data = _serialize_state(RecordDict({**records, _FALLBACK_KEY: fallback}))
         if self._undone_data is not None:
