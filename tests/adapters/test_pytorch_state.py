@@ -797,3 +797,89 @@ def test_restart_restores_only_a_key_order_that_fit_changed(is_moved_by_fit, exp
     start_trainer(restarted := create_network_with_heads("xzy"), tmp_path)()
 
     assert list(restarted["local"].heads) == list(expected)
+
+
+def copy_frozen(value):
+    return copy.deepcopy(value).requires_grad_(False)
+
+
+REFERENCE_CHANGES = {
+    "copied_module": (lambda head: head, copy_frozen),
+    "copied_layer": (lambda head: head[0], lambda head: copy_frozen(head[0])),
+    "copied_parameter": (lambda head: head[0].weight, lambda head: copy_frozen(head[0].weight)),
+    "tied_parameter": (lambda head: copy_frozen(head[0].weight), lambda head: head[0].weight),
+}
+
+
+@pytest.mark.parametrize("name", ["anchor", "previous"])
+@pytest.mark.parametrize("step", [0, 1])
+@pytest.mark.parametrize("kind", REFERENCE_CHANGES)
+def test_layer_retains_its_parameters_if_fit_reties_another_name(kind, step, name, tmp_path):
+    create_initial, create_later = REFERENCE_CHANGES[kind]
+
+    def create_module():
+        local = nn.Module()
+        local.head = nn.Sequential(nn.Linear(2, 1))
+        setattr(local, name, create_initial(local.head))
+        return create_network(local)
+
+    def fit(module, context):
+        setattr(module["local"], name, create_later(module["local"].head))
+        module["local"].head[0].weight.data += step
+        return 1
+
+    def describe_parameters(module):
+        items = list(module["local"].named_parameters(remove_duplicate=False))
+        return {
+            key: (value.requires_grad, value.tolist(), {k for k, v in items if v is value})
+            for key, value in items
+        }
+
+    start_trainer(trained := create_module(), tmp_path, fit)()
+    for _ in range(2):
+        restarted = create_module()
+        parameters = list(restarted["local"].head.parameters())
+        start_trainer(restarted, tmp_path)()
+
+        assert describe_parameters(restarted) == describe_parameters(trained)
+        assert list(map(id, restarted["local"].head.parameters())) == list(map(id, parameters))
+        start_trainer(trained := create_module(), tmp_path, fit)()
+
+
+@pytest.mark.xfail(strict=True, raises=SecaggError, reason="PROM-58: ties are saved by identity")
+def test_buffer_that_no_longer_shares_a_parameters_memory_survives_a_restart(tmp_path):
+    def create_module():
+        local = nn.Linear(2, 1)
+        local.register_buffer("average", local.weight.detach())
+        return create_network(local)
+
+    def fit(module, context):
+        module["local"].average = module["local"].average + 1
+        return 1
+
+    start_trainer(create_module(), tmp_path, fit)()
+    start_trainer(create_module(), tmp_path)()
+
+
+def prune_layer(module, context):
+    import_extra("torch.nn.utils.prune").l1_unstructured(module["local"], "weight", 1)
+    return 1
+
+
+@pytest.mark.xfail(strict=True, raises=SecaggError, reason="PROM-58: hooks are not saved")
+def test_pruned_layer_survives_a_restart(tmp_path):
+    start_trainer(create_network(nn.Linear(2, 1)), tmp_path, prune_layer)()
+    start_trainer(create_network(nn.Linear(2, 1)), tmp_path)()
+
+
+def test_pruned_layer_is_refused_by_name_until_the_code_adds_its_hook(tmp_path):
+    start_trainer(trained := create_network(nn.Linear(2, 1)), tmp_path, prune_layer)()
+    train = start_trainer(create_network(nn.Linear(2, 1)), tmp_path)
+    for _ in range(2):
+        with pytest.raises(SecaggError, match=r"hook that computes 'local\.weight'"):
+            train()
+
+    prune_layer(restarted := create_network(nn.Linear(2, 1)), None)
+    start_trainer(restarted, tmp_path)()
+
+    assert restarted["local"](torch.ones(2)) == trained["local"](torch.ones(2))

@@ -2,9 +2,11 @@
 
 The state is a dictionary of the entries by name. Its empty key, if present, names the tensors that
 `fit` has created, removed, resized, cast or retied, so that a restart can tell those from a
-changed module.
+changed module. Of names that the code ties and `fit` has untied, the earliest there gets the code's
+tensor, to which an optimizer may refer.
 """
 
+import copy
 import io
 import logging
 from collections import OrderedDict
@@ -38,6 +40,8 @@ _Registration = tuple[bool | None, str]
 """`requires_grad`, or None for a buffer, and the tensor's first name."""
 _DELETED: _Registration = None, ""
 """Of an attribute that no longer exists, as opposed to one that is None."""
+_COMPUTED: _Registration = False, ""
+"""Of a former parameter that a forward hook computes, as after pruning."""
 
 
 class _Summary(NamedTuple):
@@ -124,8 +128,15 @@ class ExcludedState:
         aliases = {
             name for name, (_, first_name) in self._dynamic_tensors.items() if name != first_name
         }
-        defined_names = before.layouts.keys() - aliases
+        tensors = _get_named_tensors(self._module)
+        replaced_names = {
+            name for name, old in self._tensors_before_call.items() if tensors.get(name) is not old
+        }
+        defined_names = before.layouts.keys() - aliases - replaced_names
         self._dynamic_tensors |= self._list_registrations(names, defined_names)
+        self._dynamic_tensors = dict(
+            sorted(self._dynamic_tensors.items(), key=lambda item: item[0] in replaced_names)
+        )
         self.save_entries(directory, entries)
         self._before_call, self._tensors_before_call = None, {}
 
@@ -160,8 +171,11 @@ class ExcludedState:
             owner_name, _, attribute = name.rpartition(".")
             requires_grad = parameters[name].requires_grad if name in parameters else None
             registration = requires_grad, first_names.get(id(tensors.get(name)), name)
-            is_deleted = not hasattr(owners.get(owner_name), attribute)
-            registrations[name] = _DELETED if is_deleted else registration
+            if (owner := owners.get(owner_name)) is None or not hasattr(owner, attribute):
+                registration = _DELETED
+            elif owner._forward_pre_hooks and torch.is_tensor(vars(owner).get(attribute)):
+                registration = _COMPUTED
+            registrations[name] = registration
         return registrations
 
     def save_entries(self, directory: Path | None, entries: Mapping[str, Any]) -> None:
@@ -208,9 +222,16 @@ class ExcludedState:
                     dynamic_names.add(name)
         tensors = self._module.state_dict(keep_vars=True)
         dynamic_names -= entries.federated.keys()
-        _drop_outdated_ties(
-            tensors, {name: registrations[name][1] for name in self._dynamic_tensors}
-        )
+        for name in sorted(dynamic_names & tensors.keys()):
+            if registrations.get(name) == _COMPUTED:
+                raise self._file.create_mismatch_error(
+                    directory, f"the module lacks the hook that computes {name!r}, such as pruning"
+                )
+        first_names = {name: registrations[name][1] for name in self._dynamic_tensors}
+        _drop_outdated_ties(tensors, first_names)
+        for name in sorted((first_names.keys() & entries.state.keys()) - tensors.keys()):
+            _split_shared_modules(self._module, name, first_names)
+        owners = dict(self._module.named_modules(remove_duplicate=False))
         # A ParameterDict iterates in the order of insertion, which is that of `saved`.
         saved_names = [name for name in saved if name in dynamic_names]
         for name in sorted(dynamic_names - saved.keys()) + saved_names:
@@ -295,6 +316,23 @@ def _drop_outdated_ties(tensors: dict[str, Any], first_names: Mapping[str, str])
     for name, first_name in first_names.items():
         if first_name and name in tensors and tensors[name] is not tensors.get(first_name):
             del tensors[name]
+
+
+def _split_shared_modules(root: torch.nn.Module, name: str, first_names: Mapping[str, str]) -> None:
+    """Copy each submodule through which a new tensor for `name` would replace an untied one."""
+    parts = name.split(".")
+    for depth in range(1, len(parts)):
+        owners = dict(root.named_modules(remove_duplicate=False))
+        owner, suffix = owners.get(".".join(parts[:depth])), ".".join(parts[depth:])
+        if owner is not None and any(
+            item is owner and first_names.get(f"{path}.{suffix}") != first_names[name]
+            for path, item in owners.items()
+        ):
+            duplicate = object.__new__(type(owner))
+            for key, value in vars(owner).items():
+                is_container = isinstance(value, dict | list | set)
+                vars(duplicate)[key] = copy.copy(value) if is_container else value
+            setattr(owners[".".join(parts[: depth - 1])], parts[depth - 1], duplicate)
 
 
 def _restore_key_order(
