@@ -12,4 +12,5 @@
   `update_scale_changed`, without a change of the updates, which failed the run.
 - **`tracemalloc` in the deterministic simulation,** over 100 versions without faults: none of the 25 lines that grew most is in `coordinator`.
   The checker and the sites share that heap, and retain decoded messages, so this neither shows nor excludes a leak.
+- **At 467d6fd:** One soak with seed 1 and 206 faults passed. Its memory still rose: 244.9, 249.2, 254.0 and 255.6 MiB.
 - **Fix and test:** None. No cause was found, and no test can show these events. The single events got no further investigation.

@@ -19,3 +19,4 @@ It returned to 500 ms only as the follower of a stable leader, so an election ha
 and lies in the simulator. With three or six cases on three cores of a loaded machine, its partition proxy took up to 58 s to find the process that
 owns a new connection. etcd gives up sooner and connects again, so the queue grew, and none of 21 such runs connected within 122 s of its first
 boot. Reading `/proc` without releasing the GIL did not help, and neither did a scan on the proxy's own thread (3 runs each). The proxy is unchanged.
+[PROM-59](bug-prom-59-starved-partition-proxies.md) later found that the matrix starved its proxies of CPU time.

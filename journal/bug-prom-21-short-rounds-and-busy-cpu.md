@@ -24,4 +24,23 @@ The busy CPU's budget is fixed. The short rounds are open.
   upload window is 4.8 s and a failover may take 4 s, because the liveness timeout is at least 2 s.
 - **Options, none built:** A higher minimum for `round_seconds` would refuse stored settings. A deadline that a failover extends would break the bound
   on a round. A shorter liveness timeout would take every retransmission for a failure.
-- **Test:** `tests/deterministic/test_short_rounds.py`, an expected failure. The whole matrix was not run again.
+- **Test:** `tests/deterministic/test_short_rounds.py`, an expected failure.
+
+## The whole matrix at 467d6fd
+
+One run with seed 1 and `--jobs 8` on 16 cores: **614 of 626 cases passed.** Other work took about half of those cores. The machine's
+32 processors had a median load average of 157, and at most 312.
+
+| Failed case | Symptom |
+| --- | --- |
+| `minority_5x8s-wipe-follower-upload` | P6: the deadline passed in the publish phase. Uploads took 5.2 s. |
+| `minority_5x8s-rollback-leader-reveal` | P6: the failover began about 6 s into the round. |
+| `minority_5x8s-rollback-leader-publish` | P6, likewise. A later calibration also aborted while the replica rejoined, with 16 late sites. |
+| `minority_5x8s-rollback-follower-keys` | Two rounds cut off 3 and 5 live sites. |
+| Eight of `long_outage_5-partition` | [PROM-59](bug-prom-59-starved-partition-proxies.md), a bug of the harness |
+
+The first four ran within two minutes. In the three rollback cases, the round before the fault already took 4.9 to 6.6 s of its 8 s, so the inferred
+cause is a lack of CPU time. The group's 60 cases passed in one run at 653ab72, with less other work. That does not replace the result above.
+
+One replica logged `disk error in POST /v1/blobs/3` with `ENOENT` just after attempt 3 aborted. Pruning an aborted attempt removes its directory
+even during a write, which would explain it. The message is misleading, but only that request fails. It is unchanged.
