@@ -13,11 +13,12 @@ from secagg.administration.waivers import waive_known_sums
 from secagg.coordinator.ingest.staging import Staging
 from secagg.coordinator.leader.sum_history import SumHistory
 from secagg.errors import UnavailableError
+from secagg.protocol.descriptor import RunKind
 from secagg.protocol.operations import AbortReason, Exclusion
 from secagg.protocol.rounds.known_sums import KnownSums
 from secagg.protocol.rounds.phases.reveal import RevealPlanner
 from secagg.protocol.rounds.state import STATE_KEY, TRAILER_KEY_SUFFIX, get_revealed_set_key
-from secagg.protocol.rounds.transitions import abort_for_deadline
+from secagg.protocol.rounds.transitions import abort_attempt, abort_for_deadline, certify_survivors
 from secagg.protocol.wire import encode, pack_indexes
 from tests.deterministic import faults
 from tests.deterministic.checker import parse_bitmap, parse_indexes
@@ -406,6 +407,47 @@ def test_nearly_equal_replacement_counts_the_sums_on_its_original(repeated_count
 
         world.wait_for_version(3 + 2 * repeated_count, 200)
 
+        assert len(world.checker.survivor_sets[-1]) == 5
+
+
+@pytest.mark.parametrize(
+    "reason",
+    [
+        AbortReason.DEADLINE_PASSED,
+        pytest.param(
+            AbortReason.UPDATE_SCALE_CHANGED,
+            marks=pytest.mark.xfail(strict=True, reason="SEC-11: this retry keeps its scales"),
+        ),
+    ],
+)
+def test_retry_with_another_sample_compares_the_replacement(monkeypatch, reason):
+    """Sites 0 to 7 hold the earlier sum. Only sites 8 to 15 are in the aborted attempt."""
+
+    def select_sample(view, *arguments):
+        is_first_attempt = view.state.signed_base and not view.state.abort_count
+        return list(range(8, 16) if is_first_attempt else range(8))
+
+    def abort_first_main_run(state, view, *arguments):
+        if view.context.sample[0] == 8 and view.context.descriptor.kind is RunKind.MAIN:
+            return abort_attempt(state, view, reason, "injected abort", arguments[-1])
+        return certify_survivors(state, view, *arguments)
+
+    monkeypatch.setattr("secagg.protocol.rounds.scheduling.select_permitted_sample", select_sample)
+    monkeypatch.setattr(
+        "secagg.protocol.rounds.transitions.certify_survivors", abort_first_main_run
+    )
+    with open_world(0, dataclasses.replace(LAYOUT, site_count=16)) as world:
+        world.wait_for_version(2, 200)
+        path = world.federation.path / "downloaded.safetensors"
+        call_client(world, lambda client: client.download_model(path, 1))
+        save_file({"weight": np.nextafter(load_file(path)["weight"], np.float32(0))}, path)
+        world.checker.is_exclusion_allowed = True
+        world.sites[0].crash()
+        set_base(world, path)
+
+        world.wait_for_version(3, 300)
+
+        assert list_abort_reasons(world) == [reason]
         assert len(world.checker.survivor_sets[-1]) == 5
 
 

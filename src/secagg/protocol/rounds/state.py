@@ -155,6 +155,11 @@ class ClusterState(Document, frozen=True, kw_only=True):
         return BaseId(self.head_manifest.version, self.head_digest, self.base_manifest.model.digest)
 
     @property
+    def may_repeat_version(self) -> bool:
+        is_restored = self.head_manifest.model.attempt < self.first_prunable_attempt
+        return self.is_head_repeated or is_restored  # A restore loses that field.
+
+    @property
     def known_sums(self) -> KnownSums:
         """The sums on the base model, and on the models that are equivalent to it."""
         return KnownSums(self.revealed_sets, self.trailer_sets)

@@ -123,10 +123,8 @@ class SetupPlanner(PhasePlanner):
 
     def _adopt_reported_sums(self, view: StateView, answers: dict[int, KeysAnswer]) -> ClusterState:
         state, context = view.state, self.collection.view.context
-        is_restored = state.head_manifest.model.attempt < state.first_prunable_attempt
-        includes_forks = state.is_head_repeated or is_restored  # A restore loses that field.
         sums = select_reported_sums(
-            context, answers, state.known_sums, includes_forks=includes_forks
+            context, answers, state.known_sums, includes_forks=state.may_repeat_version
         )
         sums, enforced_sums = (
             remove_waived_sums(item, state.signed_waivers, view.authority_key, state.base_id)
