@@ -13,3 +13,13 @@
   A sketch has 2,560 bytes instead of 1,280, so 256 records add 320 KiB to `guard.bin`.
 - **Left, in SEC-11:** A replacement with fewer rows is still compared by samples. So are the later versions of an extended model
   and those of its original: cropping them too would make every version similar while only the new rows are trained.
+
+## Regressions of the first fix
+
+An independent test of the fix, run by a model, found three. Their tests are the last three of `tests/site/test_forked_sums.py`.
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| A replacement with one initialized spare row exposed a site. | The dense section replaced the sampled one, which had missed that row. | A model is similar if any comparison says so. An edit above half a step in a sampled row still makes it new (SEC-11). |
+| A second extension exposed a site. | The only crop had the first extension's shapes. | The same, and crops to the four newest contained shapes. Two crops are not compared: while only new rows are trained, all extensions would be similar, which can stop training. |
+| Sites exited on the sketches of an earlier build of 0.3.0. | Their size differs. | Such a sketch counts as missing, so only its digest is compared. |

@@ -297,3 +297,31 @@ def test_rounded_copy_after_a_small_step_is_similar_to_its_original():
     records = add_record(records, LOST_BASES[2], values := create_values(0.002))
 
     assert b"old-2" in list_similar_models(records, REPLACEMENT, values.astype(ml_dtypes.bfloat16))
+
+
+def test_model_with_an_edited_unsampled_row_is_similar_to_its_original():
+    values = create_table(2, range(300))
+    values[4999] += 1
+
+    assert list_similar_models(create_table_records(range(300)), REPLACEMENT, values) == [b"old-2"]
+
+
+@pytest.mark.parametrize(
+    ("axis", "length", "version", "expected"), [(0, 100, 5, b"copy"), (1, 1, 1, b"old-1")]
+)
+def test_second_extension_is_similar_to_the_earlier_models(axis, length, version, expected):
+    def extend_table(version, factor):
+        padding = [(0, factor * length * (index == axis)) for index in range(2)]
+        return np.pad(create_table(version, range(300)), padding, constant_values=factor)
+
+    records = create_table_records(range(300))
+    records = add_record(records, REPLACEMENT, extend_table(5, 1), is_signed=True)
+
+    assert list_similar_models(records, NEW_BASES[6], extend_table(version, 2)) == [expected]
+
+
+def test_sketch_of_another_size_counts_as_missing():
+    records = tuple(replace(item, model_sketch=bytes(1280)) for item in create_lost_records())
+    records = add_record(records, LOST_BASES[2], create_values(2))
+
+    assert list_similar_models(records, REPLACEMENT, create_values(2, 1e-6)) == [b"old-2"]

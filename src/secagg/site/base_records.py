@@ -16,6 +16,7 @@ from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.update import Update
 from secagg.protocol.wire import Document, encode
 from secagg.site.model_sketch import (
+    SKETCH_BYTES,
     Shapes,
     compute_model_sketch,
     compute_sketch_distance,
@@ -27,6 +28,7 @@ from secagg.site.model_sketch import (
 )
 
 _MAX_RECORD_COUNT = 256
+_MAX_CROP_COUNT = 4
 _MAX_SET_BYTES = 512 * 1024
 _FINGERPRINT_VALUE_COUNT = 4096
 _SIMILAR_STEP_FRACTION = 1 / 2
@@ -47,8 +49,13 @@ class BaseRecord(Document, frozen=True):
     """The base that the site trained on before, if only training leads from it to this one."""
     shapes: Shapes | None = None
     """Of the sketched tensors. Of the records with equal shapes, only the newest has them."""
-    cropped_sketch: bytes = b""
-    """Of a signed base that extends an earlier model, within that model's shapes."""
+    cropped_sketches: tuple[bytes, ...] = ()
+    """Of a signed base that extends earlier models, within those models' shapes."""
+
+    @property
+    def has_sketch(self) -> bool:
+        """A sketch of another size, from another build, counts as missing."""
+        return len(self.model_sketch) == SKETCH_BYTES
 
 
 def get_record(records: Iterable[BaseRecord], base: BaseId) -> BaseRecord:
@@ -89,17 +96,22 @@ def create_sketched_record(
     records: Sequence[BaseRecord], base: BaseId, model: Model, *, is_signed: bool
 ) -> BaseRecord:
     """Return the record of `base`, with the fields that depend on the values of its `model`."""
-    if (record := get_record(records, base)).model_sketch:
+    if (record := get_record(records, base)).has_sketch:
         return record
-    previous = next((item.base for item in records if item.model_sketch), base)
+    previous = next((item.base for item in records if item.has_sketch), base)
     predecessor = previous if previous.version < base.version and not is_signed else None
     shapes = get_sketched_shapes(model)
-    for item in records if is_signed else ():
-        if item.shapes and item.shapes != shapes and contains_shapes(shapes, item.shapes):
-            record = replace(record, cropped_sketch=compute_model_sketch(model, item.shapes))
-            break
-    sketch = compute_model_sketch(model, shapes)
-    return replace(record, model_sketch=sketch, predecessor=predecessor, shapes=shapes)
+    other_shapes = (item.shapes for item in records if item.shapes and item.shapes != shapes)
+    crops = [item for item in other_shapes if is_signed and contains_shapes(shapes, item)]
+    return replace(
+        record,
+        model_sketch=compute_model_sketch(model, shapes),
+        predecessor=predecessor,
+        shapes=shapes,
+        cropped_sketches=tuple(
+            compute_model_sketch(model, item) for item in crops[:_MAX_CROP_COUNT]
+        ),
+    )
 
 
 def find_similar_sums(
@@ -117,30 +129,52 @@ def find_similar_sums(
     return (sums, KnownSums()) if is_signed else (KnownSums(), sums)
 
 
-def _select_sketches(first: BaseRecord, second: BaseRecord) -> tuple[bytes, bytes]:
-    for larger, smaller in ((first, second), (second, first)):
-        if has_equal_layout(larger.cropped_sketch, smaller.model_sketch):
-            return larger.cropped_sketch, smaller.model_sketch
-    return first.model_sketch, second.model_sketch
+def _select_sketches(
+    base: BaseRecord, base_sketch: bytes, other: BaseRecord
+) -> tuple[bytes, bytes]:
+    """At most one is cropped: two crops stay equal while only appended values are trained."""
+    other_crops = other.cropped_sketches if base_sketch == base.model_sketch else ()
+    for sketch in (other.model_sketch, *other_crops):
+        if has_equal_layout(base_sketch, sketch):
+            return base_sketch, sketch
+    return base.model_sketch, other.model_sketch
 
 
 def _find_similar_digests(records: Sequence[BaseRecord], base: BaseId) -> set[bytes]:
-    """A similar model is closer than half of each step to or from it, `base` or a nearer one."""
-    sketched = {item.base.model_digest: item for item in records if item.model_sketch}
-    sketches = {key: item.model_sketch for key, item in sketched.items()}
+    """Any comparison suffices: samples miss a few trained values, but also a few edited ones."""
+    sketched = {item.base.model_digest: item for item in records if item.has_sketch}
     digests = {base.model_digest}
     if (record := sketched.get(base.model_digest)) is None:
         return digests
+    pairs = {key: (record.model_sketch, item.model_sketch) for key, item in sketched.items()}
+    digests |= _compare_pairs(records, base, pairs, prefers_dense=False)
+    for sketch in (record.model_sketch, *record.cropped_sketches):
+        pairs = {key: _select_sketches(record, sketch, item) for key, item in sketched.items()}
+        digests |= _compare_pairs(records, base, pairs, prefers_dense=True)
+    return digests
+
+
+def _compare_pairs(
+    records: Sequence[BaseRecord],
+    base: BaseId,
+    pairs: dict[bytes, tuple[bytes, bytes]],
+    *,
+    prefers_dense: bool,
+) -> set[bytes]:
+    """A similar model is closer than half of each step to or from it, `base` or a nearer one."""
+    sketches = {item.base.model_digest: item.model_sketch for item in records if item.has_sketch}
+    digests = {base.model_digest}
     steps: dict[bytes, list[tuple[bytes, bytes, int]]] = defaultdict(list)
     for item in records:
-        if (start := item.predecessor) and start.model_digest in sketches:
+        if item.has_sketch and (start := item.predecessor) and start.model_digest in sketches:
             version_gap = item.base.version - start.version
             for digest in (start.model_digest, item.base.model_digest):
                 steps[digest].append((sketches[start.model_digest], item.model_sketch, version_gap))
-    pairs = {key: _select_sketches(record, item) for key, item in sketched.items()}
     buckets = {
         key: find_common_buckets(
-            *pair, [step[:2] for step in steps[key] + steps[base.model_digest]]
+            *pair,
+            [step[:2] for step in steps[key] + steps[base.model_digest]],
+            prefers_dense=prefers_dense,
         )
         for key, pair in pairs.items()
     }

@@ -28,6 +28,7 @@ _BUCKET = np.dtype([("value", "<f8"), ("tag", "<u2")])
 _BUCKET_COUNT = 64
 _SKETCH_SHAPE = (2, 2, _BUCKET_COUNT)
 """The weights, then the statistics. Each has a sampled section, then a dense one."""
+SKETCH_BYTES = math.prod(_SKETCH_SHAPE) * _BUCKET.itemsize
 _CHUNK_SIZE = 2**16
 _BUCKETS_PER_TENSOR = 16
 _GAP_DIVISOR = 128
@@ -124,19 +125,19 @@ def _compare_tags(first: bytes, second: bytes) -> NDArray[np.bool_]:
 
 
 def has_equal_layout(first: bytes, second: bytes) -> bool:
-    return len(first) == len(second) and bool(_compare_tags(first, second).all())
+    return bool(_compare_tags(first, second).all())
 
 
 def find_common_buckets(
-    first: bytes, second: bytes, steps: Iterable[tuple[bytes, bytes]]
+    first: bytes, second: bytes, steps: Iterable[tuple[bytes, bytes]], *, prefers_dense: bool
 ) -> NDArray[np.bool_]:
     """Return a mask of the buckets that hold the same positions in both sketches.
 
-    It prefers dense sections, and omits the statistics if one of `steps` changes the weights.
+    It omits the statistics if one of `steps` changes the weights.
     """
     buckets = _compare_tags(first, second)
     for sampled, dense in buckets:
-        (sampled if dense.all() else dense).fill(False)
+        (sampled if prefers_dense and dense.all() else dense).fill(False)
     weight_buckets = buckets.flatten()
     weight_buckets[buckets[0].size :] = False
     has_trained_weights = any(compute_sketch_distance(*step, weight_buckets) for step in steps)
