@@ -46,12 +46,12 @@ def read_unreachable_names():
 fetch_reports, serve_peers = member.PeerClient.fetch_reports, member.serve_peers
 def fetch_reachable_reports(self, names, **options):
     return fetch_reports(self, set(names) - read_unreachable_names(), **options)
-def serve_unless_isolated(config, context, create_report, run_barrier):
+def serve_unless_isolated(config, context, create_report, *arguments):
     def create_report_unless_isolated(with_log_position):
         if len(read_unreachable_names()) == 2:
             raise OSError("partitioned")
         return create_report(with_log_position)
-    return serve_peers(config, context, create_report_unless_isolated, run_barrier)
+    return serve_peers(config, context, create_report_unless_isolated, *arguments)
 member.PeerClient.fetch_reports, member.serve_peers = fetch_reachable_reports, serve_unless_isolated
 """
 PROMOTION_GATE_PREAMBLE = """

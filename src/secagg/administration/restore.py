@@ -38,7 +38,12 @@ from secagg.cluster.offline_store import (
     list_store_paths,
     open_staged_store,
 )
-from secagg.cluster.override import check_override, fetch_peer_generation, read_disk_order
+from secagg.cluster.override import (
+    StoreSummary,
+    check_override,
+    fetch_peer_generation,
+    read_disk_order,
+)
 from secagg.configuration import Genesis, NodeDirectory
 from secagg.coordinator.leader.state_store import read_state
 from secagg.errors import ConfigurationError, SecaggError
@@ -205,12 +210,9 @@ async def recover_from_disk(node: NodeDirectory, version: int | None = None) -> 
                 stored_state = await _read_intact_state(store)
                 state = stored_state or await _rebuild_state(node, store, genesis)
                 items = await _rewrite_state(node, store, state, version, created_at)
-            # Without its guard state a disk has no known generation, so it ranks as a backup.
-            is_unranked = GuardedDisk(node).read_state().is_lost
-            peers = await check_override(node, state.head_manifest.version if is_unranked else None)
-            if is_truncated or (read_disk_order(node) and not read_disk_order(staged)):
-                # The store may lack versions of its log or its checkpoint, so it ranks as a backup.
-                await check_override(node, items[-1].manifest.version)
+            is_damaged = is_truncated or not read_disk_order(staged)
+            summary = StoreSummary(state.head_manifest.version, is_damaged)
+            peers = await check_override(node, None, summary)
             replaced_path = commit_replacement(node, [path.name for path in list_store_paths(node)])
     has_blob = BlobStore(node.blob_directory).has_blob
     incomplete_versions = [

@@ -114,6 +114,7 @@ class ReplicaMember:
                     self._server_context,
                     self._exchange.create_report,
                     self._serve_barrier,
+                    self._disk.etcd_directory,
                 )
             )
             await run_until_first_raises(

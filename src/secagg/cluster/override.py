@@ -1,9 +1,10 @@
 """What the peers must not hold when an operator makes one disk or a backup the cluster's state."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 
 from secagg.cluster.admission import DiskOrder, GuardState, Report, get_quorum_size
+from secagg.cluster.disk_bounds import DiskBounds
 from secagg.cluster.etcd_process import runs_etcd_member
 from secagg.cluster.etcd_wal import LogPosition, read_log_position
 from secagg.cluster.guarded_disk import GuardedDisk
@@ -18,6 +19,15 @@ class PeerSummary:
     generation: int = 0
     """The highest of any reachable peer."""
     unreachable_names: tuple[str, ...] = ()
+
+
+@dataclass(frozen=True)
+class StoreSummary:
+    """What `recover` has read from the copy of its own disk."""
+
+    head_version: int
+    is_damaged: bool
+    """The store may lack writes of its log or of its checkpoint."""
 
 
 def find_serving_majority(config: NodeConfig, reports: Collection[Report]) -> str | None:
@@ -99,8 +109,12 @@ def read_disk_order(node: NodeDirectory) -> DiskOrder | None:
     return get_disk_order(state, log_position)
 
 
+def _is_log_truncated(state: GuardState, log_position: LogPosition | None) -> bool:
+    return log_position is not None and log_position[1] < state.log_index
+
+
 def _list_candidate_disks(node: NodeDirectory, reports: Collection[Report]) -> list[Report]:
-    """Return the peer with the most recent log, and each one with a restored backup."""
+    """Return the peer with the most recent log, and each one that its log does not rank."""
     rejected_generations = list_rejected_generations(node.config, reports)
     usable = {
         report.name: report
@@ -111,11 +125,50 @@ def _list_candidate_disks(node: NodeDirectory, reports: Collection[Report]) -> l
     orders = {name: get_disk_order(r.state, r.log_position) for name, r in usable.items()}
     logs = sorted((order, name) for name, order in orders.items() if order)
     names = [name for _, name in logs[-1:]] + sorted(n for n in orders if orders[n] is None)
-    return [usable[name] for name in names]
+    names += [
+        name
+        for (generation, _), name in logs[:-1]
+        if generation == logs[-1][0][0]
+        and _is_log_truncated(usable[name].state, usable[name].log_position)
+    ]
+    return [usable[name] for name in names] + [r for r in reports if r.has_unranked_log]
+
+
+def _compare_store(
+    node: NodeDirectory, store: StoreSummary, peer: Report, bounds: DiskBounds
+) -> str | None:
+    """Like `_compare_disk`, but if either disk is damaged, versions rank before log positions."""
+    disk = GuardedDisk(node)
+    state, log_position = disk.read_state(), read_log_position(disk.etcd_directory)
+    own_order = read_disk_order(node)
+    peer_order = None if peer.has_unranked_log else get_disk_order(peer.state, peer.log_position)
+    is_damaged = (
+        store.is_damaged
+        or _is_log_truncated(state, log_position)
+        or _is_log_truncated(peer.state, peer.log_position)
+    )
+    if state.generation in state.rejected_generations or (
+        own_order and peer_order and (own_order[0] != peer_order[0] or not is_damaged)
+    ):
+        return _compare_disk(node, peer, None)
+    own_position = log_position if state.is_lost else own_order and own_order[1]
+    peer_position = bounds.log_position if peer.has_unranked_log else peer_order and peer_order[1]
+    # At the same version, the longer log may have later commands. A backup has no position.
+    has_longer_log = own_position and peer_position and peer_position > own_position
+    min_later_version = store.head_version + (0 if has_longer_log else 1)
+    if peer.state.version_count > min_later_version:
+        return f"has a more recent disk than {node.config.name}"
+    if bounds.max_version is None:
+        return "has an unknown version"
+    if bounds.max_version < min_later_version:
+        return None
+    damage = "has lost its guard.json, but " if peer.has_unranked_log else ""
+    log_note = " and a longer log" if has_longer_log else ""
+    return f"{damage}has a record of version {bounds.max_version}{log_note}"
 
 
 def _compare_disk(node: NodeDirectory, peer: Report, backup_version: int | None) -> str | None:
-    """Return the evidence that `peer` is more recent than the source of the override."""
+    """Return the evidence that `peer` may be more recent than the source of the override."""
     if peer.has_unranked_log:
         return "has lost its guard.json, but has a log that may be more recent"
     if backup_version is None:
@@ -136,7 +189,11 @@ def _compare_disk(node: NodeDirectory, peer: Report, backup_version: int | None)
 
 
 def find_override_refusal(
-    node: NodeDirectory, reports: Collection[Report], backup_version: int | None
+    node: NodeDirectory,
+    reports: Collection[Report],
+    backup_version: int | None,
+    store: StoreSummary | None = None,
+    bounds: Mapping[str, DiskBounds] | None = None,
 ) -> str | None:
     """`backup_version` is the newest version of the backup, or None for the disk of `node`."""
     if majority := find_serving_majority(node.config, reports):
@@ -144,13 +201,34 @@ def find_override_refusal(
             f"{majority}, and would lose their data. Start {node.config.name}, which catches up "
             "by itself; to discard their data, stop them first"
         )
-    for peer in _list_candidate_disks(node, reports) + [r for r in reports if r.has_unranked_log]:
-        if finding := _compare_disk(node, peer, backup_version):
+    for peer in _list_candidate_disks(node, reports):
+        if store is None:
+            if finding := _compare_disk(node, peer, backup_version):
+                return (
+                    f"{peer.name} {finding}: stop {peer.name} and run `secagg coordinator recover` "
+                    "there. If that fails or prints an earlier version than the backup's, or to "
+                    "discard its data, repeat this command while it is stopped"
+                )
+        elif finding := _compare_store(
+            node, store, peer, (bounds or {}).get(peer.name, DiskBounds())
+        ):
+            # Only `recover` opens a store, so the one on the peer must be able to ask this replica.
             return (
-                f"{peer.name} {finding}: stop {peer.name} and run `secagg coordinator recover` "
-                "there; to discard its data, repeat this command while it is stopped"
+                f"{peer.name} {finding}. This disk has version {store.head_version}. Start "
+                f"{node.config.name} again, and wait until `secagg status` shows why it waits. "
+                f"Then stop {peer.name} and run `secagg coordinator recover` there, which compares "
+                "both. If that refuses too, stop both and recover the one with the later version. "
+                "If it fails, or to discard its data, repeat this command while both are stopped"
             )
     return None
+
+
+async def _fetch_peer_bounds(node: NodeDirectory, names: Collection[str]) -> dict[str, DiskBounds]:
+    peers = PeerClient(node.config, create_peer_client_context(node))
+    try:
+        return await peers.fetch_bounds(names)
+    finally:
+        await peers.close()
 
 
 async def _fetch_peer_reports(node: NodeDirectory) -> dict[str, Report]:
@@ -173,10 +251,13 @@ async def fetch_peer_generation(node: NodeDirectory) -> int:
     return _get_max_generation((await _fetch_peer_reports(node)).values())
 
 
-async def check_override(node: NodeDirectory, backup_version: int | None) -> PeerSummary:
+async def check_override(
+    node: NodeDirectory, backup_version: int | None, store: StoreSummary | None = None
+) -> PeerSummary:
     """Raise `ConfigurationError` beside a serving majority or a reachable, more recent disk."""
     reports = await _fetch_peer_reports(node)
-    if refusal := find_override_refusal(node, reports.values(), backup_version):
+    bounds = await _fetch_peer_bounds(node, reports) if store and reports else {}
+    if refusal := find_override_refusal(node, reports.values(), backup_version, store, bounds):
         raise ConfigurationError(f"nothing was changed, because {refusal}")
     names = [replica.name for replica in node.config.replicas if replica.name != node.config.name]
     return PeerSummary(

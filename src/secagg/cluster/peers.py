@@ -1,9 +1,10 @@
-"""The protocol between supervisors: two JSON requests over mutual TLS on the supervisor port."""
+"""The protocol between supervisors: three JSON requests over mutual TLS on the supervisor port."""
 
 import asyncio
 import contextlib
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from pathlib import Path
 from typing import TypeVar, cast
 
 import aiohttp
@@ -11,6 +12,7 @@ import msgspec
 from aiohttp import web
 
 from secagg.cluster.admission import Report
+from secagg.cluster.disk_bounds import DiskBounds, read_disk_bounds
 from secagg.configuration import NodeAddress, NodeConfig, format_url
 from secagg.connection_pool import LifoConnector
 from secagg.errors import ConfigurationError, UnavailableError
@@ -20,6 +22,7 @@ from secagg.transport.listeners import create_listener
 REPORT_TIMEOUT_SECONDS = 1.0
 LOG_REPORT_TIMEOUT_SECONDS = 3.0
 BARRIER_TIMEOUT_SECONDS = 30.0
+BOUNDS_TIMEOUT_SECONDS = 60.0
 CONNECTION_TIMEOUT_SECONDS = 5.0
 """A late request continues for this long, so that the next one finds its connection open."""
 
@@ -40,6 +43,7 @@ async def serve_peers(
     ssl_context: ssl.SSLContext,
     create_report: Callable[[bool], Awaitable[Report]],
     run_barrier: Callable[[str], Awaitable[BarrierReply]],
+    etcd_directory: Path,
 ) -> AsyncIterator[None]:
     async def handle_report(request: web.Request) -> web.Response:
         try:
@@ -47,6 +51,13 @@ async def serve_peers(
         except OSError as error:
             raise web.HTTPServiceUnavailable(text=str(error)) from None
         return web.Response(body=msgspec.json.encode(report))
+
+    async def handle_bounds(_request: web.Request) -> web.Response:
+        try:
+            bounds = await asyncio.to_thread(read_disk_bounds, etcd_directory)
+        except OSError as error:
+            raise web.HTTPServiceUnavailable(text=str(error)) from None
+        return web.Response(body=msgspec.json.encode(bounds))
 
     async def handle_barrier(request: web.Request) -> web.Response:
         try:
@@ -63,6 +74,7 @@ async def serve_peers(
 
     application = web.Application(client_max_size=4096)
     application.router.add_get("/v1/report", handle_report)
+    application.router.add_get("/v1/bounds", handle_bounds)
     application.router.add_post("/v1/barrier", handle_barrier)
     runner = web.AppRunner(
         application, access_log=None, shutdown_timeout=0.1, handler_cancellation=True
@@ -98,6 +110,10 @@ class PeerClient:
         timeout = LOG_REPORT_TIMEOUT_SECONDS if with_log_position else REPORT_TIMEOUT_SECONDS
         reports = await self._request_all(names, path, None, Report, timeout)
         return {name: report for name, report in reports.items() if report.name == name}
+
+    async def fetch_bounds(self, names: Collection[str]) -> dict[str, DiskBounds]:
+        """Each peer reads its whole store for this."""
+        return await self._request_all(names, "bounds", None, DiskBounds, BOUNDS_TIMEOUT_SECONDS)
 
     async def request_barriers(self, names: Collection[str]) -> dict[str, BarrierReply]:
         body = msgspec.json.encode(self._address)

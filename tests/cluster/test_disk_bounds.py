@@ -1,0 +1,51 @@
+"""How `recover` compares its store with a peer whose log position does not rank it."""
+
+import pytest
+
+from secagg.cluster.admission import DiskCondition, GuardState, Report
+from secagg.cluster.disk_bounds import DiskBounds, read_disk_bounds
+from secagg.cluster.override import StoreSummary, find_override_refusal
+from secagg.protocol.rounds.state import get_version_key
+from tests.support.replica_group import create_replicas
+
+
+@pytest.mark.parametrize("name", ["snap/db", "snap/0a.snap.db", "wal/0-0.wal"])
+def test_version_key_is_found_across_a_chunk_boundary(tmp_path, name):
+    for directory in ("snap", "wal"):
+        (tmp_path / "member" / directory).mkdir(parents=True)
+    keys = f"{get_version_key(12)}7{get_version_key(3)}".encode()
+    (tmp_path / "member" / name).write_bytes(bytes(2**20 - 20) + keys)
+
+    assert read_disk_bounds(tmp_path).max_version == 12
+
+
+@pytest.mark.parametrize(
+    ("bounds", "is_refused"),
+    [
+        pytest.param(DiskBounds(4, (9, 99)), False, id="earlier_version"),
+        pytest.param(DiskBounds(5, (2, 50)), False, id="same_log"),
+        pytest.param(DiskBounds(5, (2, 51)), True, id="later_command"),
+        pytest.param(DiskBounds(6, (1, 10)), True, id="later_version"),
+        pytest.param(DiskBounds(), True, id="no_reply"),
+    ],
+)
+def test_peer_without_guard_state_ranks_by_its_bounds(tmp_path, monkeypatch, bounds, is_refused):
+    monkeypatch.setattr("secagg.cluster.override.read_log_position", lambda _: (2, 50))
+    peer = Report(
+        name="replica-1",
+        state=GuardState(),
+        condition=DiskCondition.UNUSABLE,
+        has_unranked_log=True,
+    )
+
+    with create_replicas(tmp_path) as replicas:
+        refusal = find_override_refusal(
+            replicas[0].directory,
+            [peer],
+            None,
+            StoreSummary(5, is_damaged=True),
+            {peer.name: bounds},
+        )
+
+    assert bool(refusal) == is_refused
+    assert not refusal or "This disk has version 5. Start replica-0 again" in refusal
