@@ -523,6 +523,16 @@ def test_legacy_aggregator_is_adopted_and_renewed_without_a_guessed_port(scenari
         assert read_node_address(renewed) == ("127.0.0.2", None)
 
 
+def test_renewal_adds_no_port_to_a_legacy_aggregator(scenario):
+    with emulate_legacy_issuance(scenario, age_days=1):
+        add_aggregator(scenario.federation.path, "later", host="127.0.0.2:9000")
+
+    state = scenario.commit_change(renew_certificates, [], ["later"])
+
+    renewed = x509.load_pem_x509_certificate(state.nodes["later"].certificate)
+    assert read_node_address(renewed) == ("127.0.0.2", None)
+
+
 def test_restored_record_of_a_replaced_legacy_key_does_not_revoke_its_successor(scenario):
     with emulate_legacy_issuance(scenario, age_days=2):
         predecessor = scenario.replace_node("predecessor")

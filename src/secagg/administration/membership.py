@@ -12,7 +12,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from msgspec.structs import replace
 
-from secagg.administration.authority import Authority, AuthorityState
+from secagg.administration.authority import Authority, AuthorityState, NodeRecord
 from secagg.administration.credentials import get_node_record, get_operator_certificate, revoke_node
 from secagg.administration.policy import (
     MAX_DEFAULT_SAMPLE_SIZE,
@@ -23,7 +23,7 @@ from secagg.administration.policy import (
 from secagg.administration.roster import RosterRow, fold_organization, normalize_rows
 from secagg.errors import ConfigurationError
 from secagg.identity.certificates import PublicKey, Role, compute_key_digest, encode_certificate
-from secagg.identity.issuance import CertificateRequest, get_issue_time_ns
+from secagg.identity.issuance import CertificateRequest, get_issue_time_ns, read_node_address
 from secagg.identity.renewal import sign_renewal
 from secagg.protocol.credentials import format_holder, sign_renewals
 from secagg.protocol.membership import Policy, Roster, RosterEntry, sign_document
@@ -335,6 +335,13 @@ def _read_public_key(certificate_pem: bytes) -> PublicKey:
     return key
 
 
+def _get_certified_port(record: NodeRecord) -> int | None:
+    """An aggregator whose certificate names no port may use another one than its record."""
+    if record.certificate and not record.config.is_replica:
+        return read_node_address(x509.load_pem_x509_certificate(record.certificate))[1]
+    return record.config.address.ports.site if record.is_site_port_known else None
+
+
 def _issue_certificates(
     authority: Authority, state: AuthorityState, requests: Iterable[CertificateRequest]
 ) -> Decision:
@@ -346,9 +353,8 @@ def _issue_certificates(
             record = get_node_record(state, request.name)
             if record.certificate and _read_public_key(record.certificate) != request.public_key:
                 state = revoke_node(authority, state, request.name)
-            address = record.config.address
-            ca, host = authority.node_ca, address.host
-            site_port = address.ports.site if record.is_site_port_known else None
+            ca, host = authority.node_ca, record.config.address.host
+            site_port = _get_certified_port(record)
         time_ns = state.get_min_issue_time_ns(request.role, request.name)
         certificate = ca.issue_certificate(
             request, host, site_port=site_port, min_issue_time_ns=time_ns
