@@ -188,6 +188,22 @@ def test_deferred_revocation_delays_no_other_change(start_command):
     )
 
 
+def test_lost_replica_is_replaced_while_a_revocation_is_deferred(start_command):
+    processes = start_replicas(start_command)
+    run_command("authority", "revoke", "federation", "--node", "replica-1", "--offline")
+    processes[1].terminate()
+    processes[1].wait(60)
+    assert list_sent_revocations() == []
+    command = ("coordinator", "replace", "federation", "--allow-loss", "--timeout", 10)
+
+    run_command(*command, "replica-2", "--output", "new")
+
+    start_command("coordinator", "run", "new")
+    wait_for_all_votes()
+    run_command("authority", "sync", "federation", "--timeout", 60)
+    assert sorted(list_sent_revocations()) == ["replica-1", "replica-2"]
+
+
 def test_revocation_is_sent_if_the_successor_is_a_required_voter(start_command):
     processes = start_replicas(start_command)
     run_command("coordinator", "replace", "federation", "replica-1", "--output", "new", "--offline")

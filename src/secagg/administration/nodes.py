@@ -1,5 +1,6 @@
 """Node directories: the first replicas, added aggregators and replacements of lost nodes."""
 
+from collections.abc import Collection
 from pathlib import Path
 
 import msgspec
@@ -166,11 +167,13 @@ def recreate_node(
     *,
     enroll_by_request: bool = False,
     replicas: tuple[NodeAddress, ...] | None = None,
+    deferred_revocations: Collection[bytes] = (),
 ) -> NodeDirectory:
     """Create a directory without data for a node whose machine was lost, and revoke its key.
 
     It is not prepared for a first boot, so a replica catches up from its peers before it votes.
     `replicas` are the addresses that the cluster uses, whose ports may have been edited.
+    The directory omits `deferred_revocations`, which are of voters that must admit the replica.
     """
     federation = FederationDirectory(path)
     with lock_authority(federation) as authority:
@@ -188,7 +191,9 @@ def recreate_node(
         )
         output_path = output_path or federation.get_node_directory(name).path
         state = revoke_node(authority, state, name)
-        return _create_node(authority, state, config, output_path, enroll_by_request)
+        return _create_node(
+            authority, state, config, output_path, enroll_by_request, deferred_revocations
+        )
 
 
 def _create_node(
@@ -197,6 +202,7 @@ def _create_node(
     config: NodeConfig,
     path: Path,
     enroll_by_request: bool,
+    deferred_revocations: Collection[bytes] = (),
 ) -> NodeDirectory:
     with create_directory_atomically(path) as staging_path:
         record = write_node_directory(
@@ -208,7 +214,8 @@ def _create_node(
             min_issue_time_ns=state.get_min_issue_time_ns("node", config.name),
         )
         revocation_directory = NodeDirectory(staging_path).revocation_directory
-        store_revocations(revocation_directory, state.signed_revocations)
+        entries = [entry for entry in state.signed_revocations if entry not in deferred_revocations]
+        store_revocations(revocation_directory, entries)
         store_site_keys(revocation_directory, state.roster.revoked_keys)
         nodes = {**state.nodes, config.name: record}
         authority.write_state(msgspec.structs.replace(state, nodes=nodes))

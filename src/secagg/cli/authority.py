@@ -132,11 +132,13 @@ def send_missing_revocation(directory: Path, node_name: str, timeout_seconds: fl
     )
 
 
-def check_node_revocation(directory: Path, names: Sequence[str], timeout_seconds: float) -> None:
+def check_node_revocation(
+    directory: Path, names: Sequence[str], timeout_seconds: float
+) -> list[bytes]:
     from secagg.administration.running_majority import check_running_majority
 
     state = _read_state(directory)
-    run_with_client(
+    return run_with_client(
         directory, timeout_seconds, lambda client: check_running_majority(client, state, names)
     )
 

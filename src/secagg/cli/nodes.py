@@ -118,13 +118,20 @@ def replace_node(
             "exists, keep it until `secagg status` has no warning."
         )
         print_notes([note])
-    replicas = None
+    replicas, deferred_revocations = None, list[bytes]()
     if not offline:
-        check_node_revocation(directory, [name], timeout)
+        deferred_revocations = check_node_revocation(directory, [name], timeout)
         replicas = run_with_client(
             directory, timeout, lambda item: item.get_replica_addresses(name)
         )
-    node = recreate_node(directory, name, output, enroll_by_request=enroll, replicas=replicas)
+    node = recreate_node(
+        directory,
+        name,
+        output,
+        enroll_by_request=enroll,
+        replicas=replicas,
+        deferred_revocations=deferred_revocations,
+    )
     send_if_reachable(directory, f"the revocation of the old {name}", timeout, is_offline=offline)
     _print_next_step(node)
 
