@@ -186,7 +186,9 @@ def test_member_that_reaches_no_peer_yields_to_a_restarted_one(tmp_path):
         isolated.start(environment={"SECAGG_ETCD": str(mock_path)})
         wait_until(lambda: "catching up" in isolated.read_reason(), "the member starts")
         leader.write_value("key", b"1")
-        restarted.copy_disk()
+        # The supervisor stays paused, because a later checkpoint is evidence of the rollback.
+        restarted.copy_disk(should_resume=False)
+        restarted.find_process("etcd").resume()
         leader.write_value("later", b"1")
         restarted.kill()
         restarted.restore_disk(as_block_snapshot=True)

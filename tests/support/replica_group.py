@@ -144,13 +144,13 @@ class Replica:
     def wipe_disk(self):
         shutil.rmtree(self.directory.data_directory)
 
-    def copy_disk(self):
+    def copy_disk(self, *, should_resume=True):
         if self.process is not None:
             self.send_signal(signal.SIGSTOP)
             processes = [psutil.Process(self.process.pid), *self.list_descendants()]
             wait_until(lambda: all(p.status() == "stopped" for p in processes), "all are paused")
         subprocess.run(["cp", "-a", self.directory.data_directory, self._copy_path], check=True)
-        if self.process is not None:
+        if self.process is not None and should_resume:
             self.send_signal(signal.SIGCONT)
 
     def restore_disk(self, *, as_block_snapshot=False):
