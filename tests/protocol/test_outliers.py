@@ -608,3 +608,11 @@ def test_tiny_and_large_counts_do_not_hide_an_outlier():
     factors = [12_000] + [1] * 6 + [0.0005] + [500] * 4
 
     assert publish_factors("sample_count", [factors]) == [[0]]
+
+
+@pytest.mark.xfail(strict=True, reason="HANG-81: the trimmed limit ignores a common rise")
+def test_common_jump_beside_large_sites_excludes_no_site():
+    ratios = (1, 1, 1, 1, 1, 62, 307, 500)
+    rounds = [[ratio * rate for ratio in ratios] for rate in (4, 1, 1, 20) * 15]
+
+    assert publish_factors("weight", rounds) == [[]] * len(rounds)
