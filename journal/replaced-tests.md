@@ -2,6 +2,25 @@
 
 A model that wrote none of these changes read each change and deletion of an existing test or checker, except the bytes of the wire vectors.
 
+## After ec32c1b
+
+A model that wrote none of these changes read them, including those of `benchmarks/` and of tests added in the same period,
+but not the bytes of the wire vectors. This covers the authors' notes on SEC-45, HANG-79, SEC-24 and SEC-47 below.
+
+| Change | Verdict |
+| --- | --- |
+| `test_model_with_appended_columns_is_similar_to_its_original` lost its expected failure, and got another input | **Weakened, restored.** The earlier input also reshapes the tensor, and still fails. It is an expected failure of SEC-11 again. The same values pass if the original is a matrix too. |
+| `test_member_that_reaches_no_peer_yields_to_a_restarted_one` keeps the supervisor paused from the copy to the kill | **Narrower timing**, with the same assertions and timeouts. A checkpoint in that interval proves the rollback, and the replica must then wait. `test_disk_guard.py` covers detected rollbacks. Other callers of `copy_disk` are unaffected. |
+| `benchmarks/fault_matrix.py` starts each simulator in its own session | Cases, limits, seeds and checks are unchanged. The proxies get more CPU, which removes [delays that no case specified](bug-prom-59-starved-partition-proxies.md). |
+| `test_revocation_on_a_clock_that_was_ahead_covers_no_later_key` creates its request in the successor's directory | Needed by SEC-45, at a recorded cost. The assertions are unchanged, and the new refusal has a test. |
+| `test_replica_with_an_unsent_revocation_is_no_remaining_voter` first waits for all votes | As strict: the wait establishes its precondition. |
+| `attempts.py` passes the trimmed limits | As strict: the leader makes the same call. |
+| The upload vector has 18 limit flags for each size instead of 9 | Still compared with a second implementation. |
+| `test_count_privacy.py` | The earlier case is unchanged. SEC-46's expected failure is an added case. |
+| `test_outliers.py`, `test_etcd_wal.py`, `test_check.py` | Stricter: an added case, added assertions, and one expected failure fewer with the same input. |
+| The backup's `MockClient`, `PARTITION_PREAMBLE`, `test_status_records.py` | As strict: they follow changed signatures. |
+| Code moved to functions in `test_announced_values.py` and `test_restored_authority.py` | As strict: same inputs and assertions. |
+
 ## After 6684db3
 
 Another model read these, including the changes of tests that were added in the same period. It did not read the bytes of the wire vectors either.

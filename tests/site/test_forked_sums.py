@@ -192,6 +192,10 @@ def test_common_frozen_tensor_makes_no_models_similar():
     [
         pytest.param({"weight": np.delete(create_values(2), 4000)}, id="inner_row_removed"),
         pytest.param({"renamed": create_values(2)}, id="renamed"),
+        pytest.param(
+            {"weight": np.pad(create_values(2).reshape(1000, 5), [(0, 0), (0, 1)])},
+            id="reshaped_with_appended_column",
+        ),
     ],
 )
 def test_model_with_moved_values_is_similar_to_its_original(tensors):
