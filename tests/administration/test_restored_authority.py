@@ -544,3 +544,20 @@ def test_restored_record_of_a_replaced_legacy_key_does_not_revoke_its_successor(
 
     assert successor in scenario.synchronize_cluster().certificates
     assert scenario.is_revoked(predecessor) and not scenario.is_refused(successor)
+
+
+def test_offline_renewal_of_a_replaced_legacy_key_does_not_revoke_its_successor(scenario):
+    state_path = scenario.authority.path / "state.bin"
+    with emulate_legacy_issuance(scenario, age_days=2):
+        predecessor = scenario.replace_node("predecessor")
+    earlier_copy = state_path.read_bytes()
+    with emulate_legacy_issuance(scenario, age_days=1):
+        successor = scenario.replace_node("successor")
+    current_copy = state_path.read_bytes()
+    state_path.write_bytes(earlier_copy)
+    scenario.commit_change(renew_certificates, [], ["node"], is_offline=True)
+    scenario.synchronize_cluster()
+    state_path.write_bytes(current_copy)
+
+    assert successor in scenario.synchronize_cluster().certificates
+    assert scenario.is_revoked(predecessor) and not scenario.is_refused(successor)

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from secagg.administration.authority import Authority, AuthorityState, NodeRecord
 from secagg.administration.credentials import get_node_record, get_operator_certificate, revoke_node
+from secagg.administration.key_adoption import register_legacy_certificates
 from secagg.administration.policy import (
     MAX_DEFAULT_SAMPLE_SIZE,
     derive_policy,
@@ -319,7 +320,8 @@ def renew_certificates(
         public_key = _read_public_key(get_operator_certificate(state, name))
         requests.append(CertificateRequest("operator", name, public_key))
     issued = _issue_certificates(authority, state, requests)
-    renewals = dict(state.renewals)
+    # A legacy certificate is the only record of its key's age.
+    renewals = dict(register_legacy_certificates(state, lambda: authority, []).renewals)
     for request, renewed in zip(requests, issued.certificates, strict=True):
         holder = format_holder(request.role, request.name)
         renewals[holder] = sign_renewal(authority.signing_key, renewed)
