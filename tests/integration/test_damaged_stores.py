@@ -89,7 +89,7 @@ def test_corrupt_attempt_record_costs_no_other_one(create_deployment):
 def test_recover_prefers_a_later_disk_whose_guard_state_is_corrupt(create_deployment):
     deployment = create_deployment(replica_count=3)
     cluster = deployment.cluster
-    damaged, _, lagging = (Replica(node.path) for node in cluster.nodes.values())
+    damaged, _, lagging = replicas = [Replica(node.path) for node in cluster.nodes.values()]
     deployment.get_status()
     damaged.read_value("absent")  # The member catches up before it answers.
     cluster.stop_nodes(*cluster.nodes)
@@ -97,10 +97,14 @@ def test_recover_prefers_a_later_disk_whose_guard_state_is_corrupt(create_deploy
     generation = damaged.read_guard_state().generation
     cluster.start_all_nodes()
     wait_until(
-        lambda: (state := lagging.read_guard_state()).generation == generation and state.revision,
-        "replica-3 has rejoined",
+        lambda: all(
+            (state.generation, state.voter_count) == (generation, len(replicas)) and state.revision
+            for state in map(Replica.read_guard_state, replicas)
+        ),
+        "every replica has rejoined as a voter",
     )
-    deployment.wait_until_complete("replica-3")
+    for name in cluster.nodes:
+        deployment.wait_until_complete(name)
     lagging_log = GuardedDisk(lagging.directory).etcd_directory
     cluster.stop_nodes("replica-3")
     # As after a checkpoint: each uncounted entry could otherwise be a version.
@@ -130,7 +134,8 @@ def test_recover_uses_the_database_after_a_corrupt_log_entry(create_deployment, 
     deployment = create_deployment(replica_count=3)
     cluster = deployment.cluster
     damaged, _, lagging = (Replica(node.path) for node in cluster.nodes.values())
-    deployment.wait_until_complete("replica-3")
+    for name in cluster.nodes:
+        deployment.wait_until_complete(name)
     lagging.read_value("absent")  # The member catches up before it answers.
     cluster.stop_nodes("replica-3")
     damaged.write_value("early", b"e" * 100)
