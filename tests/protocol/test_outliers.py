@@ -610,9 +610,17 @@ def test_tiny_and_large_counts_do_not_hide_an_outlier():
     assert publish_factors("sample_count", [factors]) == [[0]]
 
 
-@pytest.mark.xfail(strict=True, reason="HANG-81: the trimmed limit ignores a common rise")
-def test_common_jump_beside_large_sites_excludes_no_site():
-    ratios = (1, 1, 1, 1, 1, 62, 307, 500)
+@pytest.mark.parametrize(
+    "ratios",
+    [
+        (1, 1, 1, 1, 1, 62, 307, 500),
+        pytest.param(
+            (0.01, 1, 1, 1, 1, 120, 600, 1000),
+            marks=pytest.mark.xfail(strict=True, reason="HANG-81: a tiny norm lowers the limit"),
+        ),
+    ],
+)
+def test_common_jump_beside_large_sites_excludes_no_site(ratios):
     rounds = [[ratio * rate for ratio in ratios] for rate in (4, 1, 1, 20) * 15]
 
     assert publish_factors("weight", rounds) == [[]] * len(rounds)

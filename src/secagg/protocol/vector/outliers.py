@@ -292,6 +292,11 @@ def _get_trimmed_limit(total: SizeTotal, rule: _SizeRule, *, is_count: bool) -> 
     return math.inf
 
 
+def _adjust_trimmed_norm_limit(total: SizeTotal, previous_limit: float) -> float:
+    """Raise `previous_limit` as far as `total` proves that the small sites' norms have risen."""
+    return max(previous_limit, _REFUSED_CLUSTER_NORM_RATIO * total.get_min_typical_size(1.0))
+
+
 def _get_max_size(total: SizeTotal, limit: float) -> float:
     return min(limit * total.limit_fraction, total.linear_sum)
 
@@ -331,7 +336,8 @@ def derive_typical_sizes(
             if (
                 not is_count
                 and _has_unresolved_skew(total, is_count=False)
-                and _get_max_size(total, previous_limit) > previous_trimmed_limit
+                and _get_max_size(total, previous_limit)
+                > _adjust_trimmed_norm_limit(total, previous_trimmed_limit)
             ):
                 # A retry of counts has power sums to decide by. One of norms would learn no more.
                 limit = included_limit = min(included_limit, previous_trimmed_limit)
@@ -489,7 +495,10 @@ def find_possible_outlier(
         if rule.has_typical_size:
             refused_size, max_size = _get_refused_size(total, rule), _get_max_size(total, limit)
             if _has_unresolved_skew(total, is_count=is_count):
-                refused_size = min(refused_size, trimmed_limit)
+                refused_size = min(
+                    refused_size,
+                    trimmed_limit if is_count else _adjust_trimmed_norm_limit(total, trimmed_limit),
+                )
                 if is_count and max_size:
                     other_size = total.estimate_other_size(LIMIT_FRACTIONS[0] * max_size, max_size)
                     if rule.ratio * other_size < _MIN_UNCHANGED_FRACTION * trimmed_limit:
