@@ -14,6 +14,8 @@ but not the bytes of the wire vectors. This covers the authors' notes on SEC-45,
 | `benchmarks/fault_matrix.py` starts each simulator in its own session | Cases, limits, seeds and checks are unchanged. The proxies get more CPU, which removes [delays that no case specified](bug-prom-59-starved-partition-proxies.md). |
 | `test_revocation_on_a_clock_that_was_ahead_covers_no_later_key` creates its request in the successor's directory | Needed by SEC-45, at a recorded cost. The assertions are unchanged, and the new refusal has a test. |
 | `test_replica_with_an_unsent_revocation_is_no_remaining_voter` first waits for all votes | As strict: the wait establishes its precondition. |
+| Two tests in `test_damaged_stores.py` wait for every replica before they stop one | As strict: stopping a voter beside a learner ended the quorum before the fault. Faults, assertions and timeouts are unchanged. |
+| `test_common_jump_beside_large_sites_excludes_no_site` | Stricter: the earlier input must pass, and the expected failure of HANG-81 is an added case. |
 | `attempts.py` passes the trimmed limits | As strict: the leader makes the same call. |
 | The upload vector has 18 limit flags for each size instead of 9 | Still compared with a second implementation. |
 | `test_count_privacy.py` | The earlier case is unchanged. SEC-46's expected failure is an added case. |
