@@ -20,7 +20,7 @@ def test_slow_handshake_delays_only_the_first_polls(tmp_path, monkeypatch):
     async def count_failed_polls(own, peer):
         client = peers.PeerClient(own.config, create_peer_client_context(own))
         context = create_peer_server_context(peer)
-        async with peers.serve_peers(peer.config, context, create_report, None):
+        async with peers.serve_peers(peer.config, context, create_report, None, tmp_path):
             failed_count = 0
             while failed_count < 20 and not await client.fetch_reports(["replica-1"]):
                 failed_count += 1
