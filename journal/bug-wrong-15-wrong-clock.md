@@ -12,3 +12,5 @@
 
 **Cost.** These times need not increase across leaders. Attempt records and the `time` of a status keep the cluster
 clock, so only their differences are reliable.
+
+Since LOSS-54, `GET /v1/audit` has its list in `records`. A copy of the original case reads it there, with the same trigger and check.
