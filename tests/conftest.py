@@ -22,6 +22,14 @@ LONGEST_TESTS = (
 )
 
 
+@pytest.fixture(autouse=True)
+def reserve_temporary_path(request):
+    """pytest would reuse the name of a deleted `tmp_path`, which is a key of in-process caches."""
+    yield
+    if path := request.node.funcargs.get("tmp_path"):
+        path.mkdir(exist_ok=True)
+
+
 def pytest_collection_modifyitems(config, items):
     """Start the longest tests early. Each worker begins with one contiguous range of `items`."""
     worker_count = getattr(config, "workerinput", {}).get("workercount", 1)
