@@ -1,6 +1,7 @@
 """Train the forecaster through a real cluster, and compare it with plain federated averaging.
 
 Each site is a `secagg site run` process. docs/forecaster.md holds the results.
+The records are synthetic, and every stocked row is shared, so that the comparison covers it.
 """
 
 import os
@@ -58,7 +59,7 @@ def train_site(model, context):
     generator = np.random.default_rng([options.seed, context.version, data.site_index])
     if generator.random() < options.failure_rate:
         raise RuntimeError("injected training failure")
-    trained, loss = forecaster.train_model(model, data, seed=context.version)
+    trained, loss = forecaster.train_model(model, data, context.version, data.training.item_ids)
     return TrainResult(trained, data.record_count, {"loss": loss})
 
 
@@ -121,7 +122,8 @@ def run_federation(directory):
 
 def run_reference_round(model, version):
     survivors = [load_site_data(site_id) for site_id in version.survivor_ids]
-    return forecaster.run_plaintext_round(model, survivors, seed=version.manifest.version - 1)
+    item_ids = np.arange(get_config().item_count)
+    return forecaster.run_plaintext_round(model, survivors, version.manifest.version - 1, item_ids)
 
 
 def evaluate_plaintext_training(directory, versions, site_ids):

@@ -101,3 +101,10 @@ It implies the assertions of e3df128, and also covers the first version. It allo
 | `test_replica_with_an_unsent_revocation_is_no_remaining_voter` | It first waits until all three replicas confirm their votes. On an overloaded machine one that `status` showed as following confirmed none, so the command was refused with another message. Its assertions and timeouts are unchanged. |
 | `test_certificate_of_an_earlier_release_proves_the_host_alone` | Its setup moved to a function. |
 | `test_model_with_appended_columns_is_similar_to_its_original` | It is no longer an expected failure. Its original was a vector and its copy a matrix; both are matrices now. A reshaped tensor with appended columns still counts as new. |
+
+## Author's notes on SEC-20
+
+| Test | Change |
+| --- | --- |
+| `test_sites_with_the_same_records_change_no_parameter_alone`, `test_training_is_seeded_and_changes_only_the_rows_of_the_site`, `test_repeated_training_reduces_loss` | They pass every item as `shared_item_ids`, which was the only behavior. Their assertions are unchanged. |
+| `test_federated_model_beats_seasonal_naive_and_small_sites_alone` | It passes the selected items, as the demo does, with the same seeds and limits. With no shared row, seed 0 fails: 0.250 against 0.246 alone. |

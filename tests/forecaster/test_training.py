@@ -13,6 +13,7 @@ from secagg.forecaster import (
     generate_record_counts,
     generate_site_data,
     run_plaintext_round,
+    select_shared_items,
     train_model,
 )
 from secagg.forecaster.model import compute_gradients
@@ -53,7 +54,7 @@ def test_gradient_matches_central_differences(name):
 def test_training_is_seeded_and_changes_only_the_rows_of_the_site():
     model, data = create_model(CONFIG), generate_site_data(CONFIG, 1, 1000)
 
-    trained, loss = train_model(model, data, seed=5)
+    trained, loss = train_model(model, data, seed=5, shared_item_ids=range(CONFIG.item_count))
 
     def get_changed_rows(name):
         return set(np.flatnonzero((trained[name] != model[name]).any(axis=1)))
@@ -71,7 +72,7 @@ def test_repeated_training_reduces_loss(item_count, record_count):
     initial_loss = compute_gradients(model, data.training).loss
 
     for seed in range(10):
-        model, loss = train_model(model, data, seed)
+        model, loss = train_model(model, data, seed, range(item_count))
 
     assert loss < 0.7 * initial_loss
 
@@ -108,10 +109,11 @@ def test_federated_model_beats_seasonal_naive_and_small_sites_alone(seed):
     record_counts = generate_record_counts(config, 2000, 60_000)
     sites = [generate_site_data(config, *site) for site in enumerate(record_counts)]
     small_sites = [site for site in sites if site.record_count <= 5000]
+    shared_item_ids = select_shared_items([site.training.item_ids for site in sites], 8)
     model = create_model(config)
 
     for round_index in range(8):
-        model = run_plaintext_round(model, sites, round_index)
+        model = run_plaintext_round(model, sites, round_index, shared_item_ids)
 
     assert evaluate_model(model, sites) < 0.7 * evaluate_seasonal_naive(sites)
     assert evaluate_model(model, small_sites) < evaluate_training_alone(config, small_sites, 8)

@@ -19,6 +19,7 @@ from secagg.simulation.nodes.process_groups import ProcessGroups
 
 PARAMETER_COUNT = 20_000
 SITE_COUNT = 24
+MIN_SURVIVORS = 16
 RECORD_COUNT_RANGE = (2_000, 100_000)
 MAX_SMALL_SITE_RECORD_COUNT = 5_000
 VERSION_COUNT = 8
@@ -49,6 +50,7 @@ class _Demo:
             create_numbered_rows(SITE_COUNT),
             replica_count=replica_count,
             settings={
+                "min_survivors": MIN_SURVIVORS,
                 "round_seconds": ROUND_SECONDS,
                 "back_to_back": True,
                 "max_versions": VERSION_COUNT,
@@ -61,7 +63,12 @@ class _Demo:
             site_id: forecaster.generate_site_data(self._config, index, record_counts[index])
             for index, site_id in enumerate(self._federation.site_ids)
         }
-        self._sites = SiteGroup(self._federation, self._datasets, LEADER_KILL_VERSION)
+        shared_item_ids = forecaster.select_shared_items(
+            [data.training.item_ids for data in self._datasets.values()], MIN_SURVIVORS
+        )
+        self._sites = SiteGroup(
+            self._federation, self._datasets, shared_item_ids, LEADER_KILL_VERSION
+        )
         store = "etcd" if replica_count > 1 else "the embedded store"
         display.print_line(
             f"{SITE_COUNT} sites with {min(record_counts):,} to {max(record_counts):,} synthetic "

@@ -6,6 +6,8 @@ from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
+from numpy.typing import ArrayLike
+
 from secagg.administration.directories import FederationDirectory
 from secagg.concurrency import Notifier, run_until_first_returns, wait_until_cancelled
 from secagg.demo.oracle import PlaintextUpdate
@@ -39,9 +41,14 @@ class SiteGroup:
     """
 
     def __init__(
-        self, federation: FederationDirectory, datasets: Mapping[str, SiteData], held_version: int
+        self,
+        federation: FederationDirectory,
+        datasets: Mapping[str, SiteData],
+        shared_item_ids: ArrayLike,
+        held_version: int,
     ) -> None:
         self._federation, self._datasets, self._held_version = federation, datasets, held_version
+        self._shared_item_ids = shared_item_ids
         self.rounds: dict[int, RoundProgress] = defaultdict(RoundProgress)
         self.changed = Notifier()
         self.head_version = 0
@@ -98,7 +105,7 @@ class SiteGroup:
 
     def _train_model(self, model: Model, context: TrainContext) -> TrainResult:
         data = self._datasets[context.site_id]
-        trained, loss = train_model(model, data, seed=context.version)
+        trained, loss = train_model(model, data, context.version, self._shared_item_ids)
         update = PlaintextUpdate(model, trained, data.record_count)
         self.rounds[context.version + 1].updates[context.site_id] = update
         return TrainResult(trained, data.record_count, {"loss": loss})

@@ -9,6 +9,7 @@ from secagg.forecaster.evaluation import (
     run_plaintext_round,
 )
 from secagg.forecaster.model import Model, create_model, predict_sales
+from secagg.forecaster.shared_items import select_shared_items
 from secagg.forecaster.training import train_model
 
 __all__ = [
@@ -23,5 +24,6 @@ __all__ = [
     "generate_site_data",
     "predict_sales",
     "run_plaintext_round",
+    "select_shared_items",
     "train_model",
 ]

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from secagg.errors import ConfigurationError
 from secagg.forecaster.config import ForecasterConfig
@@ -18,7 +18,7 @@ from secagg.forecaster.training import personalize_model, train_model
 
 
 def evaluate_model(model: Model, sites: Iterable[SiteData]) -> float:
-    """Return the WAPE of `model`, after each site fits its offset on its training records."""
+    """Return the WAPE of `model`, after each site personalizes it on its training records."""
     return _compute_wape(
         sites, lambda site: predict_sales(personalize_model(model, site), site.held_out)
     )
@@ -37,18 +37,20 @@ def evaluate_training_alone(
     def predict_alone(site: SiteData) -> NDArray[Any]:
         model = create_model(config)
         for pass_index in range(pass_count):
-            model, _ = train_model(model, site, pass_index)
+            model, _ = train_model(model, site, pass_index, site.training.item_ids)
         return predict_sales(personalize_model(model, site), site.held_out)
 
     return _compute_wape(sites, predict_alone)
 
 
-def run_plaintext_round(model: Model, sites: Sequence[SiteData], seed: int) -> Model:
+def run_plaintext_round(
+    model: Model, sites: Sequence[SiteData], seed: int, shared_item_ids: ArrayLike = ()
+) -> Model:
     """Return the result of one round of sample-weighted federated averaging, without masking."""
     total_count = sum(site.record_count for site in sites)
     sums = {name: tensor.astype(np.float64) for name, tensor in model.items()}
     for site in sites:
-        trained, _ = train_model(model, site, seed)
+        trained, _ = train_model(model, site, seed, shared_item_ids)
         for name, tensor in trained.items():
             sums[name] += site.record_count / total_count * (tensor - model[name])
     return {name: tensor.astype(model[name].dtype) for name, tensor in sums.items()}

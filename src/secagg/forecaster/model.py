@@ -1,6 +1,7 @@
 """The forecaster's forward pass, loss and gradients.
 
-    context  = tanh(relu(features @ hidden.weight + hidden.bias) @ context.weight + context.bias)
+    hidden   = leaky_relu(features @ hidden.weight + hidden.bias)
+    context  = tanh(hidden @ context.weight + context.bias)
     response = output.weight + item_embedding[item]
     forecast = mean_sales * exp(context . response)
 
@@ -19,6 +20,9 @@ from secagg.forecaster.data import Records
 Model = dict[str, NDArray[Any]]
 
 _MODEL_STREAM = 4
+# With a slope of 0, only the sites that activate a unit would change its weights. Adam normalizes
+# the other sites' small gradients to steps of the usual size.
+_NEGATIVE_SLOPE = 0.01
 
 
 class Gradients(NamedTuple):
@@ -64,7 +68,8 @@ def compute_gradients(model: Model, records: Records) -> Gradients:
     output_gradient = (weights * (forecast - sales))[:, None]
     response_gradient = output_gradient * context
     context_gradient = output_gradient * response * (1 - context * context)
-    hidden_gradient = (context_gradient @ model["context.weight"].T) * (hidden > 0)
+    hidden_gradient = context_gradient @ model["context.weight"].T
+    hidden_gradient *= np.maximum(hidden > 0, hidden.dtype.type(_NEGATIVE_SLOPE))
     dense = {
         "hidden.weight": records.features.T @ hidden_gradient,
         "hidden.bias": hidden_gradient.sum(axis=0),
@@ -76,7 +81,8 @@ def compute_gradients(model: Model, records: Records) -> Gradients:
 
 
 def _compute_activations(model: Model, records: Records) -> _Activations:
-    hidden = np.maximum(records.features @ model["hidden.weight"] + model["hidden.bias"], 0)
+    hidden = records.features @ model["hidden.weight"] + model["hidden.bias"]
+    np.maximum(hidden, _NEGATIVE_SLOPE * hidden, out=hidden)
     context = np.tanh(hidden @ model["context.weight"] + model["context.bias"])
     response = model["item_embedding"][records.item_ids]
     response += model["output.weight"]

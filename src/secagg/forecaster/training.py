@@ -4,7 +4,7 @@ import math
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from secagg.forecaster.data import SiteData
 from secagg.forecaster.model import Model, compute_gradients
@@ -22,14 +22,18 @@ _TARGET_STEP_COUNT = 128
 _MIN_BATCH_SIZE, _MAX_BATCH_SIZE = 32, 512
 
 
-def train_model(model: Model, data: SiteData, seed: int) -> tuple[Model, float]:
+def train_model(
+    model: Model, data: SiteData, seed: int, shared_item_ids: ArrayLike = ()
+) -> tuple[Model, float]:
     """Make one pass over the training records. Return a new model and the mean training loss.
 
     `seed` determines the record order; use a different one for each round. `model` is unchanged.
+    Only the embedding rows of `shared_item_ids` differ in the result, because a sum does not hide
+    a row that one site alone changes. `select_shared_items` returns those that it hides.
     """
     trained = {name: tensor.copy() for name, tensor in model.items()}
     batches = _draw_batches(data, seed)
-    stocked_item_count = len(np.unique(data.training.item_ids))
+    stocked_item_ids = np.unique(data.training.item_ids)
     optimizer = _Adam()
     loss_sum = 0.0
     for step_index, rows in enumerate(batches):
@@ -38,23 +42,37 @@ def train_model(model: Model, data: SiteData, seed: int) -> tuple[Model, float]:
         loss_sum += gradients.loss * len(batch)
         decay = 1 - step_index / len(batches)
         optimizer.apply_gradients(trained, gradients.dense, _ADAM_LEARNING_RATE * decay)
-        # An item that occurs many times in each batch takes the mean of its steps, not the sum.
-        item_steps = _ITEM_LEARNING_RATE * min(len(batch), stocked_item_count) * gradients.item_rows
-        norms = np.sqrt(np.einsum("re,re->r", item_steps, item_steps))[:, None]
-        item_steps *= _MAX_ITEM_STEP_NORM / np.maximum(norms, _MAX_ITEM_STEP_NORM)
-        _subtract_rows(trained["item_embedding"], batch.item_ids, item_steps)
+        _apply_item_gradients(trained, batch.item_ids, gradients.item_rows, len(stocked_item_ids))
+    private_item_ids = np.setdiff1d(stocked_item_ids, np.asarray(shared_item_ids, np.intp))
+    trained["item_embedding"][private_item_ids] = model["item_embedding"][private_item_ids]
     return trained, loss_sum / data.record_count
 
 
 def personalize_model(model: Model, data: SiteData) -> Model:
-    """Fit the store's offset to `output.weight` in one pass. The result must stay at the site."""
-    personalized = model | {"output.weight": model["output.weight"].copy()}
+    """Fit the store's item rows, then `output.weight`. The result must stay at the site."""
+    personalized = model | {
+        name: model[name].copy() for name in ("item_embedding", "output.weight")
+    }
     batches = _draw_batches(data, seed=0)
+    stocked_item_count = len(np.unique(data.training.item_ids))
+    for batch in map(data.training.select_rows, batches):
+        item_rows = compute_gradients(personalized, batch).item_rows
+        _apply_item_gradients(personalized, batch.item_ids, item_rows, stocked_item_count)
     for step_index, rows in enumerate(batches):
         gradients = compute_gradients(personalized, data.training.select_rows(rows))
         learning_rate = _STORE_LEARNING_RATE * (1 - step_index / len(batches))
         personalized["output.weight"] -= learning_rate * gradients.dense["output.weight"]
     return personalized
+
+
+def _apply_item_gradients(
+    model: Model, item_ids: NDArray[np.intp], item_rows: NDArray[Any], stocked_item_count: int
+) -> None:
+    # An item that occurs many times in each batch takes the mean of its steps, not the sum.
+    item_steps = _ITEM_LEARNING_RATE * min(len(item_ids), stocked_item_count) * item_rows
+    norms = np.sqrt(np.einsum("re,re->r", item_steps, item_steps))[:, None]
+    item_steps *= _MAX_ITEM_STEP_NORM / np.maximum(norms, _MAX_ITEM_STEP_NORM)
+    _subtract_rows(model["item_embedding"], item_ids, item_steps)
 
 
 def _draw_batches(data: SiteData, seed: int) -> list[NDArray[Any]]:

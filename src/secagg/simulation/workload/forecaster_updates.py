@@ -68,7 +68,8 @@ class ForecasterSource:
             for index, tensor in enumerate(model.tensors)
         }
         data = generate_site_data(self._config, site_index, sample_count)
-        trained, loss = train_model(base, data, seed=base_version)
+        # The records are synthetic, and every stocked row is shared to load the encoding.
+        trained, loss = train_model(base, data, base_version, data.training.item_ids)
         indexes, values = [], []
         for tensor in model.tensors:
             before, after = base[tensor.name].ravel(), trained[tensor.name].ravel()
