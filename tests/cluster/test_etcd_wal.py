@@ -8,11 +8,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from secagg.cluster import etcd_wal
+from secagg.cluster import etcd_wal, offline_store
 from secagg.cluster.crc32c import update_crc32c
+from secagg.cluster.etcd_database import read_applied_index
 from secagg.cluster.etcd_wal import read_log_position
 from secagg.cluster.guarded_disk import GuardedDisk
-from secagg.errors import UnavailableError
+from tests.support.corruption import flip_bit
 from tests.support.replica_group import (
     assert_all_are_voters,
     create_replicas,
@@ -166,9 +167,7 @@ def test_position_ends_where_etcd_truncates_a_damaged_log(tmp_path, damage):
 
 
 @pytest.mark.parametrize("key_count", [3, 120])
-def test_override_gives_every_replica_a_database_that_is_ahead_of_its_log(
-    tmp_path, request, key_count
-):
+def test_override_gives_every_replica_a_database_that_is_ahead_of_its_log(tmp_path, key_count):
     with create_replicas(tmp_path) as replicas:
         chosen, *wiped = replicas
         start_replicas(*replicas)
@@ -177,15 +176,9 @@ def test_override_gives_every_replica_a_database_that_is_ahead_of_its_log(
         for key, value in expected_values.items():
             chosen.write_value(key, value)
         chosen.call_gateway(lambda gateway: gateway.call_method("maintenance/hash", {}))  # Flushes.
-        wait_until(lambda: any(chosen.read_guard_state().etcd_version), "the release is recorded")
-        if chosen.read_guard_state().etcd_version >= (3, 5):
-            reason = "LOSS-48: recent releases of etcd exit on such a disk, so the override refuses"
-            request.applymarker(pytest.mark.xfail(reason=reason, raises=UnavailableError))
         kill_replicas(*replicas)
         (path,) = GuardedDisk(chosen.directory).etcd_directory.glob("member/wal/*.wal")
-        with path.open("r+b") as file:
-            file.seek((file.read().index(b"e" * 4000) // 512 + 1) * 512)
-            file.write(bytes(512))
+        zero_sector_in_value(path, b"e" * 4000)
         for replica in wiped:
             replica.wipe_disk()
 
@@ -193,6 +186,92 @@ def test_override_gives_every_replica_a_database_that_is_ahead_of_its_log(
         start_replicas(*replicas)
 
         assert_all_are_voters(replicas, expected_values)
+
+
+def flush_database(replica):
+    """Return the index of the last entry."""
+    replica.call_gateway(lambda gateway: gateway.call_method("maintenance/hash", {}))
+    return int(replica.call_gateway(lambda g: g.call_method("maintenance/status", {}))["raftIndex"])
+
+
+def zero_sector_in_value(path, value):
+    with path.open("r+b") as file:
+        file.seek((file.read().index(value) // 512 + 1) * 512)
+        file.write(bytes(512))
+
+
+def test_override_starts_etcd_on_a_log_that_reaches_its_database(tmp_path, monkeypatch):
+    """etcd 3.5.30 panics otherwise. Earlier releases do not, so the test checks the log itself."""
+    start_etcd, start_indexes = offline_store.start_etcd, []
+
+    def record_log_index(command, log_path):
+        start_indexes.append(read_log_position(log_path.with_name("etcd"))[1])
+        return start_etcd(command, log_path)
+
+    with create_replicas(tmp_path) as replicas:
+        chosen = replicas[0]
+        start_replicas(*replicas)
+        chosen.write_value("early", b"e" * 4000)
+        min_index = flush_database(chosen)
+        chosen.write_value("key", b"acknowledged")
+        flush_database(chosen)
+        kill_replicas(*replicas)
+        etcd_directory = GuardedDisk(chosen.directory).etcd_directory
+        applied_index = read_applied_index(etcd_directory)
+        assert min_index < applied_index <= read_log_position(etcd_directory)[1]
+        zero_sector_in_value(next(etcd_directory.glob("member/wal/*.wal")), b"e" * 4000)
+        monkeypatch.setattr(offline_store, "start_etcd", record_log_index)
+
+        chosen.override_cluster()
+
+        assert start_indexes == [applied_index]
+
+
+@pytest.mark.parametrize("damaged_segment", ["last", "previous"])
+def test_override_keeps_the_writes_of_several_snapshots_after_the_damage(tmp_path, damaged_segment):
+    async def write_entries(store):
+        for value in [b"s" * 1_000_000] * 70 + [b"e" * 4000] + [b"1"] * 800:
+            await store.commit({}, {"early": value})
+
+    with create_replicas(tmp_path) as replicas:
+        start_replicas(*replicas)
+        chosen, *wiped = sort_leader_first(replicas)
+        chosen.call_store(write_entries)
+        wiped[0].kill()
+        wiped[0].wipe_disk()
+        start_replicas(wiped[0])  # The lost entries also replace a member.
+        chosen.write_value("key", b"acknowledged")
+        flush_database(chosen)
+        kill_replicas(*replicas)
+        etcd_directory = GuardedDisk(chosen.directory).etcd_directory
+        for path in sorted(etcd_directory.glob("member/snap/*.snap"))[:-2]:
+            path.unlink()  # etcd does so every 30 s.
+        *previous_paths, last_path = sorted(etcd_directory.glob("member/wal/*.wal"))
+        if damaged_segment == "last":
+            zero_sector_in_value(last_path, b"e" * 4000)
+            previous_paths[0].unlink()  # etcd does so once it has a third segment.
+        else:
+            flip_bit(previous_paths[0], previous_paths[0].read_bytes().index(b"s" * 4000))
+        for replica in wiped:
+            replica.wipe_disk()
+
+        chosen.override_cluster()
+        start_replicas(*replicas)
+
+        assert_all_are_voters(replicas, {"key": b"acknowledged"})
+        kill_replicas(*replicas)
+        start_replicas(*replicas)
+        assert_all_are_voters(replicas, {"key": b"acknowledged"})
+
+
+@pytest.mark.parametrize(
+    "content", [None, b"", b"x" * 100, bytes(2**17)], ids=["missing", "empty", "short", "zeroed"]
+)
+def test_malformed_database_has_no_applied_index(tmp_path, content):
+    (tmp_path / "member/snap").mkdir(parents=True)
+    if content is not None:
+        (tmp_path / "member/snap/db").write_bytes(content)
+    assert read_applied_index(tmp_path) == 0
 
 
 @settings(derandomize=True, deadline=None)

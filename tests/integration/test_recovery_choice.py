@@ -27,9 +27,7 @@ def damage_disk(disk, damage):
 @pytest.mark.parametrize("first_choice", ["newer", "older"])
 @pytest.mark.parametrize("damage", ["guard_bit", "log_bit", "log_sector"])
 @pytest.mark.parametrize("damaged_disk", ["newer", "older"])
-def test_refusals_lead_to_the_newest_version(
-    create_deployment, request, damaged_disk, damage, first_choice
-):
+def test_refusals_lead_to_the_newest_version(create_deployment, damaged_disk, damage, first_choice):
     deployment = create_deployment(replica_count=3)
     cluster = deployment.cluster
     newer, _, older = (Replica(node.path) for node in cluster.nodes.values())
@@ -55,8 +53,6 @@ def test_refusals_lead_to_the_newest_version(
         cluster.stop_nodes("replica-1")
     cluster.start_nodes("replica-3")
     older.wait_for_reason("unreachable")
-    if state.etcd_version >= (3, 5) and damaged_disk == "newer" and damage != "guard_bit":
-        request.applymarker(pytest.mark.xfail(reason="LOSS-48: etcd exits on a truncated log"))
     run_command("coordinator", "recover", newer.path, "--yes")
 
     cluster.start_nodes("replica-1")

@@ -10,13 +10,17 @@ record, unless that record looks torn. It then truncates the log there, however 
 Segments are not memory-mapped: etcd may truncate one at any time, which would raise SIGBUS.
 """
 
+import contextlib
+import itertools
 import os
+import re
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import BinaryIO
 
 from secagg.cluster.crc32c import update_crc32c
+from secagg.errors import UnavailableError
 
 LogPosition = tuple[int, int]
 """The term and the index of the last entry. Raft orders logs by this pair."""
@@ -26,6 +30,10 @@ _HEADER_BYTES = 8
 _SECTOR_BYTES = 512
 _PREFIX_BYTES = 64
 """The integer fields of a record and of its payload precede their byte fields and fit in this."""
+_MAX_MISSING_ENTRY_COUNT = 2_000_000
+"""A segment of 64 MB holds fewer entries, so a larger gap implies a corrupt index."""
+_SNAPSHOT_NAME = re.compile("([0-9a-f]{16})-([0-9a-f]{16})")
+"""The term and the index."""
 
 
 @dataclass
@@ -199,27 +207,76 @@ def truncate_at_invalid_record(etcd_directory: Path) -> bool:
     return False
 
 
-def commit_whole_log(etcd_directory: Path) -> None:
+def _list_snapshot_files(etcd_directory: Path) -> list[LogPosition]:
+    paths = (etcd_directory / "member" / "snap").glob("*.snap")
+    matches = (_SNAPSHOT_NAME.fullmatch(path.stem) for path in paths)
+    return sorted((int(match[1], 16), int(match[2], 16)) for match in matches if match)
+
+
+def has_snapshot(etcd_directory: Path, min_index: int) -> bool:
+    """Return whether the log records a snapshot at `min_index` or later."""
+    paths = reversed(_list_segments(etcd_directory))
+    with contextlib.suppress(FileNotFoundError):  # A running etcd deletes old segments.
+        return any(_scan_segment(path).snapshot_position[1] >= min_index for path in paths)
+    return False
+
+
+def delete_obsolete_segments(etcd_directory: Path) -> None:
+    """Keep only the last segment if a snapshot covers the others. etcd exits at damage in any."""
+    paths = _list_segments(etcd_directory)
+    if len(paths) < 2:
+        return
+    first_index = int(paths[-1].stem.partition("-")[2], 16)
+    position = _scan_segment(paths[-1]).committed_snapshot_position
+    if position[1] >= first_index and position in _list_snapshot_files(etcd_directory):
+        for path in paths[:-1]:
+            path.unlink()
+
+
+def _encode_frame(record_type: int, checksum: int, payload: bytes) -> bytes:
+    record = _encode_integers(record_type, checksum) + bytes([3 << 3 | 2, len(payload)]) + payload
+    padding_length = -len(record) % 8
+    header = len(record) | ((0x80 | padding_length) << 56 if padding_length else 0)
+    return header.to_bytes(_HEADER_BYTES, "little") + record + bytes(padding_length)
+
+
+def commit_whole_log(etcd_directory: Path, applied_index: int = 0) -> bool:
     """Append a Raft state that marks every entry as committed. etcd must be stopped.
 
     `--force-new-cluster` discards the entries above the stored commit index. etcd does not flush
     that index, so after a crash it is usually below the last acknowledged write.
+
+    A log that ends before the database's `applied_index` first gets empty entries up to it, and the
+    records of the snapshot files in that range. Return whether it did: no peer may replay those.
     """
     position = read_log_position(etcd_directory)
     if position is None:
-        return
+        return False
     path = _list_segments(etcd_directory)[-1]
     end = _scan_segment(path)
-    position = max(position, end.snapshot_position)  # The new state commits the snapshot too.
-    state = _encode_integers(max(end.term, position[0]), end.vote, position[1])
-    record = _encode_integers(_STATE_RECORD, update_crc32c(end.checksum, state))
-    record += bytes([3 << 3 | 2, len(state)]) + state
-    padding_length = -len(record) % 8
-    header = len(record) | ((0x80 | padding_length) << 56 if padding_length else 0)
+    term, last_index = max(position, end.snapshot_position)  # The state commits the snapshot too.
+    if applied_index - last_index > _MAX_MISSING_ENTRY_COUNT:
+        raise UnavailableError(
+            f"etcd's database has applied_index={applied_index}, expected at most "
+            f"{_MAX_MISSING_ENTRY_COUNT} above its log's last_index={last_index}; "
+            "choose another replica or restore a backup"
+        )
+    missing_indexes = range(last_index + 1, applied_index + 1)
+    snapshots = [s for s in _list_snapshot_files(etcd_directory) if s[1] in missing_indexes]
+    term = max(term, end.term, *(snapshot[0] for snapshot in snapshots))
+    records = itertools.chain(
+        ((_ENTRY_RECORD, _encode_integers(0, term, index)) for index in missing_indexes),
+        ((_SNAPSHOT_RECORD, _encode_integers(*reversed(snapshot))) for snapshot in snapshots),
+        [(_STATE_RECORD, _encode_integers(term, end.vote, max(last_index, applied_index)))],
+    )
     with path.open("r+b") as file:
         if end.is_torn:  # Zero the remainder, which etcd would read as the next frame.
             _zero_remainder(file, end.offset)
         file.seek(end.offset)
-        file.write(header.to_bytes(_HEADER_BYTES, "little") + record + bytes(padding_length))
+        checksum = end.checksum
+        for record_type, payload in records:
+            checksum = update_crc32c(checksum, payload)
+            file.write(_encode_frame(record_type, checksum, payload))
         file.flush()
         os.fsync(file.fileno())
+    return bool(missing_indexes)

@@ -3,13 +3,13 @@
 import asyncio
 import contextlib
 import shutil
-import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from secagg.cluster.data_replacement import commit_replacement, stage_replacement
+from secagg.cluster.etcd_database import read_applied_index
 from secagg.cluster.etcd_process import (
     MIN_ELECTION_MILLISECONDS,
     build_etcd_command,
@@ -19,7 +19,12 @@ from secagg.cluster.etcd_process import (
     runs_etcd_member,
     start_etcd,
 )
-from secagg.cluster.etcd_wal import commit_whole_log, has_log
+from secagg.cluster.etcd_wal import (
+    commit_whole_log,
+    delete_obsolete_segments,
+    has_log,
+    has_snapshot,
+)
 from secagg.cluster.guarded_disk import GuardedDisk, accept_local_state
 from secagg.cluster.local_store import open_local_store
 from secagg.cluster.membership import delete_removal_claim, format_join_flags, update_own_peer_url
@@ -37,8 +42,6 @@ from secagg.storage.store import ChecksumError, Store
 from secagg.transport.loopback_ports import LOOPBACK_HOST, allocate_loopback_address
 
 _START_TIMEOUT_SECONDS = 120.0
-_FILLER_KEY = b"cluster/filler"
-_FILLER_BATCH_SIZE = 100
 
 
 def list_store_paths(node: NodeDirectory) -> list[Path]:
@@ -106,26 +109,6 @@ async def override_with_own_log(node: NodeDirectory) -> None:
         commit_replacement(node, [path.name for path in list_store_paths(node)])
 
 
-async def _extend_log_past_database(gateway: EtcdGateway) -> None:
-    """Write until etcd answers. It ignores the entries up to the index that its database holds."""
-
-    async def write_entry() -> bool:
-        with contextlib.suppress(UnavailableError):
-            await gateway.call_method("kv/put", {"key": _FILLER_KEY})
-            return True
-        return False
-
-    deadline, entry_count = time.monotonic() + _START_TIMEOUT_SECONDS, 1
-    while not any(await asyncio.gather(*(write_entry() for _ in range(entry_count)))):
-        if time.monotonic() > deadline:
-            raise UnavailableError(
-                f"etcd applied no write within {_START_TIMEOUT_SECONDS:.0f} s; its log may end far "
-                "before its database, so choose another replica or restore a backup"
-            )
-        entry_count = _FILLER_BATCH_SIZE
-        await asyncio.sleep(0.05)
-
-
 @contextlib.asynccontextmanager
 async def _run_etcd(
     node: NodeDirectory, staged: NodeDirectory, store: Store
@@ -133,8 +116,10 @@ async def _run_etcd(
     disk, config = GuardedDisk(staged), staged.config
     disk.path.mkdir(exist_ok=True)
     flags = format_join_flags({config.name: get_peer_url(config.address)}, "new")
+    applied_index, is_log_padded = read_applied_index(disk.etcd_directory), False
     if has_log(disk.etcd_directory):
-        commit_whole_log(disk.etcd_directory)
+        is_log_padded = commit_whole_log(disk.etcd_directory, applied_index)
+        delete_obsolete_segments(disk.etcd_directory)
         # After a snapshot, peers copy the database, which a truncated log would not reproduce.
         flags = ["--force-new-cluster", "--snapshot-count=1"]
     flags.append(f"--peer-trusted-ca-file={node.client_ca_path}")
@@ -145,8 +130,14 @@ async def _run_etcd(
         with contextlib.suppress(ChecksumError):  # etcd has answered, and a retry repairs nothing.
             await store.get(STATE_KEY)
 
+    async def require_snapshot() -> None:
+        if not await asyncio.to_thread(has_snapshot, disk.etcd_directory, applied_index):
+            raise UnavailableError(f"etcd has no snapshot at applied_index={applied_index} yet")
+
     async def wait_for_store() -> int | None:
         await retry_until_available(probe_store, 0.05)
+        if is_log_padded:
+            await retry_until_available(require_snapshot, 0.05)
         return None
 
     async with start_etcd(command, log_path) as process:
@@ -160,7 +151,6 @@ async def _run_etcd(
             raise UnavailableError(f"etcd did not start; its output ends with: {output[-1500:]}")
         gateway = EtcdGateway(get_local_gateway_url(config), create_local_gateway_context(staged))
         try:
-            await _extend_log_past_database(gateway)
             await update_own_peer_url(gateway, config)
             await delete_removal_claim(gateway)
             yield gateway

@@ -1,0 +1,76 @@
+"""The index of the last log entry that an etcd database has applied, read without etcd.
+
+The file is a bbolt B+ tree, in the machine's byte order. Its first two pages are meta pages, of
+which the valid one with the later transaction names the root. A bucket's value begins with the
+number of its root page, or with 0 if that page follows inline.
+"""
+
+import contextlib
+import mmap
+import struct
+from pathlib import Path
+
+_PAGE_HEADER = struct.Struct("=8xHH4x")
+"""The flags and the element count."""
+_META = struct.Struct("=8xI4xQ24xQ")
+"""The page size, the root page and the transaction ID. The checksum of these bytes follows."""
+_BRANCH_ELEMENT = struct.Struct("=IIQ")
+"""The key's offset from the element, the key's size and the child page."""
+_LEAF_ELEMENT = struct.Struct("=4xIII")
+"""The key's offset from the element, the key's size and the size of the value that follows it."""
+_BUCKET_HEADER = struct.Struct("=Q8x")
+_BRANCH_FLAG = 1
+_MAX_TREE_DEPTH = 16
+
+
+def read_applied_index(etcd_directory: Path) -> int:
+    """Return 0 if the database is missing, malformed or has no index. etcd must be stopped."""
+    with (
+        contextlib.suppress(FileNotFoundError, KeyError, ValueError, OverflowError, struct.error),
+        (etcd_directory / "member" / "snap" / "db").open("rb") as file,
+        mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data,
+    ):
+        page_size, root_page = _read_meta_page(data)
+        offset = _find_value_offset(data, page_size, root_page * page_size, b"meta")
+        (bucket_page,) = _BUCKET_HEADER.unpack_from(data, offset)
+        offset = bucket_page * page_size or offset + _BUCKET_HEADER.size
+        offset = _find_value_offset(data, page_size, offset, b"consistent_index")
+        return int.from_bytes(data[offset : offset + 8], "big")
+    return 0
+
+
+def _compute_fnv1a(data: bytes) -> int:
+    checksum = 0xCBF29CE484222325
+    for byte in data:
+        checksum = (checksum ^ byte) * 0x100000001B3 % 2**64
+    return checksum
+
+
+def _read_meta_page(data: mmap.mmap) -> tuple[int, int]:
+    """Return the page size and the root page. Raise `ValueError` if neither meta page is valid."""
+    candidates = []
+    for offset in (_PAGE_HEADER.size, mmap.PAGESIZE + _PAGE_HEADER.size):
+        fields, checksum = struct.unpack_from(f"={_META.size}sQ", data, offset)
+        if checksum == _compute_fnv1a(fields):
+            candidates.append(_META.unpack(fields))
+    page_size, root_page, _ = max(candidates, key=lambda candidate: candidate[2])
+    return page_size, root_page
+
+
+def _find_value_offset(data: mmap.mmap, page_size: int, page_offset: int, key: bytes) -> int:
+    """Search the tree whose root is at `page_offset`. Raise `KeyError` if it lacks `key`."""
+    for _ in range(_MAX_TREE_DEPTH):
+        flags, element_count = _PAGE_HEADER.unpack_from(data, page_offset)
+        element = _BRANCH_ELEMENT if flags & _BRANCH_FLAG else _LEAF_ELEMENT
+        start = page_offset + _PAGE_HEADER.size
+        for offset in range(start, start + element_count * element.size, element.size):
+            key_offset, key_size, child_page = element.unpack_from(data, offset)
+            key_end = offset + key_offset + key_size
+            element_key = data[key_end - key_size : key_end]
+            if element is _LEAF_ELEMENT and element_key == key:
+                return int(key_end)
+            if element is _BRANCH_ELEMENT and element_key <= key:
+                page_offset = child_page * page_size
+        if element is _LEAF_ELEMENT:
+            break
+    raise KeyError(key)
