@@ -108,3 +108,12 @@ It implies the assertions of e3df128, and also covers the first version. It allo
 | --- | --- |
 | `test_sites_with_the_same_records_change_no_parameter_alone`, `test_training_is_seeded_and_changes_only_the_rows_of_the_site`, `test_repeated_training_reduces_loss` | They pass every item as `shared_item_ids`, which was the only behavior. Their assertions are unchanged. |
 | `test_federated_model_beats_seasonal_naive_and_small_sites_alone` | It passes the selected items, as the demo does, with the same seeds and limits. With no shared row, seed 0 fails: 0.250 against 0.246 alone. |
+
+## LOSS-48 and LOSS-57
+
+| Test | Change |
+| --- | --- |
+| `test_recover_rewrites_the_newest_version_from_the_state`, `test_recover_keeps_the_versions_before_a_corrupt_one`, `test_backup_and_restore_replace_a_corrupt_record`, `test_backup_needs_no_stored_record_to_check_an_old_pin` | They corrupt the record's copy too, because one corrupt row is now repaired. Their assertions are unchanged. |
+| `test_newer_sqlite_schema_is_refused` | The unknown schema version is 4. |
+| `damage_index_key` | It names the table, because the store has two indexes. |
+| The three tests that expected a failure from etcd 3.5 on | They must pass on every release. |

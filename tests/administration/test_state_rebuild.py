@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from secagg.administration.authority import lock_authority
 from secagg.administration.restore import recover_from_disk
+from secagg.cluster.sqlite_scrub import repair_damaged_store
 from secagg.errors import ConfigurationError
 from secagg.identity.revocations import load_revocations
 from secagg.protocol.credentials import Revocation, sign_revocation
@@ -16,6 +17,7 @@ from secagg.protocol.operations import AuditRecord
 from secagg.protocol.rounds.state import STATE_KEY, get_attempt_key, get_audit_key, get_version_key
 from secagg.protocol.wire import encode
 from secagg.storage.blobs import BlobStore
+from secagg.storage.sqlite_repair import is_database_damaged
 from secagg.storage.sqlite_store import open_database
 from secagg.storage.store import ChecksumError
 from tests.administration.test_interruptions import read_stored_state, write_record
@@ -135,9 +137,19 @@ def corrupt_record(node, key):
         connection.execute(CORRUPT_STATE, (key,))
 
 
+def corrupt_copy(node, key):
+    with contextlib.closing(open_database(node.sqlite_path)) as connection:
+        connection.execute("UPDATE record_copies SET value = zeroblob(8) WHERE key = ?", (key,))
+
+
+def corrupt_record_and_copy(node, key):
+    corrupt_record(node, key)
+    corrupt_copy(node, key)
+
+
 def test_recover_rewrites_the_newest_version_from_the_state(tmp_path):
     [node] = extract_archive(tmp_path, 1).node_directories
-    corrupt_record(node, get_version_key(HEAD_VERSION))
+    corrupt_record_and_copy(node, get_version_key(HEAD_VERSION))
 
     head = asyncio.run(recover_from_disk(node)).head
 
@@ -148,7 +160,7 @@ def test_recover_rewrites_the_newest_version_from_the_state(tmp_path):
 
 def test_recover_keeps_the_versions_before_a_corrupt_one(tmp_path):
     [node] = extract_archive(tmp_path, 1).node_directories
-    corrupt_record(node, get_version_key(20))
+    corrupt_record_and_copy(node, get_version_key(20))
 
     with pytest.raises(ConfigurationError, match="pass --version 19"):
         asyncio.run(recover_from_disk(node))
@@ -157,9 +169,68 @@ def test_recover_keeps_the_versions_before_a_corrupt_one(tmp_path):
     assert max(read_row_ids(node)) == get_version_key(19)
 
 
-@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="LOSS-57: the record has no copy")
 def test_recover_keeps_the_versions_after_a_corrupt_one(tmp_path):
     [node] = extract_archive(tmp_path, 1).node_directories
     corrupt_record(node, get_version_key(20))
 
     assert asyncio.run(recover_from_disk(node)).head.manifest.version == HEAD_VERSION
+
+
+def read_chain_records(node):
+    query = "SELECT key, value FROM records WHERE key GLOB '*/versions/*' OR key GLOB '*/rosters/*'"
+    with contextlib.closing(sqlite3.connect(node.sqlite_path)) as connection:
+        return dict(connection.execute(query))
+
+
+def test_scrub_repairs_each_copy_from_the_other(tmp_path):
+    [node] = extract_archive(tmp_path, 1).node_directories
+    expected_records = read_chain_records(node)
+
+    for corrupt_row in (corrupt_copy, corrupt_record):
+        for key in expected_records:
+            corrupt_row(node, key)
+        repair_damaged_store(node)
+
+    assert read_chain_records(node) == expected_records
+
+
+def test_scrub_does_not_repeat_an_impossible_repair(tmp_path):
+    [node] = extract_archive(tmp_path, 1).node_directories
+    corrupt_record_and_copy(node, get_version_key(20))
+
+    repair_damaged_store(node)
+
+    assert not is_database_damaged(node.sqlite_path)
+
+
+def test_scrub_restores_no_discarded_version(tmp_path):
+    [node] = extract_archive(tmp_path, 1).node_directories
+    asyncio.run(recover_from_disk(node, 19))
+    expected_records = read_chain_records(node)
+    corrupt_record(node, get_version_key(5))
+
+    repair_damaged_store(node)
+
+    assert read_chain_records(node) == expected_records
+
+
+def test_no_zeroed_page_after_the_schema_costs_a_version(tmp_path):
+    [node] = extract_archive(tmp_path, 1).node_directories
+    open_database(node.sqlite_path).close()
+    expected_records, content = read_chain_records(node), node.sqlite_path.read_bytes()
+
+    for offset in range(4096, len(content), 4096):
+        node.sqlite_path.write_bytes(content[:offset] + bytes(4096) + content[offset + 4096 :])
+        assert asyncio.run(recover_from_disk(node)).head.manifest.version == HEAD_VERSION
+        assert read_chain_records(node) == expected_records
+
+
+def test_recover_corrects_a_bit_that_flipped_before_the_upgrade(tmp_path):
+    [node] = extract_archive(tmp_path, 1).node_directories
+    expected_records = read_chain_records(node)
+    value = expected_records[get_version_key(20)]
+    replace_bytes(node, value, bytes([value[0] ^ 0x40]) + value[1:])
+
+    assert asyncio.run(recover_from_disk(node)).head.manifest.version == HEAD_VERSION
+
+    assert read_chain_records(node) == expected_records

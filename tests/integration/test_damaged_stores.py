@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from secagg.cluster.data_replacement import list_archives
 from secagg.cluster.etcd_wal import read_log_position
 from secagg.cluster.guarded_disk import GuardedDisk
-from secagg.protocol.rounds.state import get_attempt_key, get_audit_key
+from secagg.protocol.rounds.state import get_attempt_key, get_audit_key, get_version_key
 from tests.administration.test_interruptions import write_record
 from tests.administration.test_state_rebuild import corrupt_record, read_row_ids
 from tests.support.commands import read_error_output, read_json_output, run_command
@@ -30,7 +30,8 @@ SHORT_SCRUB_PREAMBLE = "import secagg.cluster.sqlite_scrub as m; m.SCRUB_INTERVA
 def damage_index_key(node, key):
     """Make the index entry sort after its range, so that a scan ends there."""
     with contextlib.closing(sqlite3.connect(node.sqlite_path)) as connection:
-        [(page,)] = connection.execute("SELECT rootpage FROM sqlite_master WHERE type = 'index'")
+        query = "SELECT rootpage FROM sqlite_master WHERE type = 'index' AND tbl_name = 'records'"
+        [(page,)] = connection.execute(query)
     with node.sqlite_path.open("r+b") as file:
         offset = file.read().index(key.encode(), (page - 1) * 4096, page * 4096)
         os.pwrite(file.fileno(), b"secagg/z", offset)
@@ -67,6 +68,19 @@ def test_running_replica_stops_its_children_to_rebuild_its_index(tmp_path):
         assert has_exited(child)
         wait_until_serving(replica)
         assert list(read_row_ids(node)) == [key]
+
+
+def test_restart_repairs_a_corrupt_version_record(create_deployment):
+    deployment = create_deployment(max_versions=2)
+    [(name, node)] = deployment.cluster.nodes.items()
+    deployment.start_training()
+    deployment.wait_for_version(2)
+    deployment.cluster.stop_nodes(name)
+    corrupt_record(node, get_version_key(1))
+
+    deployment.cluster.start_nodes(name)
+
+    assert read_json_output("model", "verify", deployment.path, "--timeout", 90)["model_count"] == 3
 
 
 def test_corrupt_attempt_record_costs_no_other_one(create_deployment):
@@ -130,7 +144,7 @@ def test_recover_prefers_a_later_disk_whose_guard_state_is_corrupt(create_deploy
     assert deployment.get_status().head_version == 1
 
 
-def test_recover_uses_the_database_after_a_corrupt_log_entry(create_deployment, request):
+def test_recover_uses_the_database_after_a_corrupt_log_entry(create_deployment):
     deployment = create_deployment(replica_count=3)
     cluster = deployment.cluster
     damaged, _, lagging = (Replica(node.path) for node in cluster.nodes.values())
@@ -152,8 +166,6 @@ def test_recover_uses_the_database_after_a_corrupt_log_entry(create_deployment, 
     output = read_error_output("coordinator", "recover", lagging.path, "--yes")
     assert "replica-1 has a more recent disk" in output
     cluster.stop_nodes("replica-1")
-    if damaged.read_guard_state().etcd_version >= (3, 5):
-        request.applymarker(pytest.mark.xfail(reason="LOSS-48: etcd exits on a truncated log"))
 
     run_command("coordinator", "recover", damaged.path, "--yes")
 

@@ -16,6 +16,7 @@ from secagg.protocol.rounds.state import get_audit_key, get_version_key
 from secagg.protocol.wire import BlobRef
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import read_intact_blob
+from tests.administration.test_state_rebuild import corrupt_record_and_copy
 from tests.integration.base_case import ALL_SITES, assert_version
 from tests.integration.steps import Gate
 from tests.integration.test_corrupt_files import MODEL
@@ -166,9 +167,7 @@ def test_backup_and_restore_replace_a_corrupt_record(create_deployment, tmp_path
     deployment.change_settings(max_versions=4)
     deployment.wait_for_status(lambda status: status.head_version == 4, "version 4 is published")
     deployment.cluster.stop_nodes(name)
-    with contextlib.closing(sqlite3.connect(node.sqlite_path)) as connection, connection:
-        query = "UPDATE records SET value = zeroblob(9) WHERE key = ?"
-        connection.execute(query, (get_version_key(version),))
+    corrupt_record_and_copy(node, get_version_key(version))
     deployment.cluster.start_nodes(name)
     wait_until(
         lambda: (
@@ -195,9 +194,7 @@ def test_backup_needs_no_stored_record_to_check_an_old_pin(create_deployment, tm
     deployment.change_settings(max_versions=3)
     deployment.wait_for_version(3)
     deployment.cluster.stop_nodes(name)
-    with contextlib.closing(sqlite3.connect(node.sqlite_path)) as connection, connection:
-        query = "UPDATE records SET value = zeroblob(9) WHERE key = ?"
-        connection.execute(query, (get_version_key(1),))
+    corrupt_record_and_copy(node, get_version_key(1))
     deployment.cluster.start_nodes(name)
     deployment.get_status()
     backup, watermark = Backup(backup_path), Watermark(find_client_directory(deployment.path))

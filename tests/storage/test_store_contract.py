@@ -141,8 +141,8 @@ def test_corrupt_sqlite_file_is_reported(tmp_path):
 
 def test_newer_sqlite_schema_is_refused(tmp_path):
     with contextlib.closing(sqlite3.connect(tmp_path / "store")) as connection:
-        connection.execute("PRAGMA user_version = 3")
-    with pytest.raises(ConfigurationError, match="schema_version=3"):
+        connection.execute("PRAGMA user_version = 4")
+    with pytest.raises(ConfigurationError, match="schema_version=4"):
         read_sqlite_key(tmp_path / "store")
 
 

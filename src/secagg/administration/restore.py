@@ -70,6 +70,7 @@ from secagg.protocol.settings import Settings
 from secagg.protocol.signed_base import SignedBase
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import is_snapshot, list_stored_blobs, read_intact_blob, read_model
+from secagg.storage.parity import correct_bit
 from secagg.storage.store import (
     MAX_OPERATION_COUNT,
     MAX_TRANSACTION_BYTES,
@@ -291,7 +292,7 @@ async def _rewrite_state(
     blobs = BlobStore(node.blob_directory)
     head_version = state.head_manifest.version
     version = select_version(version, head_version, node.data_directory)
-    items = await _list_intact_manifests(store, state)
+    items = await _repair_manifests(store, state)
     if version >= len(items):
         raise ConfigurationError(
             f"the store in {node.data_directory} lacks an intact record of version {len(items)}, "
@@ -331,11 +332,22 @@ async def _rewrite_state(
     return items[: version + 1]
 
 
-async def _list_intact_manifests(store: Store, state: ClusterState) -> list[EncodedManifest]:
-    """Return the chain before the first lost record. The state has a copy of the head's."""
+async def _repair_manifests(store: Store, state: ClusterState) -> list[EncodedManifest]:
+    """Return the chain before the first lost record. The state has a copy of the head's.
+
+    A bit that flipped before the store had checksums is in both copies of a record. The digest in
+    the successor identifies it.
+    """
     keys = [get_version_key(number) for number in range(state.head_manifest.version + 1)]
     records = await _list_readable_records(store, keys[0], keys[-1])
     values = {record.key: record.value for record in records} | {keys[-1]: state.head}
+    for successor_key, key in itertools.pairwise(reversed(keys)):
+        digest = EncodedManifest(values[successor_key]).manifest.previous_digest or b""
+        if wire.compute_digest(value := values.get(key, b"")) != digest:
+            if (corrected_value := correct_bit(bytearray(value), digest)) is None:
+                break
+            values[key] = corrected_value
+            await store.commit({}, {key: corrected_value})
     items = [EncodedManifest(values[key]) for key in itertools.takewhile(values.get, keys)]
     for number, (previous, item) in enumerate(itertools.pairwise(items)):
         verify_link(number, previous.digest, item.manifest)

@@ -64,7 +64,7 @@ def correct_blob(store: BlobStore, blob: BlobRef) -> bytes | None:
         if parity_path.exists():
             return _correct_block(path, parity_path.read_bytes(), blob.digest)
         if path.stat().st_size <= _MAX_SEARCHED_BYTES:  # Formats 1 and 2 have no parity files.
-            return _correct_bit(bytearray(path.read_bytes()), blob.digest)
+            return correct_bit(bytearray(path.read_bytes()), blob.digest)
     return None
 
 
@@ -89,7 +89,7 @@ def _correct_block(path: Path, parity_content: bytes, digest: bytes) -> bytes | 
     return None
 
 
-def _correct_bit(data: bytearray, digest: bytes) -> bytes | None:
+def correct_bit(data: bytearray, digest: bytes) -> bytes | None:
     for index, value in enumerate(bytes(data)):
         for bit_index in range(8):
             data[index] = value ^ (1 << bit_index)

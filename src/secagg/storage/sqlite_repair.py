@@ -10,27 +10,43 @@ from pathlib import Path
 from typing import Any
 
 from secagg.errors import UnavailableError
-from secagg.storage.sqlite_store import compute_checksum, open_database
-
-_Row = tuple[str, bytes, int, int | None]
-"""The key, the value, the revision and the checksum."""
+from secagg.storage.sqlite_store import (
+    COPIED_KEY_CONDITION,
+    Row,
+    compute_checksum,
+    open_database,
+    write_rows,
+)
 
 _TABLE_QUERY = """
 SELECT rowid, CAST(key AS BLOB), CAST(value AS BLOB), CAST(revision AS INT), CAST(checksum AS INT)
-FROM records NOT INDEXED
+FROM {table} NOT INDEXED
 """
-_INDEX_QUERY = "SELECT rowid, CAST(key AS BLOB) FROM records ORDER BY key"
+_INDEX_QUERY = "SELECT rowid, CAST(key AS BLOB) FROM {table} ORDER BY key"
+_MISMATCH_QUERY = " UNION ALL ".join(
+    f"""
+    SELECT 1 FROM {source} AS a WHERE ({COPIED_KEY_CONDITION}) AND NOT EXISTS (
+        SELECT 1 FROM {target} AS b WHERE b.key = a.key
+        AND (b.value, b.revision, b.checksum) IS (a.value, a.revision, a.checksum)
+    )
+    """
+    for source, target in (("records", "record_copies"), ("record_copies", "records"))
+)
 
 
 def is_database_damaged(path: Path) -> bool:
-    """A missing file, a held lock or a failed read is no evidence of damage."""
+    """Return whether a page or an index is malformed, or a record differs from its copy.
+
+    A missing file or table, a held lock or a failed read is no evidence of damage.
+    """
     with (
         contextlib.suppress(sqlite3.OperationalError),
         contextlib.closing(
             sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", uri=True)
         ) as connection,
     ):
-        return _read_rows(connection, "PRAGMA integrity_check(1)") != ([("ok",)], True)
+        is_malformed = _read_rows(connection, "PRAGMA integrity_check(1)") != ([("ok",)], True)
+        return is_malformed or _read_rows(connection, _MISMATCH_QUERY) != ([], True)
     return False
 
 
@@ -44,7 +60,7 @@ def repair_database(path: Path) -> None:
             rows = _collect_records(source)
         with contextlib.closing(open_database(new_path)) as target, target:
             target.execute("BEGIN")
-            target.executemany("INSERT INTO records VALUES (?, ?, ?, ?)", rows)
+            write_rows(target, rows)
             target.execute("UPDATE store SET revision = ?", (max([1, *(row[2] for row in rows)]),))
     except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
         raise UnavailableError(
@@ -68,17 +84,31 @@ def _read_rows(
     return rows, True
 
 
-def _collect_records(connection: sqlite3.Connection) -> list[_Row]:
-    """The table and the index each name every row, so either makes up for the other."""
-    table_rows, is_table_complete = _read_rows(connection, _TABLE_QUERY)
-    index_rows, is_index_complete = _read_rows(connection, _INDEX_QUERY)
-    if not (is_table_complete or is_index_complete):
+def _collect_records(connection: sqlite3.Connection) -> list[Row]:
+    records, has_all_keys = _collect_table(connection, "records")
+    if not has_all_keys:
         raise sqlite3.DatabaseError("both the table and its index are damaged")
+    copies, _ = _collect_table(connection, "record_copies")
+    for key, row in copies.items():
+        # The placeholder of a corrupt row has no checksum, and a revision below that of any commit.
+        if row[3] is not None and (key not in records or row[2] > records[key][2]):
+            records[key] = row
+    return list(records.values())
+
+
+def _collect_table(connection: sqlite3.Connection, table: str) -> tuple[dict[str, Row], bool]:
+    """Return the rows by key, and whether no key is missing.
+
+    The table and the index each name every row, so either makes up for the other.
+    """
+    table_query = _TABLE_QUERY.format(table=table)
+    table_rows, is_table_complete = _read_rows(connection, table_query)
+    index_rows, is_index_complete = _read_rows(connection, _INDEX_QUERY.format(table=table))
     index_keys = dict(index_rows)
     for row_id in index_keys.keys() - {row[0] for row in table_rows}:
-        table_rows += _read_rows(connection, f"{_TABLE_QUERY} WHERE rowid = ?", row_id)[0]
+        table_rows += _read_rows(connection, f"{table_query} WHERE rowid = ?", row_id)[0]
 
-    records: dict[str, _Row] = {}
+    records: dict[str, Row] = {}
     intact_row_ids = set()
     for row_id, table_key, value, revision, checksum in table_rows:
         for key in map(_decode_key, (table_key, index_keys.get(row_id))):
@@ -90,7 +120,7 @@ def _collect_records(connection: sqlite3.Connection) -> list[_Row]:
     for row_id, encoded_key in index_rows + unindexed_rows:
         if row_id not in intact_row_ids and (key := _decode_key(encoded_key)):
             records.setdefault(key, (key, b"", 1, None))
-    return list(records.values())
+    return records, is_table_complete or is_index_complete
 
 
 def _decode_key(encoded_key: bytes | None) -> str:

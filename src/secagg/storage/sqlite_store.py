@@ -1,4 +1,8 @@
-"""The store of a single replica, on SQLite. Several processes may open the same file."""
+"""The store of a single replica, on SQLite. Several processes may open the same file.
+
+No peer can replace a corrupt record, so those that training depends on are also in the table
+`record_copies`, which shares no page with `records`. Only `sqlite_repair` reads it.
+"""
 
 import asyncio
 import fcntl
@@ -10,10 +14,15 @@ from pathlib import Path
 from typing import TypeVar
 
 from secagg.errors import ConfigurationError, UnavailableError
+from secagg.protocol.rounds.state import STATE_KEY, get_attempt_key, get_audit_key
 from secagg.storage.store import ChecksumError, Record, create_conflict_error, validate_transaction
 
-SCHEMA_VERSION = 2
+SCHEMA_VERSION = 3
 LOCK_TIMEOUT_SECONDS = 30
+
+_UNCOPIED_KEY_PREFIXES = (STATE_KEY, get_attempt_key(0).rstrip("0"), get_audit_key(0).rstrip("0"))
+"""`recover` rebuilds the state, and no other record depends on those of the two logs."""
+COPIED_KEY_CONDITION = " AND ".join(f"key NOT GLOB '{item}*'" for item in _UNCOPIED_KEY_PREFIXES)
 
 _FIRST_SCHEMA = """
 BEGIN IMMEDIATE;
@@ -30,8 +39,17 @@ UPDATE records SET checksum = compute_checksum(key, value, revision);
 PRAGMA user_version = 2;
 COMMIT;
 """
+_COPY_MIGRATION = f"""
+BEGIN IMMEDIATE;
+CREATE TABLE record_copies (key TEXT PRIMARY KEY, value BLOB, revision INTEGER, checksum INTEGER);
+INSERT OR REPLACE INTO record_copies SELECT * FROM records NOT INDEXED WHERE {COPIED_KEY_CONDITION};
+PRAGMA user_version = 3;
+COMMIT;
+"""
 
 ResultT = TypeVar("ResultT")
+Row = tuple[str, bytes, int, int | None]
+"""The key, the value, the revision and the checksum."""
 
 
 def compute_checksum(key: str, value: bytes, revision: int) -> int:
@@ -54,6 +72,8 @@ def open_database(path: Path) -> sqlite3.Connection:
             if schema_version in (0, 1):
                 connection.create_function("compute_checksum", 3, compute_checksum)
                 connection.executescript(_CHECKSUM_MIGRATION)
+            if schema_version in (0, 1, 2):
+                connection.executescript(_COPY_MIGRATION)
             elif schema_version != SCHEMA_VERSION:
                 raise ConfigurationError(
                     f"{path} has schema_version={schema_version}, expected {SCHEMA_VERSION}; "
@@ -63,6 +83,13 @@ def open_database(path: Path) -> sqlite3.Connection:
             connection.close()
             raise
     return connection
+
+
+def write_rows(connection: sqlite3.Connection, rows: Sequence[Row]) -> None:
+    """The caller must have begun a transaction."""
+    copies = [row for row in rows if not row[0].startswith(_UNCOPIED_KEY_PREFIXES)]
+    connection.executemany("INSERT OR REPLACE INTO records VALUES (?, ?, ?, ?)", rows)
+    connection.executemany("INSERT OR REPLACE INTO record_copies VALUES (?, ?, ?, ?)", copies)
 
 
 class _ConnectionThread:
@@ -126,8 +153,9 @@ class SqliteStore:
         if value is None or checksum != compute_checksum(key, value, revision):
             raise ChecksumError(
                 f"the record of key={key!r} in {self._path} does not match its checksum; "
-                "if a backup has that record, run `secagg backup` on it, and then restore it. "
-                "Otherwise stop the replica and run `secagg coordinator recover`",
+                "restart the replica, which repairs most records from their copies. If the "
+                "error remains and a backup has that record, run `secagg backup` on it, and then "
+                "restore it. Otherwise stop the replica and run `secagg coordinator recover`",
                 key,
             )
         return Record(key, value, revision)
@@ -148,14 +176,17 @@ class SqliteStore:
                     raise create_conflict_error(expected_revisions)
             revision: int = connection.execute("SELECT revision + 1 FROM store").fetchone()[0]
             connection.execute("UPDATE store SET revision = ?", (revision,))
-            connection.executemany(
-                "INSERT OR REPLACE INTO records VALUES (?, ?, ?, ?)",
+            write_rows(
+                connection,
                 [
                     (key, value, revision, compute_checksum(key, value, revision))
                     for key, value in puts.items()
                 ],
             )
-            connection.executemany("DELETE FROM records WHERE key = ?", [(key,) for key in deletes])
+            for table in ("records", "record_copies"):
+                connection.executemany(
+                    f"DELETE FROM {table} WHERE key = ?", [(key,) for key in deletes]
+                )
             connection.commit()
             # SQLite silently drops its log from the first damaged frame on, so none may stay there.
             connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
