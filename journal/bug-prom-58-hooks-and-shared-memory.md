@@ -1,10 +1,15 @@
-# PROM-58: A restart restores neither a hook nor the end of shared memory (open)
+# PROM-58: A restart restored neither a hook nor the end of shared memory
 
 - **Found by:** an independent test of the sites and adapters, run by a model. 0.2.0 fails both cases too.
-- **Symptom:** After a restart every call fails, if `fit` has pruned an excluded layer, or has replaced a buffer that the code creates with `weight.detach()`.
-- **Cause:** The state file holds no code, so it lacks the hook that computes a pruned weight. It records ties between tensor objects, not shared memory.
-- **Done:** The restore set a pruned weight to None. It now refuses the file by the tensor's name, as it does for the buffer, and leaves it intact.
-  The file loads once the code builds the layer with its hook.
-- **Considered, not built:** Recording ties by memory would replace a `detach()` alias with the parameter itself at a restore. Saving hooks would
-  make loading the file run code.
-- **Test:** `test_pruned_layer_is_refused_by_name_until_the_code_adds_its_hook`, and two expected failures beside it.
+- **Symptom:** After a restart every call failed, if `fit` had pruned an excluded layer, or had replaced a buffer that the code creates with `weight.detach()`.
+  So did every call after a failed one that pruned a layer.
+- **Cause:** The state file holds no code, so it lacked the hook that computes a pruned weight. It recorded ties between tensor objects, not shared memory.
+- **Fix:** The file names the pruned tensors, and a restore adds or removes the hook. PyTorch's pruning methods differ only in the mask, which is saved.
+  The file also names the tensors that no longer share memory, and a restore separates them. A layer whose parameter a failed call
+  replaced with a hook gets its earlier attributes.
+- **Cost:** Each call lists the storages of the excluded tensors.
+- **Open:** The code must still build any other hook, parametrization or submodule, as for `weight_norm`: saving those would make loading
+  the file run code. The restore refuses the file by the tensor's name and leaves it intact. It does so too after a failed call that
+  replaced such a layer with a plain one.
+- **Test:** `test_pruned_layer_survives_a_restart`, `test_buffer_that_no_longer_shares_a_parameters_memory_survives_a_restart`, and
+  `tests/adapters/test_pytorch_recovery.py`, which has the expected failures.

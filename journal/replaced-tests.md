@@ -117,3 +117,11 @@ It implies the assertions of e3df128, and also covers the first version. It allo
 | `test_newer_sqlite_schema_is_refused` | The unknown schema version is 4. |
 | `damage_index_key` | It names the table, because the store has two indexes. |
 | The three tests that expected a failure from etcd 3.5 on | They must pass on every release. |
+
+## Author's notes on PROM-25, PROM-40 and PROM-58
+
+| Test | Change |
+| --- | --- |
+| `test_layer_that_a_failed_call_added_is_saved_only_with_a_valid_result` | A layer with NaN is now removed and created again, so that case raises only at the first creation. Its assertions are unchanged. |
+| `test_pruned_layer_is_refused_by_name_until_the_code_adds_its_hook` | Pruning is now restored. As `test_normalized_layer_is_refused_by_name_until_the_code_adds_its_hook`, it has the same assertions for `weight_norm`. |
+| `tests/test_documented_promises.py` | It read only the documents. `test_promise_limits.py` replaces it, and runs the product. |

@@ -446,7 +446,6 @@ def test_saved_entries_are_undone_beside_a_tensor_that_the_failed_call_added(kin
     assert {name: actual[name] for name in expected} == expected
 
 
-@pytest.mark.xfail(strict=True, raises=SecaggError, reason="PROM-40: the added tensor retains NaN")
 def test_nan_in_an_added_tensor_fails_only_one_call(tmp_path):
     initial_values = [1.0, torch.nan]
 
@@ -519,10 +518,13 @@ def test_load_hook_that_resets_an_excluded_tensor_is_refused(tmp_path):
 
 @pytest.mark.parametrize("value", [1.0, torch.nan])
 def test_layer_that_a_failed_call_added_is_saved_only_with_a_valid_result(value, tmp_path):
+    errors = [OSError]
+
     def fit(module, context):
         if not hasattr(module["local"], "added"):
             module["local"].added = create_buffers(value=torch.tensor([value]))
-            raise OSError
+            if errors or value == 1:
+                raise errors.pop()
         return len(module["local"].added.value)
 
     train, path = start_trainer(create_counter(), tmp_path, fit), tmp_path / "pytorch-state.bin"
@@ -846,7 +848,6 @@ def test_layer_retains_its_parameters_if_fit_reties_another_name(kind, step, nam
         start_trainer(trained := create_module(), tmp_path, fit)()
 
 
-@pytest.mark.xfail(strict=True, raises=SecaggError, reason="PROM-58: ties are saved by identity")
 def test_buffer_that_no_longer_shares_a_parameters_memory_survives_a_restart(tmp_path):
     def create_module():
         local = nn.Linear(2, 1)
@@ -866,20 +867,24 @@ def prune_layer(module, context):
     return 1
 
 
-@pytest.mark.xfail(strict=True, raises=SecaggError, reason="PROM-58: hooks are not saved")
 def test_pruned_layer_survives_a_restart(tmp_path):
     start_trainer(create_network(nn.Linear(2, 1)), tmp_path, prune_layer)()
     start_trainer(create_network(nn.Linear(2, 1)), tmp_path)()
 
 
-def test_pruned_layer_is_refused_by_name_until_the_code_adds_its_hook(tmp_path):
-    start_trainer(trained := create_network(nn.Linear(2, 1)), tmp_path, prune_layer)()
+@pytest.mark.filterwarnings("ignore::FutureWarning")
+def test_normalized_layer_is_refused_by_name_until_the_code_adds_its_hook(tmp_path):
+    def normalize_layer(module, context):
+        nn.utils.weight_norm(module["local"])
+        return 1
+
+    start_trainer(trained := create_network(nn.Linear(2, 1)), tmp_path, normalize_layer)()
     train = start_trainer(create_network(nn.Linear(2, 1)), tmp_path)
     for _ in range(2):
         with pytest.raises(SecaggError, match=r"hook that computes 'local\.weight'"):
             train()
 
-    prune_layer(restarted := create_network(nn.Linear(2, 1)), None)
+    normalize_layer(restarted := create_network(nn.Linear(2, 1)), None)
     start_trainer(restarted, tmp_path)()
 
     assert restarted["local"](torch.ones(2)) == trained["local"](torch.ones(2))

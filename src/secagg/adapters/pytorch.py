@@ -49,6 +49,7 @@ def create_trainer(
         needs_restore = last_completed is None or last_completed.data_directory != directory
         last_completed = None
         tensors = {name: _view_as_tensor(array) for name, array in model.items()}
+        state.undo_structure_changes()
         load_tensors(module, tensors, exclude)
         needs_restore |= is_further_rank() and state.has_first_rank_failed(directory)
         state.begin_call(directory, needs_restore=needs_restore)

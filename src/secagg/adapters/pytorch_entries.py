@@ -33,12 +33,12 @@ class ModuleEntries:
         self._storage_names: dict[object, list[str]] = {}
         for name, value in self.state.items():
             if is_dense_tensor(value) and value.numel() > 0:
-                self._storage_names.setdefault(_identify_storage(value), []).append(name)
+                self._storage_names.setdefault(identify_storage(value), []).append(name)
         self._reject_overlap()
 
     def list_views(self, name: str) -> list[str]:
         """Return the names of the non-empty tensors in the storage of `name`."""
-        return self._storage_names.get(_identify_storage(self.state[name]), [])
+        return self._storage_names.get(identify_storage(self.state[name]), [])
 
     def find_overlap(self, name: str, other_names: Sequence[str]) -> torch.Tensor:
         """Flag each element of `name` that shares a byte with one of its views `other_names`."""
@@ -144,7 +144,7 @@ def _group_tied_names(state: Mapping[str, Any]) -> list[list[str]]:
     return list(groups.values())
 
 
-def _identify_storage(tensor: torch.Tensor) -> object:
+def identify_storage(tensor: torch.Tensor) -> object:
     return tensor.device, tensor.untyped_storage().data_ptr()
 
 

@@ -22,6 +22,15 @@ class _CloneOnCopy(torch.overrides.TorchFunctionMode):  # type: ignore[misc, unu
         return func(*args, **(kwargs or {}))
 
 
+class _InferenceCopyMode(torch.overrides.TorchFunctionMode):  # type: ignore[misc, unused-ignore]
+    """A tensor that was created in inference mode can be written only in that mode."""
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        needs_inference_mode = func is torch.Tensor.copy_ and args[0].is_inference()
+        with torch.inference_mode() if needs_inference_mode else contextlib.nullcontext():
+            return func(*args, **(kwargs or {}))
+
+
 def copy_entry(value: T) -> T:
     """Like `copy.deepcopy`, but a view is copied without the rest of its storage."""
     with _CloneOnCopy():
@@ -95,6 +104,8 @@ def replace_entries(
     """
     retained = {name: value for name, value in entries.state.items() if name not in values}
     with contextlib.ExitStack() as stack:
+        if any(is_dense_tensor(item) and item.is_inference() for item in entries.state.values()):
+            stack.enter_context(_InferenceCopyMode())
         for prefix, submodule in module.named_modules():
             if (name := f"{prefix}._extra_state".removeprefix(".")) in retained:
                 del retained[name]

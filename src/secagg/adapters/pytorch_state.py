@@ -3,7 +3,8 @@
 The state is a dictionary of the entries by name. Its empty key, if present, names the tensors that
 `fit` has created, removed, resized, cast or retied, so that a restart can tell those from a
 changed module. Of names that the code ties and `fit` has untied, the earliest there gets the code's
-tensor, to which an optimizer may refer.
+tensor, to which an optimizer may refer. The dictionary's attribute `layers` holds what
+`pytorch_layers` restores.
 """
 
 import copy
@@ -16,6 +17,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import torch
+from torch.nn.utils.parametrize import is_parametrized
 
 from secagg.adapters.local_state import (
     StateFile,
@@ -24,12 +26,22 @@ from secagg.adapters.local_state import (
     require_no_divergence,
 )
 from secagg.adapters.pytorch_entries import ModuleEntries, is_dense_tensor
+from secagg.adapters.pytorch_layers import (
+    get_layer_sizes,
+    is_expanded,
+    list_aliased_names,
+    list_pruned_names,
+    separate_memory,
+    set_pruning,
+    update_pruned_tensors,
+)
 from secagg.adapters.pytorch_loading import (
     copy_entry,
     is_equal_tensor,
     replace_entries,
     widen_tensor,
 )
+from secagg.adapters.pytorch_rollback import StructureRollback
 from secagg.errors import ConfigurationError
 
 logger = logging.getLogger(__name__)
@@ -41,7 +53,7 @@ _Registration = tuple[bool | None, str]
 _DELETED: _Registration = None, ""
 """Of an attribute that no longer exists, as opposed to one that is None."""
 _COMPUTED: _Registration = False, ""
-"""Of a former parameter that a forward hook computes, as after pruning."""
+"""Of a former parameter that a forward hook computes, as after pruning or `weight_norm`."""
 
 
 class _Summary(NamedTuple):
@@ -96,6 +108,9 @@ class ExcludedState:
         self._registrations_before_call: dict[str, _Registration] = {}
         self._tensors_before_call: dict[str, torch.Tensor] = {}
         self._rank_file_hash: int | None = None
+        self._rollback: StructureRollback | None = None
+        self._aliased_names: set[str] = set()
+        """Of the tensors that shared memory before any call, as they may after a restart."""
 
     def has_first_rank_failed(self, directory: Path | None) -> bool:
         """In a further rank: whether rank 0 may have saved nothing since the previous call."""
@@ -103,8 +118,18 @@ class ExcludedState:
         self._rank_file_hash = None if data is None else hash(data)
         return previous_hash in (None, self._rank_file_hash)
 
+    def undo_structure_changes(self) -> None:
+        """Call before the model is loaded, because it can also replace federated tensors."""
+        if self._rollback is not None:
+            self._rollback.undo_failed_call()
+
+    def _select_tensors(self, names: Iterable[str]) -> dict[str, torch.Tensor]:
+        tensors = _get_named_tensors(self._module)
+        return {name: tensors[name] for name in names if name in tensors}
+
     def begin_call(self, directory: Path | None, *, needs_restore: bool) -> None:
         entries = ModuleEntries(self._module, self._exclude).excluded
+        self._aliased_names |= list_aliased_names(self._select_tensors(entries))
         if needs_restore and entries:
             saved_names = self.restore_entries(directory)
             entries = ModuleEntries(self._module, self._exclude).excluded
@@ -115,8 +140,9 @@ class ExcludedState:
                 self.save_entries(directory, entries)
         self._before_call = _summarize_entries(entries)
         self._registrations_before_call = self._list_registrations(entries.keys(), ())
-        tensors = _get_named_tensors(self._module)
-        self._tensors_before_call = {name: tensors[name] for name in entries if name in tensors}
+        self._tensors_before_call = self._select_tensors(entries)
+        if self._exclude and self._rollback is None:
+            self._rollback = StructureRollback(self._module, self._exclude)
 
     def save_result(self, directory: Path | None, entries: Mapping[str, Any]) -> None:
         before, after = self._before_call, _summarize_entries(entries)
@@ -138,12 +164,21 @@ class ExcludedState:
             sorted(self._dynamic_tensors.items(), key=lambda item: item[0] in replaced_names)
         )
         self.save_entries(directory, entries)
-        self._before_call, self._tensors_before_call = None, {}
+        self._before_call, self._tensors_before_call, self._rollback = None, {}, None
 
     def _restore_ties(self) -> None:
         """Give retied names their tensors from before the call, to which an optimizer refers."""
         owners = dict(self._module.named_modules(remove_duplicate=False))
-        for name in sorted(self._list_retied_names(self._tensors_before_call.keys())):
+        current = self._select_tensors(self._tensors_before_call)
+        aliased_names = list_aliased_names(current) | list_aliased_names(self._tensors_before_call)
+        replaced_buffer_names = {
+            name
+            for name in aliased_names & current.keys()
+            if current[name] is not self._tensors_before_call[name]
+            and not isinstance(current[name], torch.nn.Parameter)
+        }
+        retied_names = self._list_retied_names(self._tensors_before_call.keys())
+        for name in sorted(retied_names | replaced_buffer_names):
             owner_name, _, attribute = name.rpartition(".")
             if owner_name in owners:
                 _register_tensor(owners[owner_name], attribute, self._tensors_before_call[name])
@@ -182,6 +217,8 @@ class ExcludedState:
         """Refuse an entry now if it would fail to load after a restart."""
         state: dict[str, Any] = OrderedDict()
         for name, value in entries.items():
+            if torch.nn.parameter.is_lazy(value):
+                continue
             try:
                 # torch.save writes a view's whole storage, which may hold federated tensors.
                 state[name] = copy_entry(value)
@@ -194,7 +231,27 @@ class ExcludedState:
                 ) from None
         if self._dynamic_tensors:
             state[_DYNAMIC_KEY] = self._dynamic_tensors
+        vars(state)["layers"] = self._describe_layers(entries.keys())
         self._file.write_state(directory, _save_bytes(state))
+
+    def _describe_layers(self, names: Set[str]) -> dict[str, Any]:
+        owner_names = {name.rpartition(".")[0] for name in names}
+        owners = self._module.named_modules(remove_duplicate=False)
+        aliased_names = list_aliased_names(self._select_tensors(names))
+        return {
+            "pruned_names": sorted(list_pruned_names(self._module) & self._dynamic_tensors.keys()),
+            "separated_names": sorted(self._aliased_names - aliased_names),
+            "sizes": {name: get_layer_sizes(item) for name, item in owners if name in owner_names},
+        }
+
+    def _restore_pruning(self, saved_names: Set[str], pruned_names: Set[str]) -> None:
+        """Add or remove the hooks that `fit` has added or removed."""
+        excluded_names = ModuleEntries(self._module, self._exclude).excluded.keys()
+        for name in sorted(pruned_names & excluded_names):
+            set_pruning(self._module, name, is_pruned=True)
+        for name in list_pruned_names(self._module) & saved_names & self._dynamic_tensors.keys():
+            if f"{name}_orig" in excluded_names:
+                set_pruning(self._module, name, is_pruned=False)
 
     def restore_entries(self, directory: Path | None) -> set[str] | None:
         """Return the names of the saved entries, or None if there is no file."""
@@ -202,7 +259,9 @@ class ExcludedState:
             return None
         saved = _load_bytes(data)
         self._dynamic_tensors = saved.pop(_DYNAMIC_KEY, {})
+        layers = getattr(saved, "layers", {})
         self._restore_ties()
+        self._restore_pruning(saved.keys(), set(layers.get("pruned_names", ())))
         entries = ModuleEntries(self._module, self._exclude)
         dynamic_names = set(self._dynamic_tensors)
         registrations = self._dynamic_tensors
@@ -225,7 +284,7 @@ class ExcludedState:
         for name in sorted(dynamic_names & tensors.keys()):
             if registrations.get(name) == _COMPUTED:
                 raise self._file.create_mismatch_error(
-                    directory, f"the module lacks the hook that computes {name!r}, such as pruning"
+                    directory, f"the module lacks the hook that computes {name!r}"
                 )
         first_names = {name: registrations[name][1] for name in self._dynamic_tensors}
         _drop_outdated_ties(tensors, first_names)
@@ -238,6 +297,8 @@ class ExcludedState:
             owner = owners.get(name.rpartition(".")[0])
             if owner is not None and not name.endswith("_extra_state"):
                 registration = registrations.get(name, (None, name))
+                if _needs_resize(entries.state.get(name), saved.get(name)):
+                    vars(owner).update(layers.get("sizes", {}).get(name.rpartition(".")[0], {}))
                 self._restore_layout(owner, name, saved.get(name), registration, tensors)
         if isinstance(saved, OrderedDict):
             _restore_key_order(owners, list(saved), dynamic_names if before is None else saved)
@@ -246,12 +307,18 @@ class ExcludedState:
             raise self._file.create_mismatch_error(
                 directory, f"{unknown_names[:5]} are no longer excluded, or not in the module"
             )
-        # An expanded tensor cannot be written, so a constant one is not.
+        excluded_tensors = self._select_tensors(entries.excluded)
+        separate_memory(excluded_tensors, set(layers.get("separated_names", ())))
         changed = {
             name: value
             for name, value in saved.items()
             if not is_equal_tensor(entries.excluded[name], value)
         }
+        # An expanded tensor cannot be written.
+        separate_memory(
+            excluded_tensors, {name for name in changed if is_expanded(excluded_tensors.get(name))}
+        )
+        entries = ModuleEntries(self._module, self._exclude)
         try:
             entries = replace_entries(self._module, entries, changed, self._exclude)
         except RuntimeError as error:
@@ -262,6 +329,7 @@ class ExcludedState:
                 raise self._file.create_mismatch_error(
                     directory, f"the module changes the dtype, shape or values of {name!r}"
                 )
+        update_pruned_tensors(self._module, saved.keys())
         logger.info("restored %d excluded entries of the module", len(saved))
         return set(saved)
 
@@ -278,12 +346,16 @@ class ExcludedState:
         `tensors` holds the module's own tensors by name, and receives the new ones.
         """
         attribute, current = name.rpartition(".")[2], tensors.get(name)
+        if current is not None and torch.nn.parameter.is_lazy(current) and is_dense_tensor(saved):
+            current.materialize(saved.shape, dtype=saved.dtype)
         if not all(value is None or is_dense_tensor(value) for value in (current, saved)):
             return
         requires_grad, first_name = registration[0], registration[1] or name
         if saved is None:
             if registration == _DELETED:
                 _delete_attribute(owner, attribute)
+            elif is_parametrized(owner, attribute):
+                return
             elif getattr(owner, attribute, None) is not None:
                 setattr(owner, attribute, None)
         elif current is None or getattr(owner, attribute, None) is None:
@@ -303,6 +375,12 @@ class ExcludedState:
         elif _get_layout(current) != _get_layout(saved):
             # The tensor keeps its identity, to which an optimizer or a tied name may refer.
             current.data, current.grad = saved.to(current.device, copy=True), None
+
+
+def _needs_resize(current: Any, saved: Any) -> bool:
+    return is_dense_tensor(saved) and not (
+        is_dense_tensor(current) and current.shape == saved.shape
+    )
 
 
 def _drop_outdated_ties(tensors: dict[str, Any], first_names: Mapping[str, str]) -> None:
