@@ -11,4 +11,10 @@
   private copy of that store, which costs one more start of etcd, and continues without them if the store is unreadable. Records
   that were only on lost or other disks are lost with those disks, like versions. `test_restore_keeps_the_command_log_and_undoes_no_revocation`
   shows it; it was also run with three replicas, and with zeroed, truncated and overwritten stores.
-- **Test:** `tests/test_documented_promises.py`, expected to fail.
+- **Test:** `tests/deterministic/test_promise_limits.py` has an expected failure for each part below. No fix was built for them.
+
+| Part | The test shows | Why it stays |
+| --- | --- | --- |
+| A failed checksum names no site | A site that flips a bit while masking aborts three attempts in a row, and no record names it. | Only the sum can be checked. Naming the site needs a proof in each upload, which changes the wire format, or a search over many more sums on one base, each of which the retry rule restricts. |
+| P3 covers a run | A site is late for an aborted attempt and survives the retry, so both kinds of its shares are revealed in one round. | The shares are of independent keys, and unmask no upload. Barring that site until the round ends would stop training once fewer than `min_survivors` sites remain. |
+| `error_bound` exceeds the floor | At 600 sites the error is within 1e-5 M, and the bound is not. | The bound covers all sites rounding the same way. A smaller one would be false for that case; meeting the floor with it costs over two bits a value, or the headroom for a jump. |

@@ -1,0 +1,86 @@
+"""Cases in which a promise holds only in a narrower form than its wording."""
+
+import contextlib
+
+import numpy as np
+import pytest
+
+from secagg.protocol.operations import AbortReason
+from secagg.protocol.vector import quantization
+from tests.deterministic.checker import parse_indexes
+from tests.deterministic.environment import get_process_loop
+from tests.deterministic.test_retries import LAYOUT, delay_training
+from tests.deterministic.world import open_world
+from tests.protocol.aggregation import Aggregation, create_gaussian_results
+
+
+def mark_known_failure(reason):
+    """A failed precondition raises AssertionError, which is no expected failure."""
+    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
+
+
+@contextlib.contextmanager
+def open_world_at_version_1():
+    with open_world(0, LAYOUT) as world:
+        world.wait_for_version(1, 100)
+        world.checker.is_abort_allowed = world.checker.is_exclusion_allowed = True
+        yield world
+
+
+@mark_known_failure("PROM-25: a failed checksum names no site")
+def test_site_that_masks_incorrectly_is_named(monkeypatch):
+    add_masks, records = quantization.add_masks, []
+
+    def add_corrupt_masks(words, *arguments, **options):
+        add_masks(words, *arguments, **options)
+        if get_process_loop().machine is world.sites[0]:
+            words[0] ^= 1 << 10
+
+    with open_world_at_version_1() as world:
+        world.checker._check_outcome = records.append
+        monkeypatch.setattr(quantization, "add_masks", add_corrupt_masks)
+        assert world.run_for(1000, lambda: len(records) >= 3)
+
+    assert records[0].abort_reason in (None, AbortReason.CHECKSUM_MISMATCH)
+    if not any(
+        0 in parse_indexes(item) for record in records for item in record.exclusions.values()
+    ):
+        pytest.fail(f"no attempt names site 0: {[record.abort_reason for record in records]}")
+
+
+@mark_known_failure("PROM-25: P3 covers one run, not a round")
+def test_round_reveals_one_kind_of_share_of_each_site():
+    with open_world_at_version_1() as world:
+        revealed_kinds = world.checker.shares._revealed_kinds
+        earlier_runs = {run for _, run in revealed_kinds}
+        world.workload.scales_by_version[1] = 1e12
+        delay_training(world, [0], LAYOUT.round_seconds)
+        assert world.run_for(300, lambda: len(world.checker.attempts) == 2)
+        assert world.checker.head_version == 1
+        world.workload.bugs_by_site.clear()
+        world.wait_for_version(2, 600)
+
+    kinds = {
+        is_mask_key
+        for (site, run), is_mask_key in revealed_kinds.items()
+        if site is world.sites[0] and run not in earlier_runs
+    }
+    if len(kinds) > 1:
+        pytest.fail("the runs for version 2 revealed both kinds of share of site 0")
+
+
+@mark_known_failure("PROM-25: error_bound is the worst case, and the floor is statistical")
+def test_error_bound_is_within_the_accuracy_floor():
+    base = {"weight": np.zeros(2**16, np.float32)}
+    results = create_gaussian_results(base, 600, 0.01, 0)
+    magnitude = np.average(
+        [np.abs(result.model["weight"]).max() for result in results],
+        weights=[result.sample_count for result in results],
+    )
+    aggregation = Aggregation(base, results)
+
+    version = aggregation.aggregate()
+
+    aggregation.assert_accurate(version, 1e-5)
+    if (relative_bound := version.error_bounds.overall / magnitude) > 1e-5:
+        pytest.fail(f"{relative_bound=:.1e}, expected at most 1e-5")
