@@ -6,7 +6,8 @@ import pytest
 
 from secagg.administration.client import ClusterClient, EncodedManifest
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
-from secagg.protocol.operations import AllowRetry
+from secagg.protocol.operations import AllowRetry, NodeStatus
+from secagg.protocol.wire import create_blob_ref
 from secagg.site.guard import open_guard
 from tests.support.federations import create_small_federation
 from tests.support.mock_replica import MockReplica, run_operation
@@ -96,6 +97,35 @@ def test_paused_and_dead_replicas_are_bypassed(federation, replicas, tmp_path):
     run_operation(federation, [replicas[0], replicas[2]], download_and_send)
     assert (tmp_path / "model").read_bytes() == MODEL
     assert [replica.commands for replica in replicas] == [[], [], [AllowRetry(b"")]]
+
+
+def upload_base(client):
+    return client.upload_base(create_blob_ref(0, MODEL), MODEL)
+
+
+@pytest.mark.parametrize("disk_fault", ["full", "stalled"])
+def test_base_goes_to_the_next_replica_after_a_disk_fault(federation, replicas, disk_fault):
+    replicas[0].disk_fault = disk_fault
+    run_operation(federation, replicas, upload_base, timeout_seconds=5)
+    assert MODEL in replicas[1].bases + replicas[2].bases
+
+
+def test_base_goes_to_a_degraded_replica_last(federation, replicas):
+    for replica in replicas:
+        replica.nodes = (
+            NodeStatus(
+                name="replica-1", is_replica=True, is_connected=True, site_count=0, degradation="x"
+            ),
+        )
+    run_operation(federation, replicas, upload_base)
+    assert (replicas[0].bases, replicas[1].bases + replicas[2].bases) == ([], [MODEL])
+
+
+def test_failed_upload_of_a_base_reports_that_nothing_changed(federation, replicas):
+    for replica in replicas:
+        replica.disk_fault = "full"
+    with pytest.raises(UnavailableError, match=r"(?s)nothing was changed.*replica-3 is unavail"):
+        run_operation(federation, replicas, upload_base, timeout_seconds=5)
 
 
 def test_download_writes_through_a_symbolic_link(federation, replicas, tmp_path):

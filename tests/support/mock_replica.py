@@ -25,6 +25,7 @@ class MockReplica:
         self.signed_revocations, self.signed_renewals, self.nodes = (), None, ()
         self.commands, self.range_starts, self._rosters = [], [], {}
         self.is_paused, self.accepts_commands, self.max_response_bytes = False, True, None
+        self.bases, self.disk_fault = [], None
 
     def publish_version(self, model, evidence=b"", survivor_count=0):
         version = len(self.manifests)
@@ -66,6 +67,11 @@ class MockReplica:
                 return web.Response(body=wire.encode(items[start : start + limit]))
             case ["versions", version, "model"] if int(version) in self.models:
                 return await self._send_model(request, self.models[int(version)])
+            case ["bases", _] if self.disk_fault == "stalled":
+                await asyncio.Event().wait()
+            case ["bases", _] if self.disk_fault is None:
+                self.bases.append(await request.read())
+                return web.Response()
             case ["commands"] if self.accepts_commands:
                 command = wire.decode(await request.read(), OperatorCommand)
                 self.commands.append(command)

@@ -371,24 +371,15 @@ class ClusterClient:
 
         The leader refuses a copy that arrives after a later command; see `Command.token`.
         """
-
-        def encode_command(status: ClusterStatus) -> bytes:
-            return wire.encode(replace(command, token=status.command_token))
-
-        await self._send_to_live_replica("POST", "/v1/commands", encode_command)
-
-    async def _send_to_live_replica(
-        self, method: str, path: str, create_body: Callable[[ClusterStatus], wire.BytesLike]
-    ) -> None:
         deadline = asyncio.get_running_loop().time() + self.timeout_seconds
         while True:
-            body = create_body(await self.get_status())
+            status = await self.get_status()
             try:
                 await self._client.request(
                     self._endpoints[0],
-                    method,
-                    path,
-                    body=body,
+                    "POST",
+                    "/v1/commands",
+                    body=wire.encode(replace(command, token=status.command_token)),
                     timeout_seconds=self.timeout_seconds,
                 )
                 return
@@ -401,7 +392,24 @@ class ClusterClient:
 
     async def upload_base(self, blob: wire.BlobRef, data: wire.BytesLike) -> None:
         """Store a model on one replica, from which the leader fetches it for `ChangeBase`."""
-        await self._send_to_live_replica("PUT", f"/v1/bases/{blob.digest.hex()}", lambda _: data)
+        deadline = asyncio.get_running_loop().time() + self.timeout_seconds
+        path = f"/v1/bases/{blob.digest.hex()}"
+        while True:
+            nodes, causes = (await self.get_status()).nodes, ""
+            lost_names = {node.name for node in nodes if node.degradation or not node.is_connected}
+            for endpoint in sorted(self._endpoints, key=lambda item: item.name in lost_names):
+                try:
+                    await self._client.request(
+                        endpoint, "PUT", path, body=data, timeout_seconds=self.timeout_seconds
+                    )
+                    return
+                except UnavailableError as error:
+                    causes += f"\n  {error}"
+            if asyncio.get_running_loop().time() > deadline:
+                raise UnavailableError(
+                    f"no replica could store the model, and nothing was changed:{causes}"
+                )
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
 
     async def download_model(
         self,
