@@ -1,12 +1,15 @@
+from aiohttp import web
+
 from secagg.administration.authority import read_authority_state
 from secagg.administration.nodes import add_aggregator, recreate_node
 from secagg.administration.report import collect_report, count_exclusions, group_exclusions
 from secagg.identity.revocations import store_revocations
+from secagg.protocol import wire
 from secagg.protocol.operations import Exclusion
 from tests.protocol.membership_fixtures import Membership
 from tests.support.attempt_records import create_record
 from tests.support.federations import create_small_federation
-from tests.support.mock_replica import run_operation
+from tests.support.mock_replica import MockReplica, run_operation
 
 
 def test_site_that_fails_now_precedes_dropouts_and_earlier_failures():
@@ -46,3 +49,33 @@ def test_directory_of_a_replaced_node_is_not_reported(tmp_path):
     )
 
     assert [node.name for node in report.nodes if node.certificate_expiry] == ["replica-1"]
+
+
+def test_unreadable_node_directory_is_reported_as_unknown(tmp_path):
+    federation = create_small_federation(tmp_path / "federation")
+    (federation.node_directories[0].path / "node.json").write_bytes(bytes(512))
+
+    report = run_operation(
+        federation, [], lambda client: collect_report(client, federation.path), 0
+    )
+
+    [node] = report.nodes
+    assert node.supervisor.startswith("unknown: ") and "node.json" in node.supervisor
+
+
+def test_head_digest_belongs_to_the_head_version_after_a_publication(tmp_path):
+    federation = create_small_federation(tmp_path / "federation")
+
+    class PublishingReplica(MockReplica):
+        async def handle_request(self, request):
+            if request.path != "/v1/attempts":
+                return await super().handle_request(request)
+            self.publish_version(b"model")
+            return web.Response(body=wire.encode([]))
+
+    replica = PublishingReplica(federation.node_directories[0])
+    report = run_operation(
+        federation, [replica], lambda client: collect_report(client, federation.path)
+    )
+
+    assert report.head_digest == wire.compute_digest(replica.manifests[report.head_version]).hex()

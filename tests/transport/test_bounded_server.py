@@ -3,6 +3,7 @@ import contextlib
 
 import pytest
 
+from secagg.cluster.status import StatusWriter
 from secagg.coordinator.supervisor.monitoring import serve_monitoring
 from secagg.identity.tls import create_peer_client_context, create_peer_server_context
 from secagg.transport import bounded_server
@@ -42,7 +43,7 @@ async def check_idle_connections_are_bounded(port, request=b""):
 def test_monitoring_port_closes_the_oldest_idle_connections(node, caplog):
     async def check_port():
         address = node.config.monitoring
-        server = asyncio.create_task(serve_monitoring(node, address))
+        server = asyncio.create_task(serve_monitoring(node, address, StatusWriter(node)))
         await wait_until(lambda: "serving /metrics" in caplog.text)
         request = b"GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n"
         await check_idle_connections_are_bounded(address.port, request)

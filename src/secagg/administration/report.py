@@ -20,7 +20,8 @@ from secagg.administration.failover import request_all
 from secagg.administration.settings import POLICY_KEYS
 from secagg.administration.synchronization import is_synchronized
 from secagg.cluster.status import read_supervisor_status
-from secagg.errors import ProtocolError, SecaggError, UnavailableError
+from secagg.configuration import NodeDirectory
+from secagg.errors import ConfigurationError, ProtocolError, SecaggError, UnavailableError
 from secagg.identity.certificates import get_expiry, load_certificate
 from secagg.identity.renewal import has_expired, list_certificate_problems
 from secagg.identity.revocations import RevocationSet, load_revocations
@@ -289,7 +290,8 @@ async def _add_leader_status(
             )
         )
     try:
-        report.head_digest = (await client.get_head()).digest.hex()
+        head = await client.get_head()
+        report.head_version, report.head_digest = head.manifest.version, head.digest.hex()
     except ProtocolError as error:
         _add_history_problem(report, str(error))
 
@@ -352,11 +354,20 @@ def _add_local_nodes(
     report: StatusReport, federation: FederationDirectory, revocations: RevocationSet
 ) -> None:
     for directory in federation.node_directories:
-        node = _get_node_report(report, directory.config.name)
-        if directory.certificate_path.exists():
-            certificate = load_certificate(directory.certificate_path)
-            if revocations.describe_refusal(certificate.public_bytes(Encoding.DER)):
-                continue  # Its successor runs from another directory.
-            node.certificate_expiry = node.certificate_expiry or certificate.not_valid_after_utc
-        if status := read_supervisor_status(directory):
-            node.supervisor = f"{status.state}: {status.reason}" if status.reason else status.state
+        try:
+            _add_local_node(report, directory, revocations)
+        except (OSError, ConfigurationError) as error:
+            _get_node_report(report, directory.path.name).supervisor = f"unknown: {error}"
+
+
+def _add_local_node(
+    report: StatusReport, directory: NodeDirectory, revocations: RevocationSet
+) -> None:
+    node = _get_node_report(report, directory.config.name)
+    if directory.certificate_path.exists():
+        certificate = load_certificate(directory.certificate_path)
+        if revocations.describe_refusal(certificate.public_bytes(Encoding.DER)):
+            return  # Its successor runs from another directory.
+        node.certificate_expiry = node.certificate_expiry or certificate.not_valid_after_utc
+    if status := read_supervisor_status(directory):
+        node.supervisor = f"{status.state}: {status.reason}" if status.reason else status.state

@@ -56,6 +56,9 @@ class StatusWriter:
         self._path = _get_status_path(directory)
         self._status: SupervisorStatus | None = None
 
+    def get_state(self) -> SupervisorState:
+        return self._status.state if self._status else SupervisorState.STARTING
+
     def set_status(self, state: SupervisorState, reason: str = "") -> None:
         """Log and publish a changed status. The file is advisory, so it is not synced."""
         status = SupervisorStatus(state=state, reason=reason, pid=os.getpid())

@@ -52,7 +52,9 @@ async def _follow_revocations(revocations: RevocationSet) -> NoReturn:
 
 
 async def run_supervisor(
-    directory: NodeDirectory, child_commands: Mapping[str, Sequence[str]]
+    directory: NodeDirectory,
+    child_commands: Mapping[str, Sequence[str]],
+    status: StatusWriter | None = None,
 ) -> None:
     """Run the node until SIGINT or SIGTERM. Must be called on the main thread.
 
@@ -62,7 +64,7 @@ async def run_supervisor(
     has_member = runs_etcd_member(directory.config)
     if has_member:
         require_etcd()
-    status = StatusWriter(directory)
+    status = status or StatusWriter(directory)
     revocations = load_revocations(directory)
     children = [
         Child(name, command, revocations.apply_entry) for name, command in child_commands.items()

@@ -28,6 +28,7 @@ from secagg.protocol.wire import unpack_indexes
 STALLED_ABORT_COUNT = 3
 """An outlier and a change of scale can abort two consecutive attempts of a sound federation."""
 _MAX_NAMED_ORGANIZATION_COUNT = 5
+_MAX_COMMIT_SECONDS = 40.0
 _SELF_CORRECTING_ABORTS = (
     AbortReason.UPDATE_SCALE_CHANGED,
     AbortReason.POSSIBLE_OUTLIER,
@@ -159,6 +160,22 @@ def list_opening_problems(overdue_seconds: float, waiting_reason: str | None) ->
         return []
     cause = f"no attempt has opened, {overdue_seconds:.0f} s after it was due"
     return [Problem(ProblemCode.ATTEMPT_OVERDUE, cause, waiting_reason, Verdict.STALLED)]
+
+
+def list_blocked_leader_problems(state: ClusterState, blocked_seconds: float) -> list[Problem]:
+    """The leader plans no step while it commits one. An open attempt has its own deadline."""
+    if state.attempt is not None or blocked_seconds <= _MAX_COMMIT_SECONDS:
+        return []
+    return [
+        Problem(
+            ProblemCode.ATTEMPT_OVERDUE,
+            f"no attempt can open, because a commit has been pending for {blocked_seconds:.0f} s",
+            f"check that the disk of {state.leader} is writable and has free space, then restart "
+            "that node",
+            Verdict.STALLED,
+            nodes=(state.leader,),
+        )
+    ]
 
 
 def _list_undo_remedies(state: ClusterState, policy: Policy) -> Iterator[str]:

@@ -7,6 +7,7 @@ from secagg.coordinator.peers import Peers
 from secagg.protocol.operations import AttemptStatus, ClusterStatus, NodeStatus
 from secagg.protocol.rounds.leader import Leader
 from secagg.protocol.rounds.waivers import create_waiver
+from secagg.protocol.verdict import Verdict, compute_verdict
 from secagg.release import SOFTWARE_VERSION
 
 
@@ -63,9 +64,11 @@ def build_status(
         leader.presence.connected,
         leader.processes.software_versions,
         now,
-    ) or diagnosis.list_opening_problems(
-        leader.scheduler.get_overdue_seconds(leader.view, now), leader.scheduler.waiting_reason
     )
+    if compute_verdict(training_problems) is not Verdict.STALLED:
+        training_problems += diagnosis.list_opening_problems(
+            leader.scheduler.get_overdue_seconds(leader.view, now), leader.scheduler.waiting_reason
+        )
     return ClusterStatus(
         time=now,
         leader=state.leader,
@@ -89,6 +92,7 @@ def build_status(
         min_serial=state.first_prunable_attempt - 1,
         expiring_site_count=len(expiries),
         problems=(
+            *diagnosis.list_blocked_leader_problems(state, leader.get_seconds_since_planning(now)),
             *training_problems,
             *diagnosis.list_duplicate_problems(
                 leader.view.roster, leader.processes.list_duplicated_sites()

@@ -12,6 +12,7 @@ import resource
 import sys
 from collections.abc import Sequence
 
+from secagg.cluster.status import StatusWriter
 from secagg.cluster.supervisor import run_supervisor
 from secagg.concurrency import get_core_count, run_until_first_returns
 from secagg.configuration import Genesis, NodeDirectory
@@ -70,7 +71,8 @@ def run_node(directory: NodeDirectory, core_program: Sequence[str] = _CHILD_PROG
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)  # The children inherit it.
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
     gc.freeze()  # A collection then skips the objects of the imported modules.
-    loops = [run_supervisor(directory, child_commands), collect_garbage_forever()]
+    status = StatusWriter(directory)
+    loops = [run_supervisor(directory, child_commands, status), collect_garbage_forever()]
     if address := directory.config.monitoring:
-        loops.append(serve_monitoring(directory, address))
+        loops.append(serve_monitoring(directory, address, status))
     asyncio.run(run_until_first_returns(*loops))

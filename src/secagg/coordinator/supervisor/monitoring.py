@@ -5,6 +5,7 @@ It asks the node's core and workers over mutual TLS, like any peer.
 """
 
 import asyncio
+import contextlib
 import logging
 import shutil
 import socket
@@ -13,7 +14,7 @@ from typing import NoReturn, cast
 from aiohttp import web
 from prometheus_client import generate_latest
 
-from secagg.cluster.status import SupervisorState, read_supervisor_status
+from secagg.cluster.status import StatusWriter, SupervisorState
 from secagg.concurrency import get_monotonic_time, wait_until_cancelled
 from secagg.configuration import MonitoringAddress, NodeDirectory, format_url
 from secagg.coordinator.gauges import MetricList, create_gauge, create_labelled_gauge
@@ -59,8 +60,8 @@ class _CachedProbe:
 
 
 class _Handlers:
-    def __init__(self, directory: NodeDirectory, client: HttpClient) -> None:
-        self._directory, config = directory, directory.config
+    def __init__(self, directory: NodeDirectory, client: HttpClient, status: StatusWriter) -> None:
+        self._directory, self._status, config = directory, status, directory.config
         peers = Peers(config, client)
         core = peers.get_local_endpoint(config.listen_ports.core)
         worker = peers.get_local_endpoint(config.listen_ports.peer)
@@ -73,7 +74,7 @@ class _Handlers:
     async def send_readiness(self, request: web.Request) -> web.Response:
         if await self._worker_probe.fetch_body() is not None:
             return web.Response(text="ready\n")
-        state = self._read_supervisor_state()
+        state = self._status.get_state()
         cause = (
             self._worker_probe.refusal
             if state is SupervisorState.SERVING
@@ -85,8 +86,8 @@ class _Handlers:
         core_metrics, readiness = await asyncio.gather(
             self._core_probe.fetch_body(), self._worker_probe.fetch_body()
         )
-        directory, state = self._directory, self._read_supervisor_state()
-        gauges = MetricList(
+        state = self._status.get_state()
+        gauges = [
             create_gauge("ready", "1 if this node accepts sites.", readiness is not None),
             create_gauge("core_up", "1 if the core process answers.", core_metrics is not None),
             create_labelled_gauge(
@@ -95,31 +96,36 @@ class _Handlers:
                 "state",
                 {item: item is state for item in SupervisorState},
             ),
-            create_gauge(
-                "certificate_expiry_timestamp_seconds",
-                "When this node's certificate expires.",
-                get_expiry(directory).timestamp(),
-            ),
-            create_gauge(
-                "disk_free_bytes",
-                "Free space on the file system of the data directory.",
-                shutil.disk_usage(directory.data_directory).free,
-            ),
-        )
+        ]
+        # A failed disk omits only the gauges that are read from it.
+        with contextlib.suppress(ConfigurationError):
+            gauges.append(
+                create_gauge(
+                    "certificate_expiry_timestamp_seconds",
+                    "When this node's certificate expires.",
+                    get_expiry(self._directory).timestamp(),
+                )
+            )
+        with contextlib.suppress(OSError):
+            gauges.append(
+                create_gauge(
+                    "disk_free_bytes",
+                    "Free space on the file system of the data directory.",
+                    shutil.disk_usage(self._directory.data_directory).free,
+                )
+            )
         return web.Response(
-            body=generate_latest(gauges) + (core_metrics or b""),
+            body=generate_latest(MetricList(*gauges)) + (core_metrics or b""),
             headers={"Content-Type": _METRICS_CONTENT_TYPE},
         )
 
-    def _read_supervisor_state(self) -> SupervisorState:
-        status = read_supervisor_status(self._directory)
-        return status.state if status else SupervisorState.STARTING
 
-
-async def serve_monitoring(directory: NodeDirectory, address: MonitoringAddress) -> NoReturn:
+async def serve_monitoring(
+    directory: NodeDirectory, address: MonitoringAddress, status: StatusWriter
+) -> NoReturn:
     context = create_peer_client_context(directory)
     async with HttpClient(context) as client:
-        handlers, application = _Handlers(directory, client), web.Application()
+        handlers, application = _Handlers(directory, client, status), web.Application()
         application.add_routes(
             [
                 web.get("/healthz", handlers.send_health),

@@ -91,6 +91,9 @@ class Leader:
         if self.collection is not None:
             self.collection.forget_staged(link_name)
 
+    def get_seconds_since_planning(self, now: float) -> float:
+        return now - self._planned_at
+
     def plan_step(self, now: float) -> Proposal | UnmaskJob | None:
         state = self.view.state
         if now - self._planned_at > state.current_settings.liveness_timeout_seconds / 2:
