@@ -12,13 +12,17 @@ Sites find a replacement that nearly equals an earlier model by [a sketch](retry
 positions modulo a tensor's size, so an independent test of the sites (`sites/grown_model_exposes_site`) got an update to 2.7e-5 after
 appending 1% of rows. Positions no longer depend on the size, and that case passes.
 
-**Open:** a replacement that renames tensors has no bucket in common with its original. No sketch
-recognizes every model that computes the same function. A restore also loses the sums that no site has recorded, and
-[repeated versions beyond those records](bug-sec-41-diverged-set-demotes-true-one.md) count as new. So does a rounded copy if an adjacent step is below twice
-the rounding error: an independent test (`retry/small_step_hides_rounded_copy`) got an update to 0.6% that way. A tolerance of 2^-8 of the norm
-would make consecutive versions similar. Each has an expected failure.
+**Edits that the sketch missed.** A replacement that renames tensors had no bucket in common with its original. Neither was a rounded copy similar if an
+adjacent step was below twice the rounding error: an independent test (`retry/small_step_hides_rounded_copy`) got an update to 0.6% that way. Another, run by a model,
+got updates in the second round after an appended column (`sites6-appended-column-exposes-site`), and from an extended model of zeros (`sites6-zero-model-is-never-similar`).
+[Possible sets and origins](decision-edited-replacements.md) close these and the next case, on real processes too. The retry after a scale abort now
+[calibrates](bug-hang-89-retry-calibration-readmits-outlier.md).
 
-**Open: removed rows.** An independent test (`record4-removed-row-exposes-site`) removed row 4,000 of 5,000, which shifts every later value,
+**Open.** With fewer than `min_survivors` + 3 sites, an edit of nearly every value can still expose a site; the decision has the attempts and a proof.
+A restore also loses the sums that no site has recorded, of which no copy exists. [Repeated versions beyond those records](bug-sec-41-diverged-set-demotes-true-one.md)
+count as new: the leader's inference from equal survivors covered them, but caused SEC-41 and HANG-66, and was deleted.
+
+**Removed rows.** An independent test (`record4-removed-row-exposes-site`) removed row 4,000 of 5,000, which shifts every later value,
 and got a site's update. [Cropping](bug-sec-47-sketch-misses-trained-values.md) would need the earlier model, which a site does not keep. A sketch
 without positions was tried on that table: 64 sums of sin(w x + p) over all values, with random w and p. A match needs a distance below 0.5 steps.
 
@@ -34,7 +38,8 @@ model is sketched. It was not added.
 **Test.** `test_no_set_is_forgotten_when_the_state_is_full`, `test_leader_learns_a_forgotten_sum_from_the_sites`,
 `test_waiver_needs_the_authority_and_clears_only_its_own_sets_and_base` and `tests/protocol/test_reported_sums.py`.
 Both cases of `test_nearly_equal_replacement_counts_the_sums_on_its_original` fail on the code before the sketches.
-`test_model_with_moved_values_is_similar_to_its_original` is an expected failure.
+`test_model_with_moved_values_is_similar_to_its_original` was an expected failure. `tests/site/test_edited_replacements.py` covers the edits. Its last two tests, and
+`test_rule_follows_a_repeated_version_beyond_the_records_of_the_sites`, are the expected failures of the open parts.
 
 **Cost.** After a restore, a federation with fewer than `min_survivors` + 2 live sites waits for each survivor of the lost version. Sites
 hold no record of sums from before release 0.3.0.

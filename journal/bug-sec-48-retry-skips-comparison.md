@@ -8,5 +8,5 @@
 - **Fix:** A retry on a signed, repeated or restored base calibrates again if the roster is larger than the sample.
 - **Test:** `test_retry_with_another_sample_compares_the_replacement`.
 - **Cost:** Each such retry has a calibration, so it can take up to twice `round_seconds`, and reveals another noisy total.
-- **Left, in SEC-11:** The retry after an `update_scale_changed` abort does not calibrate. That would discard the corrected scales,
-  so the same abort could repeat without end. The test's second case is an expected failure.
+- **Later:** The retry after an `update_scale_changed` abort did not calibrate, which would have discarded the corrected scales.
+  It does since [HANG-89](bug-hang-89-retry-calibration-readmits-outlier.md).

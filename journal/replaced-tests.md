@@ -125,3 +125,11 @@ It implies the assertions of e3df128, and also covers the first version. It allo
 | `test_layer_that_a_failed_call_added_is_saved_only_with_a_valid_result` | A layer with NaN is now removed and created again, so that case raises only at the first creation. Its assertions are unchanged. |
 | `test_pruned_layer_is_refused_by_name_until_the_code_adds_its_hook` | Pruning is now restored. As `test_normalized_layer_is_refused_by_name_until_the_code_adds_its_hook`, it has the same assertions for `weight_norm`. |
 | `tests/test_documented_promises.py` | It read only the documents. `test_promise_limits.py` replaces it, and runs the product. |
+
+## Author's notes on SEC-11's edited replacements
+
+| Test | Change |
+| --- | --- |
+| The six tests of `tests/site/test_forked_sums.py` that call `list_counted_models` | They also read the origin's sums, which the leader counts. Their models and expected results are unchanged. Two were expected failures. |
+| The rest of that file, and `tests/site/test_random_histories.py` | Their helpers call `related_sums`. Assertions and seeds are unchanged. |
+| `test_retry_with_another_sample_compares_the_replacement` | Its second case is no longer an expected failure, and it has one more assertion. |

@@ -135,6 +135,20 @@ def test_rule_ends_after_a_revert_to_an_unchanged_version():
         assert len(world.checker.survivor_sets[-1]) == 7
 
 
+def test_history_of_a_frozen_model_does_not_stop_a_recovered_federation():
+    with open_world(0, Layout(back_to_back=False)) as world:
+        world.workload.get_scale = lambda version: 0.0
+        world.wait_for_version(2, 200)
+        world.checker.is_exclusion_allowed = True
+        world.checker._check_retry_rule = lambda run: None  # It counts every sum on one digest.
+        state = replace(world.checker.state, needs_known_sums=True, is_head_repeated=True)
+        world.store.apply_transaction(world.leader, {}, {STATE_KEY: encode(state)}, ())
+        faults.crash(world, world.leader, 10)
+        world.sites[0].crash()
+
+        world.wait_for_version(3, 200)
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_sample_holds_a_set_that_the_rule_permits(seed):
     layout = dataclasses.replace(LAYOUT, sample_size=7, min_survivors=7)
@@ -410,16 +424,7 @@ def test_nearly_equal_replacement_counts_the_sums_on_its_original(repeated_count
         assert len(world.checker.survivor_sets[-1]) == 5
 
 
-@pytest.mark.parametrize(
-    "reason",
-    [
-        AbortReason.DEADLINE_PASSED,
-        pytest.param(
-            AbortReason.UPDATE_SCALE_CHANGED,
-            marks=pytest.mark.xfail(strict=True, reason="SEC-11: this retry keeps its scales"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("reason", [AbortReason.DEADLINE_PASSED, AbortReason.UPDATE_SCALE_CHANGED])
 def test_retry_with_another_sample_compares_the_replacement(monkeypatch, reason):
     """Sites 0 to 7 hold the earlier sum. Only sites 8 to 15 are in the aborted attempt."""
 
@@ -427,7 +432,11 @@ def test_retry_with_another_sample_compares_the_replacement(monkeypatch, reason)
         is_first_attempt = view.state.signed_base and not view.state.abort_count
         return list(range(8, 16) if is_first_attempt else range(8))
 
+    main_run_sizes = []
+
     def abort_first_main_run(state, view, *arguments):
+        if state.signed_base and view.context.descriptor.kind is RunKind.MAIN:
+            main_run_sizes.append((state.scales, state.typical_sizes))
         if view.context.sample[0] == 8 and view.context.descriptor.kind is RunKind.MAIN:
             return abort_attempt(state, view, reason, "injected abort", arguments[-1])
         return certify_survivors(state, view, *arguments)
@@ -448,7 +457,65 @@ def test_retry_with_another_sample_compares_the_replacement(monkeypatch, reason)
         world.wait_for_version(3, 300)
 
         assert list_abort_reasons(world) == [reason]
+        assert main_run_sizes[0] == main_run_sizes[1]
         assert len(world.checker.survivor_sets[-1]) == 5
+
+
+def replace_by_edited_version(world, version, edit_values):
+    path = world.federation.path / "downloaded.safetensors"
+    call_client(world, lambda client: client.download_model(path, version))
+    save_file({"weight": edit_values(load_file(path)["weight"])}, path)
+    world.checker.is_exclusion_allowed = True
+    set_base(world, path)
+
+
+def test_survivors_on_an_unrecognized_replacement_differ_from_every_earlier_set():
+    with open_world(0, LAYOUT) as world:
+        world.wait_for_version(2, 200)
+        world.checker.is_exclusion_allowed = True
+        world.sites[1].crash()
+        world.wait_for_version(3, 200)
+        world.sites[1].boot()
+        world.sites[0].crash()
+        replace_by_edited_version(world, 1, lambda values: 0.3 * values[1:] + 100)
+
+        world.wait_for_version(4, 200)
+
+        *earlier_sets, survivors = world.checker.survivor_sets
+        assert min(len(item ^ survivors) for item in earlier_sets if item) == 3
+
+
+@pytest.mark.parametrize("repeated_count", [0, 1])
+def test_small_federation_waits_for_a_dropout_after_reset_rows(repeated_count):
+    with open_world(0, Layout(back_to_back=False, parameter_count=1000)) as world:
+        create_result = world.workload.create_result
+        world.workload.create_result = lambda index, version, values: create_result(
+            index, {3: 1, 4: 2}.get(version, version), values
+        )
+        world.wait_for_version(3, 300)
+        replace_by_edited_version(
+            world, 1, lambda values: np.pad(values[300:990], (300, 0), constant_values=-50)
+        )
+        world.wait_for_version(3 + repeated_count, 200)
+        world.sites[0].crash()
+        assert world.run_for(200, lambda: AbortReason.RETRY_RULE in list_abort_reasons(world))
+        world.sites[0].boot()
+
+        world.wait_for_version(4 + repeated_count, 200)
+
+        assert world.checker.survivor_sets[-1] == {0, 1, 2, 3}
+
+
+@pytest.mark.parametrize("appended_count", [0, 100])
+def test_extension_of_the_head_does_not_wait_for_a_dropout(appended_count):
+    with open_world(0, Layout(back_to_back=False, parameter_count=1000)) as world:
+        world.wait_for_version(3, 300)
+        world.sites[0].crash()
+        replace_by_edited_version(world, 3, lambda values: np.pad(values, (0, appended_count)))
+
+        world.wait_for_version(5, 300)
+
+        assert AbortReason.RETRY_RULE not in list_abort_reasons(world)
 
 
 def test_leader_avoids_an_equal_set_that_the_members_refuse(monkeypatch):

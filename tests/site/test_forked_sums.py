@@ -1,5 +1,7 @@
 """A site reports the sums of lost versions, and of models that nearly equal the base."""
 
+from unittest import mock
+
 import ml_dtypes
 import numpy as np
 import pytest
@@ -7,13 +9,11 @@ from msgspec.structs import replace
 from safetensors.numpy import save
 
 from secagg.protocol.rounds.known_sums import BaseId, KnownSums
+from secagg.protocol.signed_base import SignedBase
 from secagg.protocol.vector.model import Model
-from secagg.site.base_records import (
-    BaseRecord,
-    create_sketched_record,
-    find_similar_sums,
-    insert_record,
-)
+from secagg.site.base_records import BaseRecord, insert_record
+from secagg.site.related_sums import create_compared_record, find_related_sums
+from tests.protocol.membership_fixtures import get_membership
 
 LOST_BASES = [BaseId(version, b"old", b"old-%d" % version) for version in range(5)]
 NEW_BASES = [BaseId(version, b"new", b"new-%d" % version) for version in range(8)]
@@ -25,10 +25,31 @@ def create_values(step_count, noise=0.0, seed=0):
     return (initial + 0.02 * step_count * step + noise * error).astype(np.float32)
 
 
+def create_signed_base(records, base, is_signed):
+    source_version = (
+        0
+        if any(
+            item.base.model_digest == base.model_digest and item.base != base for item in records
+        )
+        else None
+    )
+    return SignedBase(bytes(32), bytes(32), 0, source_version, b"") if is_signed else None
+
+
+def find_similar_sums(records, base, *, is_signed):
+    """Without the set of an unrecognized origin, which test_edited_replacements.py covers."""
+    signed_base = create_signed_base(records, base, is_signed)
+    context = get_membership(4, 3).create_context(signed_base=signed_base)
+    with mock.patch("secagg.site.related_sums._can_repeat_set", return_value=False):
+        return find_related_sums(records, context, base)[:2]
+
+
 def add_record(records, base, values, *, is_signed=False):
     """The record's only revealed set is its `model_digest`."""
     model = Model(save(values if isinstance(values, dict) else {"weight": values}))
-    record = create_sketched_record(records, base, model, is_signed=is_signed)
+    record = create_compared_record(
+        records, base, model, create_signed_base(records, base, is_signed)
+    )
     return insert_record(records, replace(record, sums=KnownSums((base.model_digest,))))
 
 
@@ -43,6 +64,11 @@ def list_similar_models(records, base, values, *, is_signed=True, includes_forks
     records = add_record(records, base, values, is_signed=is_signed)
     similar, forked = find_similar_sums(records, base, is_signed=is_signed)
     return sorted(similar.revealed_sets + (forked.revealed_sets if includes_forks else ()))
+
+
+def list_counted_models(records, base, values):
+    """The leader counts the sums on a replacement's similar models and on its origin."""
+    return sorted(set(list_similar_models(records, base, values, includes_forks=True)))
 
 
 def list_repeated_models(records, revert, step_counts, noise=1e-6):
@@ -169,7 +195,7 @@ def test_diverged_version_makes_no_other_models_similar():
 def test_model_with_other_rows_is_similar_to_its_original(size):
     values = np.concatenate([create_values(2), np.ones(15_000, np.float32)])[:size]
 
-    assert list_similar_models(create_lost_records(), REPLACEMENT, values) == [b"old-2"]
+    assert list_counted_models(create_lost_records(), REPLACEMENT, values) == [b"old-2"]
 
 
 def test_model_with_a_further_tensor_is_similar_to_its_original():
@@ -186,7 +212,6 @@ def test_common_frozen_tensor_makes_no_models_similar():
     assert list_similar_models(records, REPLACEMENT, {**frozen, "other": create_values(2)}) == []
 
 
-@pytest.mark.xfail(strict=True, reason="SEC-11: sketches compare values by name and flat index")
 @pytest.mark.parametrize(
     "tensors",
     [
@@ -199,7 +224,7 @@ def test_common_frozen_tensor_makes_no_models_similar():
     ],
 )
 def test_model_with_moved_values_is_similar_to_its_original(tensors):
-    assert list_similar_models(create_lost_records(), REPLACEMENT, tensors) == [b"old-2"]
+    assert list_counted_models(create_lost_records(), REPLACEMENT, tensors) == [b"old-2"]
 
 
 def create_table(version, rows, noise=0.0):
@@ -295,19 +320,18 @@ def test_model_with_frozen_matrices_is_compared_by_its_vectors(name):
     assert find_models_similar_to_version_2(create_tensors) == [b"old-2"]
 
 
-@pytest.mark.xfail(strict=True, reason="SEC-11: the tolerance is half of the smallest known step")
 def test_rounded_copy_after_a_small_step_is_similar_to_its_original():
     records = add_record((), LOST_BASES[1], create_values(0))
     records = add_record(records, LOST_BASES[2], values := create_values(0.002))
 
-    assert b"old-2" in list_similar_models(records, REPLACEMENT, values.astype(ml_dtypes.bfloat16))
+    assert b"old-2" in list_counted_models(records, REPLACEMENT, values.astype(ml_dtypes.bfloat16))
 
 
 def test_model_with_an_edited_unsampled_row_is_similar_to_its_original():
     values = create_table(2, range(300))
     values[4999] += 1
 
-    assert list_similar_models(create_table_records(range(300)), REPLACEMENT, values) == [b"old-2"]
+    assert list_counted_models(create_table_records(range(300)), REPLACEMENT, values) == [b"old-2"]
 
 
 @pytest.mark.parametrize(
@@ -321,11 +345,76 @@ def test_second_extension_is_similar_to_the_earlier_models(axis, length, version
     records = create_table_records(range(300))
     records = add_record(records, REPLACEMENT, extend_table(5, 1), is_signed=True)
 
-    assert list_similar_models(records, NEW_BASES[6], extend_table(version, 2)) == [expected]
+    assert list_counted_models(records, NEW_BASES[6], extend_table(version, 2)) == [expected]
 
 
 def test_sketch_of_another_size_counts_as_missing():
     records = tuple(replace(item, model_sketch=bytes(1280)) for item in create_lost_records())
     records = add_record(records, LOST_BASES[2], create_values(2))
 
-    assert list_similar_models(records, REPLACEMENT, create_values(2, 1e-6)) == [b"old-2"]
+    assert list_counted_models(records, REPLACEMENT, create_values(2, 1e-6)) == [b"old-2"]
+
+
+def test_unrelated_model_is_no_copy_of_a_zero_initialized_one():
+    records = add_record((), LOST_BASES[0], np.zeros(5000, np.float32))
+    records = add_record(records, LOST_BASES[1], create_values(1))
+
+    assert list_counted_models(records, REPLACEMENT, create_values(0, seed=1)) == []
+
+
+@pytest.mark.parametrize("trained_name", ["weight", "running_mean"])
+def test_repetition_ends_after_most_values_were_frozen(trained_name):
+    def create_tensors(version):
+        table = np.tile(create_values(min(version, 1)), (64, 1))
+        tensors = {"weight": table, "running_mean": np.zeros(64, np.float32)}
+        tensors[trained_name].reshape(-1)[-64:] = create_values(version)[:64]
+        return tensors
+
+    records = ()
+    for base in LOST_BASES:
+        records = add_record(records, base, create_tensors(base.version))
+    records = add_record(records, BaseId(5, b"old", b"old-4"), create_tensors(4), is_signed=True)
+
+    assert not list_similar_models(
+        records, NEW_BASES[6], create_tensors(5), is_signed=False, includes_forks=True
+    )
+
+
+def test_extension_of_a_model_of_zeros_is_similar_to_it():
+    records = add_record((), LOST_BASES[0], np.zeros(100, np.float32))
+
+    assert list_similar_models(records, REPLACEMENT, np.zeros(110, np.float32)) == [b"old-0"]
+
+
+def test_statistics_alone_make_no_model_similar_to_an_extension():
+    def create_tensors(version, appended_count):
+        variance = np.full(8, 100 + 50 * (version % 2), np.float32)
+        return {
+            "running_var": variance,
+            "weight": np.pad(create_values(version), (0, appended_count)),
+        }
+
+    records = ()
+    for base in LOST_BASES:
+        records = add_record(records, base, create_tensors(base.version, 0))
+
+    assert list_similar_models(records, REPLACEMENT, create_tensors(5, 500)) == []
+
+
+def test_frozen_model_counts_no_earlier_round_after_a_recovery():
+    records, bases = (), [BaseId(version, b"old", b"frozen") for version in range(5)]
+    for base in bases[:-1]:
+        records = add_record(records, base, create_values(0))
+
+    assert find_similar_sums(records, bases[-1], is_signed=False) == (KnownSums(), KnownSums())
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_random_steps_of_one_row_make_no_other_version_similar(seed):
+    generator, records, tables = np.random.default_rng(seed), (), [create_table(0, [0])]
+    for version in range(12):
+        records = add_record(records, BaseId(version, b"old", b"old-%d" % version), tables[-1])
+        tables.append(tables[-1].copy())
+        tables[-1][100] += generator.normal(0, 0.02, 16)
+
+    assert list_similar_models(records, BaseId(12, b"old", b"old-6"), tables[6]) == [b"old-6"]

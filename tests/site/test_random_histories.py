@@ -15,9 +15,10 @@ from secagg.protocol.messages import KeysAnswer
 from secagg.protocol.rounds.known_sums import BaseId, KnownSums
 from secagg.protocol.rounds.reported_sums import select_reported_sums
 from secagg.protocol.rounds.retry_rule import RetryRule
+from secagg.protocol.signed_base import SignedBase
 from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import compute_digest, pack_indexes
-from secagg.site import base_records
+from secagg.site import base_records, related_sums
 from tests.protocol.membership_fixtures import get_membership
 
 PARAMETER_COUNT = 400
@@ -28,7 +29,7 @@ MAX_EQUAL_DISTANCE = 1e-3
 class History:
     def __init__(self, seed, site_count, min_survivors):
         self.generator, self._numbers = random.Random(seed), np.random.default_rng(seed)
-        self._context = get_membership(site_count, min_survivors).create_context()
+        self._membership = get_membership(site_count, min_survivors)
         self.sites, self._min_survivors = set(range(site_count)), min_survivors
         self._records = dict.fromkeys(self.sites, ())
         self._phases = self._numbers.uniform(0, 2 * np.pi, (site_count, PARAMETER_COUNT))
@@ -39,21 +40,23 @@ class History:
     def add_noise(self, values):
         return values + NOISE * self._numbers.normal(size=len(values))
 
-    def _store_sketches(self, live, base, model, is_signed):
+    def _store_sketches(self, live, base, model):
         for index in live:
             records = self._records[index]
-            record = base_records.create_sketched_record(records, base, model, is_signed=is_signed)
+            record = related_sums.create_compared_record(
+                records, base, model, self._context.descriptor.signed_base
+            )
             self._records[index] = base_records.insert_record(records, record)
 
     def _collect_sums(self, live, base, is_signed):
         answers = {}
         for index in live:
             records = self._records[index]
-            similar, forked = base_records.find_similar_sums(records, base, is_signed=is_signed)
+            similar, forked, _ = related_sums.find_related_sums(records, self._context, base)
             known = base_records.get_record(records, base).sums
             answers[index] = KeysAnswer(b"", b"", b"", b"", known, forked, similar)
         return select_reported_sums(
-            self._context, answers, KnownSums(), includes_forks=self.is_head_repeated
+            self._context, answers, KnownSums(), includes_forks=is_signed or self.is_head_repeated
         )
 
     def run_round(self, live, rate):
@@ -63,10 +66,15 @@ class History:
         model = Model(save({"weight": values}))
         head_digest = compute_digest(self.versions[-1].tobytes())
         base = BaseId(len(self.versions) - 1, head_digest, compute_digest(model.data))
+        source_version = 0 if any(values is item for item in self.versions) else None
+        signed_base = SignedBase(head_digest, base.model_digest, 0, source_version, b"")
+        self._context = self._membership.create_context(
+            signed_base=signed_base if is_signed else None
+        )
         if is_signed or self.is_head_repeated:  # The calibration.
-            self._store_sketches(live, base, model, is_signed)
+            self._store_sketches(live, base, model)
         sums = self._collect_sums(live, base, is_signed)
-        self._store_sketches(live, base, model, is_signed)
+        self._store_sketches(live, base, model)
         sizes = range(len(live), self._min_survivors - 1, -1)
         candidates = (set(item) for size in sizes for item in itertools.combinations(live, size))
         survivors = next(filter(RetryRule(self._context, sums).is_permitted, candidates), None)

@@ -10,7 +10,7 @@ from typing import Annotated
 import msgspec
 
 from secagg.protocol.manifest import Certificate, Statement
-from secagg.protocol.rounds.known_sums import KnownSums
+from secagg.protocol.rounds.known_sums import MAX_POSSIBLE_SET_COUNT, KnownSums
 from secagg.protocol.signed_base import SignedBase
 from secagg.protocol.vector.outliers import NO_LIMITS, Sizes
 from secagg.protocol.wire import Count, Digest, Document
@@ -185,9 +185,16 @@ class KeysAnswer(Message, frozen=True):
     known_sums: KnownSums = KnownSums()
     """The sums on this base that the site has helped to open."""
     forked_sums: KnownSums = KnownSums()
-    """`similar_sums` without a signed base. They count after a restore or a repetition."""
+    """`similar_sums` without a signed base. They count after a restore or a repetition.
+
+    With one, the sums on the model that it was probably made from.
+    """
     similar_sums: KnownSums = KnownSums()
     """The same for other bases with nearly the values of this one."""
+    possible_sets: Annotated[
+        tuple[bytes, ...], msgspec.Meta(max_length=MAX_POSSIBLE_SET_COUNT)
+    ] = ()
+    """Of the sums on models of which the base may be an edited copy, the likeliest first."""
 
 
 class SharesAnswer(Message, frozen=True):

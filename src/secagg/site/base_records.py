@@ -15,6 +15,7 @@ from secagg.protocol.rounds.retry_rule import RetryRule
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.update import Update
 from secagg.protocol.wire import Document, encode
+from secagg.site import value_histogram
 from secagg.site.model_sketch import (
     SKETCH_BYTES,
     Shapes,
@@ -31,7 +32,7 @@ _MAX_RECORD_COUNT = 256
 _MAX_CROP_COUNT = 4
 _MAX_SET_BYTES = 512 * 1024
 _FINGERPRINT_VALUE_COUNT = 4096
-_SIMILAR_STEP_FRACTION = 1 / 2
+SIMILAR_STEP_FRACTION = 1 / 2
 """Of a step of training. With more, a model could be similar to two consecutive versions."""
 _ROUNDING_TOLERANCE = 2**-8
 """Of a sketch's norm: that of bfloat16. It applies only while no step is known."""
@@ -51,11 +52,14 @@ class BaseRecord(Document, frozen=True):
     """Of the sketched tensors. Of the records with equal shapes, only the newest has them."""
     cropped_sketches: tuple[bytes, ...] = ()
     """Of a signed base that extends earlier models, within those models' shapes."""
+    histogram: bytes = b""
+    origin_digest: bytes | None = None
+    """Of the nearest model to a replacement, or of the one whose step its descendant repeats."""
 
     @property
     def has_sketch(self) -> bool:
         """A sketch of another size, from another build, counts as missing."""
-        return len(self.model_sketch) == SKETCH_BYTES
+        return len(self.model_sketch) == SKETCH_BYTES and bool(self.histogram)
 
 
 def get_record(records: Iterable[BaseRecord], base: BaseId) -> BaseRecord:
@@ -75,7 +79,7 @@ def insert_record(records: Iterable[BaseRecord], record: BaseRecord) -> tuple[Ba
     return tuple(result)
 
 
-def _merge_sums(records: Iterable[BaseRecord]) -> KnownSums:
+def merge_record_sums(records: Iterable[BaseRecord]) -> KnownSums:
     sums = KnownSums()
     for item in records:
         sums = sums.merge_sums(item.sums)
@@ -85,7 +89,7 @@ def _merge_sums(records: Iterable[BaseRecord]) -> KnownSums:
 def find_known_sums(records: Sequence[BaseRecord], context: RunContext, base: BaseId) -> KnownSums:
     """Sums under another head count after a revert, but not after an unchanged model."""
     is_signed = context.descriptor.signed_base is not None
-    return _merge_sums(
+    return merge_record_sums(
         item
         for item in records
         if item.base == base or (is_signed and item.base.model_digest == base.model_digest)
@@ -106,27 +110,13 @@ def create_sketched_record(
     return replace(
         record,
         model_sketch=compute_model_sketch(model, shapes),
+        histogram=value_histogram.compute_histogram(model),
         predecessor=predecessor,
         shapes=shapes,
         cropped_sketches=tuple(
             compute_model_sketch(model, item) for item in crops[:_MAX_CROP_COUNT]
         ),
     )
-
-
-def find_similar_sums(
-    records: Sequence[BaseRecord], base: BaseId, *, is_signed: bool
-) -> tuple[KnownSums, KnownSums]:
-    """Return the `similar_sums` and the `forked_sums` of a `KeysAnswer`.
-
-    Only a signed base, a recovery or a repetition returns to an earlier model. The leader knows
-    of the last two. Otherwise training that has converged must stay outside the rule.
-    """
-    digests = _find_similar_digests(records, base)
-    sums = _merge_sums(
-        item for item in records if item.base != base and item.base.model_digest in digests
-    )
-    return (sums, KnownSums()) if is_signed else (KnownSums(), sums)
 
 
 def _select_sketches(
@@ -140,26 +130,19 @@ def _select_sketches(
     return base.model_sketch, other.model_sketch
 
 
-def _find_similar_digests(records: Sequence[BaseRecord], base: BaseId) -> set[bytes]:
-    """Any comparison suffices: samples miss a few trained values, but also a few edited ones."""
+def find_similar_digests(records: Sequence[BaseRecord], base: BaseId) -> set[bytes]:
     sketched = {item.base.model_digest: item for item in records if item.has_sketch}
     digests = {base.model_digest}
     if (record := sketched.get(base.model_digest)) is None:
         return digests
-    pairs = {key: (record.model_sketch, item.model_sketch) for key, item in sketched.items()}
-    digests |= _compare_pairs(records, base, pairs, prefers_dense=False)
     for sketch in (record.model_sketch, *record.cropped_sketches):
         pairs = {key: _select_sketches(record, sketch, item) for key, item in sketched.items()}
-        digests |= _compare_pairs(records, base, pairs, prefers_dense=True)
+        digests |= _compare_pairs(records, base, pairs)
     return digests
 
 
 def _compare_pairs(
-    records: Sequence[BaseRecord],
-    base: BaseId,
-    pairs: dict[bytes, tuple[bytes, bytes]],
-    *,
-    prefers_dense: bool,
+    records: Sequence[BaseRecord], base: BaseId, pairs: dict[bytes, tuple[bytes, bytes]]
 ) -> set[bytes]:
     """A similar model is closer than half of each step to or from it, `base` or a nearer one."""
     sketches = {item.base.model_digest: item.model_sketch for item in records if item.has_sketch}
@@ -172,9 +155,7 @@ def _compare_pairs(
                 steps[digest].append((sketches[start.model_digest], item.model_sketch, version_gap))
     buckets = {
         key: find_common_buckets(
-            *pair,
-            [step[:2] for step in steps[key] + steps[base.model_digest]],
-            prefers_dense=prefers_dense,
+            *pair, [step[:2] for step in steps[key] + steps[base.model_digest]]
         )
         for key, pair in pairs.items()
     }
@@ -186,11 +167,12 @@ def _compare_pairs(
             for first, second, version_gap in nearer_steps + steps[digest]
         ]
         tolerance = (
-            _SIMILAR_STEP_FRACTION * min(filter(None, step_sizes), default=0.0)
+            SIMILAR_STEP_FRACTION * min(filter(None, step_sizes), default=0.0)
             if step_sizes
             else _ROUNDING_TOLERANCE * compute_sketch_norm(pairs[digest][0], buckets[digest])
         )
-        if distances[digest] < tolerance:
+        is_equal = not step_sizes and buckets[digest].any() and not distances[digest]
+        if distances[digest] < tolerance or is_equal:
             digests.add(digest)
             nearer_steps = nearer_steps + steps[digest]
     return digests

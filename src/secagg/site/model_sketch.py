@@ -1,9 +1,7 @@
 """A small random projection of a model, which approximately preserves distances between models.
 
-Each bucket sums values with random signs, and has a tag that identifies those positions. A dense
-section covers every value, and compares models with equal tensor sizes. The positions of a sampled
-section do not depend on a tensor's size, so two models that differ by their last rows or by a few
-tensors still have such buckets with equal tags.
+Each bucket sums values with random signs, and has a tag that identifies those positions, so it
+compares models with equal tensor names and sizes. `value_histogram` compares any two models.
 
 Statistics have their own sections of buckets. They can be far larger than the weights, and follow
 the survivors of a round instead of the progress of training.
@@ -26,22 +24,11 @@ from secagg.protocol.vector.outliers import list_statistic_flags
 Shapes = dict[str, tuple[int, ...]]
 _BUCKET = np.dtype([("value", "<f8"), ("tag", "<u2")])
 _BUCKET_COUNT = 64
-_SKETCH_SHAPE = (2, 2, _BUCKET_COUNT)
-"""The weights, then the statistics. Each has a sampled section, then a dense one."""
+_SKETCH_SHAPE = (2, _BUCKET_COUNT)
+"""The weights, then the statistics."""
 SKETCH_BYTES = math.prod(_SKETCH_SHAPE) * _BUCKET.itemsize
 _CHUNK_SIZE = 2**16
-_BUCKETS_PER_TENSOR = 16
-_GAP_DIVISOR = 128
-"""The next sampled index exceeds index i by about i / `_GAP_DIVISOR`."""
-_MAX_TENSOR_SIZE = 2**40
-
-
-@functools.cache
-def _list_sampled_indexes() -> NDArray[np.int64]:
-    indexes = [0]
-    while (index := indexes[-1]) < _MAX_TENSOR_SIZE:
-        indexes.append(index + 1 + index // _GAP_DIVISOR)
-    return np.array(indexes)
+_MAX_UNSCALED_SIZE = 128
 
 
 @functools.cache
@@ -51,18 +38,10 @@ def _create_bin_table() -> NDArray[np.intp]:
     return np.frombuffer(data, np.uint8).astype(np.intp) % (2 * _BUCKET_COUNT)
 
 
-def _add_sampled_values(
-    section: NDArray[Any], name: bytes, values: NDArray[Any], indexes: NDArray[np.int64]
-) -> None:
-    words = np.frombuffer(blake3(name).digest(8 * len(indexes)), "<i8")
-    # A bucket takes a quarter of an octave, so appended rows change few buckets.
-    ranges = np.log2((indexes + 1.0) ** 4).astype(np.int64)
-    buckets = (words[0] % _BUCKET_COUNT + ranges % _BUCKETS_PER_TENSOR) % _BUCKET_COUNT
-    sample = values[indexes].astype(np.float64)
-    sample[~np.isfinite(sample)] = 0
-    # arcsinh retains small values. A mask of -3.4e38 would otherwise absorb them in the sum.
-    section["value"] += np.bincount(buckets, np.sign(words) * np.arcsinh(sample), _BUCKET_COUNT)
-    np.bitwise_xor.at(section["tag"], buckets, (words >> 8).astype(np.uint16))
+def _compute_scale(size: int) -> float:
+    """Without it, a large frozen tensor's rounding would exceed a small tensor's step."""
+    ratio = max(1, size / _MAX_UNSCALED_SIZE)
+    return math.sqrt((1 + math.log(ratio)) / ratio)
 
 
 def _add_all_values(section: NDArray[Any], name: bytes, values: NDArray[Any], scale: float) -> None:
@@ -72,7 +51,7 @@ def _add_all_values(section: NDArray[Any], name: bytes, values: NDArray[Any], sc
     section["tag"] ^= words[:_BUCKET_COUNT]
     for start, offset in zip(starts, words[_BUCKET_COUNT:].tolist(), strict=True):
         terms = values[start : start + _CHUNK_SIZE].astype(np.float64)
-        if not -1 <= terms.min() <= terms.max() <= 1:  # Like arcsinh, but most chunks skip it.
+        if not -1 <= terms.min() <= terms.max() <= 1:  # A mask of -3.4e38 would absorb the rest.
             terms[~np.isfinite(terms)] = 0
             terms = np.clip(terms, -1, 1) * (1 + np.log(np.maximum(np.abs(terms), 1)))
         bins = _create_bin_table()[offset : offset + len(terms)]
@@ -103,45 +82,39 @@ def compute_model_sketch(model: Model, shapes: Shapes) -> bytes:
 
     A tensor's term depends on its name and values, not on its dtype, its offset or metadata.
     """
-    sketch, all_indexes = np.zeros(_SKETCH_SHAPE, _BUCKET), _list_sampled_indexes()
+    sketch = np.zeros(_SKETCH_SHAPE, _BUCKET)
     statistic_flags = list_statistic_flags([_crop_tensor(item, shapes) for item in model.tensors])
     for tensor_index, tensor in enumerate(model.tensors):
         if tensor.name not in shapes:
             continue
         slices = tuple(slice(length) for length in shapes[tensor.name])
         values = model.get_values(tensor_index).reshape(tensor.shape)[slices].reshape(-1)
-        indexes = all_indexes[: np.searchsorted(all_indexes, len(values))]
         name = tensor.name.encode(errors="replace")
-        sampled, dense = sketch[int(statistic_flags[tensor_index])]
-        _add_sampled_values(sampled, name, values, indexes)
-        # Without the scale, a large frozen tensor's rounding would exceed a small tensor's step.
-        _add_all_values(dense, name, values, math.sqrt(len(indexes) / len(values)))
+        section = sketch[int(statistic_flags[tensor_index])]
+        _add_all_values(section, name, values, _compute_scale(len(values)))
     return sketch.tobytes()
 
 
-def _compare_tags(first: bytes, second: bytes) -> NDArray[np.bool_]:
-    tags = [np.frombuffer(item, _BUCKET)["tag"] for item in (first, second)]
-    return np.asarray(tags[0] == tags[1]).reshape(_SKETCH_SHAPE)
-
-
 def has_equal_layout(first: bytes, second: bytes) -> bool:
-    return bool(_compare_tags(first, second).all())
+    tags = [np.frombuffer(item, _BUCKET)["tag"] for item in (first, second)]
+    return bool((tags[0] == tags[1]).all())
 
 
 def find_common_buckets(
-    first: bytes, second: bytes, steps: Iterable[tuple[bytes, bytes]], *, prefers_dense: bool
+    first: bytes, second: bytes, steps: Iterable[tuple[bytes, bytes]]
 ) -> NDArray[np.bool_]:
-    """Return a mask of the buckets that hold the same positions in both sketches.
+    """Return a mask of the buckets to compare, which is empty unless the layouts are equal.
 
-    It omits the statistics if one of `steps` changes the weights.
+    It omits the statistics if one of `steps` changes the weights, and none only the statistics.
     """
-    buckets = _compare_tags(first, second)
-    for sampled, dense in buckets:
-        (sampled if prefers_dense and dense.all() else dense).fill(False)
-    weight_buckets = buckets.flatten()
-    weight_buckets[buckets[0].size :] = False
-    has_trained_weights = any(compute_sketch_distance(*step, weight_buckets) for step in steps)
-    return weight_buckets if has_trained_weights else buckets.flatten()
+    buckets = np.full(math.prod(_SKETCH_SHAPE), has_equal_layout(first, second))
+    weight_buckets = buckets.copy()
+    weight_buckets[_BUCKET_COUNT:] = False
+    steps = [step for step in steps if compute_sketch_distance(*step, buckets)]
+    has_trained_weights = steps and all(
+        compute_sketch_distance(*step, weight_buckets) for step in steps
+    )
+    return weight_buckets if has_trained_weights else buckets
 
 
 def _select_values(sketch: bytes, buckets: NDArray[np.bool_]) -> list[float]:
@@ -154,3 +127,14 @@ def compute_sketch_norm(sketch: bytes, buckets: NDArray[np.bool_]) -> float:
 
 def compute_sketch_distance(first: bytes, second: bytes, buckets: NDArray[np.bool_]) -> float:
     return math.dist(_select_values(first, buckets), _select_values(second, buckets))
+
+
+def compute_step_distance(
+    first: tuple[bytes, bytes], second: tuple[bytes, bytes], buckets: NDArray[np.bool_]
+) -> float:
+    """Each step is the pair of sketches before and after it."""
+    changes = [
+        np.subtract(_select_values(end, buckets), _select_values(start, buckets))
+        for start, end in (first, second)
+    ]
+    return math.dist(*changes)

@@ -38,7 +38,7 @@ from secagg.protocol.vector.outliers import OutlierError
 from secagg.protocol.vector.quantization import UnencodableUpdateError
 from secagg.protocol.vector.update import Update
 from secagg.protocol.wire import compute_digest, decode, pack_indexes
-from secagg.site import base_records
+from secagg.site import base_records, related_sums
 from secagg.site.audit import AuditLog
 from secagg.site.connection import Connection
 from secagg.site.guard import Guard
@@ -72,10 +72,6 @@ class _Run:
     @property
     def is_main(self) -> bool:
         return self.participant.context.descriptor.kind is RunKind.MAIN
-
-    @property
-    def has_signed_base(self) -> bool:
-        return self.participant.context.descriptor.signed_base is not None
 
     def has_ended(self, status: Status) -> bool:
         descriptor = self.participant.context.descriptor
@@ -221,14 +217,12 @@ class RunHandler:
         match request:
             case KeysRequest():
                 records = self._guard.state.base_records
-                similar_sums, forked_sums = base_records.find_similar_sums(
-                    records, run.base, is_signed=run.has_signed_base
-                )
                 return replace(
                     participant.answer_keys(),
                     known_sums=base_records.find_known_sums(records, participant.context, run.base),
-                    forked_sums=forked_sums,
-                    similar_sums=similar_sums,
+                    **related_sums.find_related_sums(
+                        records, participant.context, run.base
+                    )._asdict(),
                 )
             case SharesRequest():
                 answer = await run_in_executor(self._executor, participant.answer_shares, request)
@@ -298,11 +292,11 @@ class RunHandler:
         """
         async with self._record_lock:
             create_record = functools.partial(
-                base_records.create_sketched_record,
+                related_sums.create_compared_record,
                 self._guard.state.base_records,
                 run.base,
                 result[0],
-                is_signed=run.has_signed_base,
+                run.participant.context.descriptor.signed_base,
             )
             is_large = result[0].parameter_count > _MAX_INLINE_SKETCH_SIZE
             record = await asyncio.to_thread(create_record) if is_large else create_record()

@@ -80,8 +80,9 @@ class Driver:
     async def execute_command(
         self, command: OperatorCommand, operator: str, key_fingerprint: str
     ) -> None:
+        extends_head = False
         if isinstance(command, ChangeBase):
-            await prepare_base(
+            extends_head = await prepare_base(
                 self._services, self._store, self.leader.view.state, command.signed_base
             )
 
@@ -92,7 +93,7 @@ class Driver:
             self.command_token = secrets.token_bytes(_COMMAND_TOKEN_BYTES)
             now = self._get_time()
             proposal = (
-                change_base(view, command.signed_base, now)
+                change_base(view, command.signed_base, now, extends_head=extends_head)
                 if isinstance(command, ChangeBase)
                 else apply_command(view, command)
             )

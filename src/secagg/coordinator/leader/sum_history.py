@@ -9,7 +9,11 @@ from secagg.protocol.chain import get_survivor_indexes
 from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.manifest import Evidence, Manifest
 from secagg.protocol.rounds.known_sums import KnownSums
-from secagg.protocol.rounds.state import get_revealed_set_range, parse_known_sum_records
+from secagg.protocol.rounds.state import (
+    get_revealed_set_key,
+    get_revealed_set_range,
+    parse_known_sum_records,
+)
 from secagg.protocol.rounds.view import StateView
 from secagg.protocol.wire import BlobRef, decode, pack_indexes
 from secagg.storage.store import Record, Store
@@ -22,6 +26,8 @@ class SumHistory:
         self._services, self._store = services, store
         self._evidence: dict[bytes, dict[int, BlobRef]] = defaultdict(dict)
         """By the digest of a base, then by the version that was trained from it."""
+        self._changed_digests: set[bytes] = set()
+        """Of the bases from which another model was trained."""
         self._survivors_by_version: dict[int, bytes] = {}
         self._last_manifest: Manifest | None = None
 
@@ -35,12 +41,17 @@ class SumHistory:
                 if self._last_manifest is not None and manifest.evidence is not None:
                     base = self._last_manifest.apply_base(manifest.signed_base)
                     self._evidence[base.model.digest][manifest.version] = manifest.evidence
+                    if manifest.model.digest != base.model.digest:
+                        self._changed_digests.add(base.model.digest)
                 self._last_manifest = manifest
         digest = state.base_manifest.model.digest
-        published_sets = [
-            await self._load_survivors(*item) for item in self._evidence[digest].items()
-        ]
-        records = await self._list_records(*get_revealed_set_range(digest))
+        evidence, (start_key, end_key) = self._evidence[digest], get_revealed_set_range(digest)
+        if evidence and state.signed_base is None and digest not in self._changed_digests:
+            # The earlier rounds of a frozen model hold no update.
+            evidence = {}
+            start_key = get_revealed_set_key(digest, state.head_manifest.model.attempt + 1)
+        published_sets = [await self._load_survivors(*item) for item in evidence.items()]
+        records = await self._list_records(start_key, end_key)
         recorded_sums = parse_known_sum_records((item.key, item.value) for item in records)
         return KnownSums(tuple(published_sets)).merge_sums(recorded_sums)
 

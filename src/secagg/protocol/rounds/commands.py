@@ -80,7 +80,9 @@ def _may_have_outliers(state: ClusterState) -> bool:
     return state.signed_base is not None or Exclusion.OUTLIER in exclusions
 
 
-def change_base(view: StateView, base: SignedBase, now: float) -> Proposal | None:
+def change_base(
+    view: StateView, base: SignedBase, now: float, *, extends_head: bool = False
+) -> Proposal | None:
     """Return None if `base` is already installed, so that a retry is harmless.
 
     The model must be stored on a majority.
@@ -101,6 +103,7 @@ def change_base(view: StateView, base: SignedBase, now: float) -> Proposal | Non
     state = replace(
         transitions.require_calibration(state),
         signed_base=base,
+        base_extends_head=extends_head,
         signed_waivers=(),
         abort_count=min(proposal.state.abort_count, 1),
     )

@@ -1,10 +1,22 @@
 """The survivor sets whose sums on one base model the coordinator may know."""
 
+import itertools
+from collections.abc import Iterable
+
 from secagg.protocol.wire import Count, Digest, Document
 
 _MIN_CAPACITY = 16
 _MAX_BYTES = 256 * 1024
 """The state record, which holds the sets, must fit into one transaction."""
+MAX_POSSIBLE_SET_COUNT = 16
+_MAX_POSSIBLE_SET_BYTES = 32 * 1024
+
+
+def truncate_possible_sets(ranked_sets: Iterable[bytes]) -> tuple[bytes, ...]:
+    """Return as many of the first sets as fit into an answer and into the state record."""
+    items = tuple(itertools.islice(ranked_sets, MAX_POSSIBLE_SET_COUNT))
+    byte_counts = itertools.accumulate(map(len, items))
+    return items[: sum(count <= _MAX_POSSIBLE_SET_BYTES for count in byte_counts)]
 
 
 def _exceeds_capacity(set_count: int, byte_count: int) -> bool:

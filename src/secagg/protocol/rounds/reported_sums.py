@@ -1,12 +1,13 @@
 """The sums that sites report with their keys. After a restore, only they know them."""
 
+import statistics
 from collections import defaultdict
 from collections.abc import Mapping
 
 from secagg.protocol.descriptor import RunContext
 from secagg.protocol.messages import KeysAnswer
-from secagg.protocol.rounds.known_sums import KnownSums
-from secagg.protocol.rounds.retry_rule import merge_inferred_sums
+from secagg.protocol.rounds.known_sums import KnownSums, truncate_possible_sets
+from secagg.protocol.rounds.retry_rule import RetryRule, merge_inferred_sums
 from secagg.protocol.wire import unpack_indexes
 
 
@@ -19,16 +20,34 @@ def select_reported_sums(
 ) -> KnownSums:
     """Return the sets to add to `known_sums`. `answers` are by position."""
     sums = select_enforced_sums(context, answers)
-    other_sums = _select_credible_sums(
-        context,
-        {
-            key: item.similar_sums.merge_sums(item.forked_sums if includes_forks else KnownSums())
-            for key, item in answers.items()
-        },
+    is_signed = context.descriptor.signed_base is not None
+    forked = {
+        key: item.forked_sums if includes_forks else KnownSums() for key, item in answers.items()
+    }
+    similar = {key: item.similar_sums for key, item in answers.items()}
+    if not is_signed:
+        similar = {key: item.merge_sums(forked[key]) for key, item in similar.items()}
+    sums = merge_inferred_sums(
+        context, known_sums.merge_sums(sums), _select_credible_sums(context, similar)
     )
-    return merge_inferred_sums(context, known_sums.merge_sums(sums), other_sums).subtract_sums(
-        known_sums
-    )
+    if is_signed:  # The origin of a replacement is an estimate, so its set must stay permitted.
+        for item in _select_credible_sums(context, forked).revealed_sets:
+            if RetryRule(context, sums).is_permitted(set(unpack_indexes(item))):
+                sums = sums.merge_sums(KnownSums((item,)))
+    return sums.subtract_sums(known_sums)
+
+
+def select_possible_sets(
+    context: RunContext, answers: Mapping[int, KeysAnswer]
+) -> tuple[bytes, ...]:
+    """Return the credible `possible_sets`, by their median rank among their reporters."""
+    ranks: dict[bytes, list[int]] = defaultdict(list)
+    for answer in answers.values():
+        for rank, item in enumerate(answer.possible_sets):
+            ranks[item].append(rank)
+    reports = {key: KnownSums((), item.possible_sets) for key, item in answers.items()}
+    items = _select_credible_sums(context, reports).trailer_sets
+    return truncate_possible_sets(sorted(items, key=lambda item: statistics.median(ranks[item])))
 
 
 def select_enforced_sums(context: RunContext, answers: Mapping[int, KeysAnswer]) -> KnownSums:

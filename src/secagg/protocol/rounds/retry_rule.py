@@ -66,7 +66,12 @@ def _find_isolated_sites(site_sets: Sequence[Set[int]], groups: Iterable[Set[int
 class RetryRule:
     """The policy and the roster are those of the run, even if the authority has changed them."""
 
-    def __init__(self, context: "RunContext | StateView", sums: KnownSums) -> None:
+    def __init__(
+        self,
+        context: "RunContext | StateView",
+        sums: KnownSums,
+        possible_sets: Iterable[bytes] = (),
+    ) -> None:
         self._sites, policy = context.roster.sites, context.policy
         self.min_organizations = organization_count = policy.min_organizations
         self.is_full = sums.is_full
@@ -89,6 +94,11 @@ class RetryRule:
         )
         site_count = _get_preferred_site_count(policy.sample_size)
         self.preferred_differences = list_differences(site_count, lambda _: organization_count)
+        self.possible_differences = [
+            MinDifference(frozenset(unpack_indexes(item)), MIN_DIFFERENT_SITES, organization_count)
+            for item in possible_sets
+        ]
+        """They forbid no set. The leader meets as many as it can, the first ones first."""
 
     def _count_trailer_organizations(self, known_set: Set[int]) -> int:
         """Return `min_organizations`, unless fewer can lose a site while that many remain."""

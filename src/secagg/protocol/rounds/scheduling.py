@@ -5,8 +5,6 @@ import random
 from collections import Counter
 from collections.abc import Collection, Iterable, Set
 
-from msgspec.structs import replace
-
 from secagg.protocol.operations import Exclusion
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.attempt_numbers import skip_used_attempts
@@ -98,16 +96,12 @@ def list_repeated_sample(state: ClusterState) -> list[int]:
 
 
 def _needs_comparison(view: StateView) -> bool:
-    """Whether a retry may sample sites that no calibration has made compare the base.
-
-    A calibration after a scale abort would discard the corrected scales, so retries could not end.
-    """
+    """Whether a retry may sample sites that no calibration has made compare the base."""
     state = view.state
     is_repeated = state.may_repeat_version and state.head_manifest.version > 0
     return (
         state.abort_count > 0
         and (state.signed_base is not None or is_repeated)
-        and not transitions.follows_scale_abort(state)
         and view.policy.sample_size < sum(not site.is_revoked for site in view.roster.sites)
     )
 
@@ -174,8 +168,13 @@ class Scheduler:
             self._has_announced = True
             return transitions.announce_sample(view.state, result)
         self._has_announced = False
-        state = replace(view.state, scales=None) if _needs_comparison(view) else view.state
-        return transitions.open_attempt(state, view.policy.federation_id, result, now)
+        return transitions.open_attempt(
+            view.state,
+            view.policy.federation_id,
+            result,
+            now,
+            compares_base=_needs_comparison(view),
+        )
 
     def _find_waiting_reason(self, view: StateView, now: float) -> str | None:
         if reason := _find_stop_reason(view.state):

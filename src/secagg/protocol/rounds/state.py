@@ -59,6 +59,8 @@ class Run(Document, frozen=True, kw_only=True):
     encoding: bytes = b""
     group_key_offsets: BlobRef | None = None
     """None unless the encoding names metrics."""
+    possible_sets: tuple[bytes, ...] = ()
+    """Those of `KeysAnswer`. Each run ranks them again, and none makes it abort."""
     deferred: bytes = b""
     """Participants whose uploads nodes hold but do not add; see `survivor_search`."""
     revealed_positions: bytes = b""
@@ -107,6 +109,8 @@ class ClusterState(Document, frozen=True, kw_only=True):
     """The encoded manifest of the newest version."""
     signed_base: SignedBase | None = None
     """Set by a revert or a replacement, until the next version."""
+    base_extends_head: bool = False
+    """Whether `signed_base` holds all of the head's values, so that it copies no earlier model."""
     signed_policy: bytes
     roster: BlobRef
     settings: Settings
@@ -158,6 +162,10 @@ class ClusterState(Document, frozen=True, kw_only=True):
     def may_repeat_version(self) -> bool:
         is_restored = self.head_manifest.model.attempt < self.first_prunable_attempt
         return self.is_head_repeated or is_restored  # A restore loses that field.
+
+    @property
+    def may_copy_earlier_model(self) -> bool:
+        return not self.base_extends_head if self.signed_base else self.may_repeat_version
 
     @property
     def known_sums(self) -> KnownSums:

@@ -29,7 +29,7 @@ def select_deferred_sites(
     candidates.sort(key=only_sites.__contains__)
     spare_count = max(0, len(site_counts) - rule.min_organizations)
     deferred: set[int] = set()
-    for minimum in rule.preferred_differences:
+    for minimum in (*rule.preferred_differences, *rule.possible_differences):
         missing = set(minimum.known_set - participants)
         if missing and not rule.compute_shortfall(minimum, minimum.known_set - missing):
             continue
@@ -59,20 +59,22 @@ def select_survivors(
 ) -> Set[int] | None:
     """Return a permitted set of all `committed` and some `deferred` sites, or None.
 
-    It is the largest of those that come closest to the preferred differences.
+    It is the largest of those that come closest to the preferred, then the possible differences.
     """
     available = committed | deferred
     if not is_admissible(available):
         return None
 
-    def compute_cost(survivors: Set[int]) -> tuple[int, int]:
+    def compute_cost(survivors: Set[int]) -> tuple[int, ...]:
         minimums = [] if survivors in rule.revealed_sets else rule.preferred_differences
         shortfall = max((rule.compute_shortfall(item, survivors) for item in minimums), default=0)
-        return shortfall, len(available) - len(survivors)
+        misses = (rule.compute_shortfall(item, survivors) > 0 for item in rule.possible_differences)
+        return shortfall, *misses, len(available) - len(survivors)
 
-    if compute_cost(available) == (0, 0) and rule.is_permitted(available):
+    if not any(compute_cost(available)) and rule.is_permitted(available):
         return available
-    removals = [available - item for item in rule.known_sets if committed <= item <= available]
+    site_sets = [*rule.known_sets, *(item.known_set for item in rule.possible_differences)]
+    removals = [available - item for item in site_sets if committed <= item <= available]
     removals += dict.fromkeys(_iterate_removals(rule, available, sorted(deferred)))
     removals.sort(key=lambda removed: compute_cost(available - removed))
     candidates = (available - removed for removed in removals)
@@ -87,7 +89,8 @@ def _iterate_removals(
             yield from map(frozenset, itertools.combinations(removable, count))
         return
     generator = random.Random(0)
-    for _ in range(max(2, _GREEDY_PASS_BUDGET // len(rule.known_sets))):
+    set_count = len(rule.known_sets) + len(rule.possible_differences)
+    for _ in range(max(2, _GREEDY_PASS_BUDGET // max(1, set_count))):
         generator.shuffle(removable)
         removed = frozenset[int]()
         yield removed
@@ -99,7 +102,9 @@ def _iterate_removals(
 def _select_removal(rule: RetryRule, survivors: Set[int], removable: list[int]) -> int | None:
     """Return the first site of `removable` whose absence enlarges too small a difference."""
     remaining = [index for index in removable if index in survivors]
-    for minimum in (*rule.required_differences, *rule.preferred_differences):
+    for minimum in (
+        rule.required_differences + rule.preferred_differences + rule.possible_differences
+    ):
         if rule.compute_shortfall(minimum, survivors):
             organizations = rule.get_organizations(minimum.known_set ^ survivors)
             if len(organizations) >= minimum.organization_count:

@@ -108,14 +108,19 @@ def announce_sample(state: ClusterState, sample: list[int]) -> Proposal:
 
 
 def open_attempt(
-    state: ClusterState, federation_id: str, sample: list[int], now: float
+    state: ClusterState,
+    federation_id: str,
+    sample: list[int],
+    now: float,
+    *,
+    compares_base: bool = False,
 ) -> Proposal:
     descriptor = Descriptor(
         federation_id=federation_id,
         policy_digest=compute_digest(state.signed_policy),
         roster_digest=state.roster.digest,
         attempt=state.attempt_count + 1,
-        kind=RunKind.MAIN if state.scales else RunKind.CALIBRATION,
+        kind=RunKind.MAIN if state.scales and not compares_base else RunKind.CALIBRATION,
         base_version=state.head_manifest.version,
         base_digest=state.head_digest,
         sample=pack_indexes(sample),
@@ -151,6 +156,7 @@ def close_keys(
     exclusions: Exclusions,
     next_sample: bytes | None,
     now: float,
+    possible_sets: tuple[bytes, ...] = (),
 ) -> Proposal:
     rows = [bytes(SIGNED_KEYS_BYTES)] * view.context.size
     for position, answer in answers.items():
@@ -164,6 +170,7 @@ def close_keys(
         phase_started_at=now,
         key_holders=pack_positions(answers, view.context.size),
         key_table=blob,
+        possible_sets=possible_sets,
         exclusions=dict(exclusions),
     )
     return Proposal(state, [(blob, table)])
@@ -279,6 +286,8 @@ def open_vector(state: ClusterState, view: RunView, now: float) -> Proposal:
 
 
 def adopt_typical_sizes(state: ClusterState, view: RunView, totals: Totals) -> ClusterState:
+    if view.context.descriptor.kind is RunKind.CALIBRATION and state.scales:
+        return state  # It only made the sites compare the base. New limits could readmit outliers.
     sample, exclusions = view.context.sample, view.state.exclusions.items()
     typical_sizes = derive_typical_sizes(
         state.typical_sizes,
@@ -312,13 +321,14 @@ def _pack_survivor_indexes(view: RunView) -> bytes:
 
 
 def start_main_run(state: ClusterState, view: RunView, scales: Scales, now: float) -> Proposal:
+    """A calibration that only made the sites compare the base keeps the earlier, exact scales."""
     descriptor = encode(replace(view.context.descriptor, kind=RunKind.MAIN))
     attempt = replace(
         view.attempt,
         run=Run(descriptor=descriptor, phase_started_at=now),
         calibration_seconds=now - view.attempt.opened_at,
     )
-    return Proposal(replace(state, attempt=attempt, scales=scales))
+    return Proposal(replace(state, attempt=attempt, scales=state.scales or scales))
 
 
 def encode_evidence(view: RunView) -> bytes:
@@ -359,11 +369,13 @@ def publish_version(
         signed_base=state.signed_base,
     )
     head = encode(manifest)
-    is_repeated = bool(state.revealed_sets)
+    may_be_copy = state.signed_base and view.state.possible_sets and not state.signed_waivers
+    is_repeated = bool(state.revealed_sets or may_be_copy)
     state = replace(
         state.replace_known_sums(KnownSums(), is_complete=not is_repeated),
         head=head,
         signed_base=None,
+        base_extends_head=False,
         signed_waivers=(),
         is_head_repeated=is_repeated,
         # During a calibration the sites get the model, which they compare with earlier ones.

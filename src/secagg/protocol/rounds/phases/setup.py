@@ -12,7 +12,11 @@ from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.known_sums import KnownSums
 from secagg.protocol.rounds.phases.planner import PhasePlanner
 from secagg.protocol.rounds.presence import Presence
-from secagg.protocol.rounds.reported_sums import select_enforced_sums, select_reported_sums
+from secagg.protocol.rounds.reported_sums import (
+    select_enforced_sums,
+    select_possible_sets,
+    select_reported_sums,
+)
 from secagg.protocol.rounds.retry_rule import MIN_DIFFERENT_SITES, RetryRule, merge_inferred_sums
 from secagg.protocol.rounds.scheduling import draw_sample
 from secagg.protocol.rounds.state import ClusterState, Phase, create_known_sum_records
@@ -62,8 +66,13 @@ class SetupPlanner(PhasePlanner):
             next_sample = self._announce_next_sample(view, now)
             state = self._adopt_reported_sums(view, answers)
             reported_sums = state.known_sums.subtract_sums(view.state.known_sums)
+            possible_sets = (
+                select_possible_sets(run.context, answers) if state.may_copy_earlier_model else ()
+            )
             return dataclasses.replace(
-                transitions.close_keys(state, run, answers, exclusions, next_sample, now),
+                transitions.close_keys(
+                    state, run, answers, exclusions, next_sample, now, possible_sets
+                ),
                 # A revert to this base may come after the sites have evicted their records.
                 records=create_known_sum_records(state, reported_sums),
             )
@@ -124,7 +133,7 @@ class SetupPlanner(PhasePlanner):
     def _adopt_reported_sums(self, view: StateView, answers: dict[int, KeysAnswer]) -> ClusterState:
         state, context = view.state, self.collection.view.context
         sums = select_reported_sums(
-            context, answers, state.known_sums, includes_forks=state.may_repeat_version
+            context, answers, state.known_sums, includes_forks=state.may_copy_earlier_model
         )
         sums, enforced_sums = (
             remove_waived_sums(item, state.signed_waivers, view.authority_key, state.base_id)
@@ -164,10 +173,11 @@ class SetupPlanner(PhasePlanner):
 
     def _select_deferred_positions(self, view: StateView) -> list[int]:
         context = self.collection.view.context
-        if context.descriptor.kind is RunKind.CALIBRATION or not view.state.known_sums:
+        rule = RetryRule(context, view.state.known_sums, self.collection.view.state.possible_sets)
+        has_sets = rule.known_sets or rule.possible_differences
+        if context.descriptor.kind is RunKind.CALIBRATION or not has_sets:
             return []
         participants = {context.sample[position] for position in self.collection.answers}
-        rule = RetryRule(context, view.state.known_sums)
         deferred = select_deferred_sites(rule, participants, self._generator)
         return [context.position_by_index[index] for index in deferred]
 

@@ -130,7 +130,7 @@ class UploadPlanner(PhasePlanner):
         if (inputs := (view.state.known_sums, committed, held)) == self._failed_search:
             return None
         survivors = select_survivors(
-            RetryRule(context, view.state.known_sums),
+            RetryRule(context, view.state.known_sums, self.collection.view.state.possible_sets),
             self._get_indexes(committed),
             self._get_indexes(held),
             lambda indexes: self._find_validation_error(get_positions(indexes)) is None,

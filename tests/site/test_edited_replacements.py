@@ -1,0 +1,205 @@
+"""The retry rule after a replacement by an edited version, with the sites' and leader's code."""
+
+import dataclasses
+import random
+from collections import defaultdict
+
+import ml_dtypes
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from safetensors.numpy import save
+
+from secagg.protocol.messages import KeysAnswer
+from secagg.protocol.rounds.known_sums import BaseId, KnownSums
+from secagg.protocol.rounds.reported_sums import select_possible_sets, select_reported_sums
+from secagg.protocol.rounds.retry_rule import RetryRule
+from secagg.protocol.rounds.survivor_search import select_deferred_sites, select_survivors
+from secagg.protocol.signed_base import SignedBase
+from secagg.protocol.vector.model import Model
+from secagg.protocol.wire import compute_digest, pack_indexes
+from secagg.site.base_records import get_record, insert_record
+from secagg.site.related_sums import create_compared_record, find_related_sums
+from tests.protocol.membership_fixtures import get_membership
+
+PARAMETER_COUNT = 4000
+STEP_SIZE = 0.01
+REPLACEMENT = SignedBase(bytes(32), bytes(32), 0, None, b"")
+
+
+@dataclasses.dataclass(frozen=True)
+class Version:
+    values: np.ndarray
+    indexes: np.ndarray
+    """Of each value in version 0. They select its updates."""
+    lineage: tuple = ()
+    """The survivor sets that led to it. Sites compute the same updates on equal lineages."""
+    name: str = "weight"
+
+
+def select_values(version, selection):
+    return dataclasses.replace(
+        version, values=version.values[selection], indexes=version.indexes[selection]
+    )
+
+
+def transform_values(function):
+    return lambda version: dataclasses.replace(version, values=function(version.values))
+
+
+def rename_tensor(version):
+    return dataclasses.replace(version, name="renamed")
+
+
+add_noise = transform_values(lambda values: np.random.default_rng(0).normal(values, STEP_SIZE))
+scale_values = transform_values(lambda values: 0.9 * values)
+EDITS = {
+    "renamed": rename_tensor,
+    "removed_rows": lambda version: select_values(version, np.r_[:500, 900:PARAMETER_COUNT]),
+    "inserted_rows": lambda version: select_values(version, np.r_[:900, 500:PARAMETER_COUNT]),
+    "transposed": lambda version: select_values(
+        version, np.arange(PARAMETER_COUNT).reshape(40, -1).T.ravel()
+    ),
+    "bfloat16": transform_values(lambda values: values.astype(ml_dtypes.bfloat16)),
+    "reset_rows": transform_values(lambda values: np.r_[np.zeros(400), values[400:]]),
+    "pruned": transform_values(lambda values: values * (np.abs(values) > 0.3)),
+    "noise": add_noise,
+}
+UNRECOGNIZED_EDITS = {
+    "scaled_and_renamed": lambda version: rename_tensor(scale_values(version)),
+    "quantized": transform_values(lambda values: np.round(values / 0.07) * 0.07),
+}
+
+
+class Federation:
+    def __init__(self, site_count, min_survivors, seed=0):
+        self._membership = get_membership(site_count, min_survivors)
+        self._records = dict.fromkeys(range(site_count), ())
+        self._is_head_repeated, self._sets_by_lineage = False, defaultdict(list)
+        self._seed = seed
+        values = np.random.default_rng(seed + 1).normal(0, 0.5, PARAMETER_COUNT)
+        self.versions = [Version(values.astype(np.float32), np.arange(PARAMETER_COUNT))]
+        self.exposure_count = 0
+
+    def _create_rule(self, live, base, model, signed_base):
+        context, answers = self._membership.create_context(signed_base=signed_base), {}
+        for index in live:
+            record = create_compared_record(self._records[index], base, model, signed_base)
+            self._records[index] = records = insert_record(self._records[index], record)
+            if signed_base or self._is_head_repeated:
+                sums = find_related_sums(records, context, base)
+                answers[index] = KeysAnswer(b"", b"", b"", b"", **sums._asdict())
+        sums = select_reported_sums(context, answers, KnownSums(), includes_forks=True)
+        return RetryRule(context, sums, select_possible_sets(context, answers))
+
+    def run_round(self, absent=(), replacement=None):
+        """Return the survivors, or None if the round waits."""
+        version, live = replacement or self.versions[-1], self._records.keys() - set(absent)
+        values = version.values.astype(np.float32)
+        model = Model(save({version.name: values}))
+        base = BaseId(len(self.versions) - 1, b"head", compute_digest(model.data))
+        rule = self._create_rule(live, base, model, replacement and REPLACEMENT)
+        deferred = select_deferred_sites(rule, live, random.Random(base.version))
+        min_survivors = self._membership.policy.min_survivors
+        survivors = select_survivors(
+            rule, live - deferred, deferred, lambda item: len(item) >= min_survivors
+        )
+        if survivors is None:
+            return None
+        sums = KnownSums((pack_indexes(sorted(survivors)),))
+        for index in live:
+            record = replace(get_record(self._records[index], base), sums=sums)
+            self._records[index] = insert_record(self._records[index], record)
+        earlier_sets = self._sets_by_lineage[version.lineage]
+        self.exposure_count += any(0 < len(item ^ survivors) < 3 for item in earlier_sets)
+        earlier_sets.append(survivors)
+        lineage = (*version.lineage, sum(2**index for index in survivors))
+        step = np.random.default_rng([self._seed, *lineage]).normal(0, STEP_SIZE, PARAMETER_COUNT)
+        values = (values + step[version.indexes]).astype(np.float32)
+        self.versions.append(dataclasses.replace(version, values=values, lineage=lineage))
+        self._is_head_repeated = bool(rule.revealed_sets or replacement)
+        return survivors
+
+
+def create_federation(site_count, min_survivors, absences=((),) * 4):
+    federation = Federation(site_count, min_survivors)
+    for absent in absences:
+        federation.run_round(absent)
+    return federation
+
+
+@pytest.mark.parametrize(("site_count", "min_survivors"), [(5, 4), (9, 6)])
+@pytest.mark.parametrize("repeated_count", range(3))
+@pytest.mark.parametrize("edit", EDITS)
+def test_dropout_after_an_edit_exposes_no_site(edit, repeated_count, site_count, min_survivors):
+    federation = create_federation(site_count, min_survivors, [[1], [], [], [], [2], []])
+    replacements = [EDITS[edit](federation.versions[1]), *[None] * repeated_count]
+    for replacement in replacements[:-1]:
+        assert federation.run_round((), replacement)
+
+    survivors = federation.run_round([0], replacements[-1])
+
+    assert survivors or (site_count == 5 and federation.run_round((), replacements[-1]))
+    assert federation.exposure_count == 0
+
+
+@pytest.mark.parametrize("edit", UNRECOGNIZED_EDITS)
+@pytest.mark.parametrize("version", range(4))
+def test_unrecognized_edit_differs_from_every_earlier_set(edit, version):
+    federation = create_federation(9, 6, [[1], [], [2], [1, 2]])
+
+    assert federation.run_round([0], UNRECOGNIZED_EDITS[edit](federation.versions[version]))
+    assert federation.exposure_count == 0
+
+
+@pytest.mark.parametrize("edit", [scale_values, UNRECOGNIZED_EDITS["quantized"], rename_tensor])
+@pytest.mark.parametrize("round_count", [1, 4])
+def test_small_federation_waits_for_a_dropout_on_a_related_model(edit, round_count):
+    federation = create_federation(5, 4, [()] * round_count)
+    replacement = edit(federation.versions[0])
+
+    assert federation.run_round([0], replacement) is None
+    assert len(federation.run_round((), replacement)) == 5
+
+
+@pytest.mark.parametrize("seed", range(1, 9))
+def test_unrelated_model_does_not_wait_for_a_dropout(seed):
+    federation = create_federation(5, 4, [[], [1], [], [2], []])
+
+    assert federation.run_round([0], Federation(5, 4, seed).versions[0])
+    assert federation.run_round([1])
+
+
+@pytest.mark.parametrize("edit", EDITS)
+def test_rule_ends_after_the_last_repeated_version(edit):
+    federation = create_federation(5, 4)
+    for replacement in (EDITS[edit](federation.versions[2]), None):
+        federation.run_round((), replacement)
+
+    assert federation.run_round([0])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="SEC-11: too few sites to differ from every set"
+)
+@pytest.mark.parametrize(("edit", "absent"), [("scaled_and_renamed", []), ("quantized", [0])])
+def test_unrecognized_edit_exposes_no_site_of_a_small_federation(edit, absent):
+    federation = create_federation(5, 4, [[], [], [], absent])
+
+    federation.run_round([0], UNRECOGNIZED_EDITS[edit](federation.versions[1]))
+
+    assert federation.exposure_count == 0
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="SEC-11: no step of such a model matches an earlier one",
+)
+def test_dropout_in_the_second_round_after_an_unrecognized_edit_exposes_no_site():
+    federation = create_federation(5, 4)
+    federation.run_round((), UNRECOGNIZED_EDITS["scaled_and_renamed"](federation.versions[1]))
+
+    federation.run_round([0])
+
+    assert federation.exposure_count == 0
