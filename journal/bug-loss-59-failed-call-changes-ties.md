@@ -8,3 +8,11 @@
   and a `ParameterDict` takes that order after a failed call, or at a restart if `fit` changed its entries.
 - **Test:** `test_failed_call_changes_no_tie_and_no_key_order` and `test_restart_restores_only_a_key_order_that_fit_changed` in `tests/adapters/test_pytorch_state.py`.
 - **Cost:** A tensor that `fit` replaces stays in memory until a call succeeds.
+
+## Submodules
+
+- **Found by:** a later independent test of the sites and adapters, run by a model.
+- **Symptom:** After a failed call that ran `private.head = private.best_head`, every call was refused until a restart.
+- **Cause:** The earlier tensors were registered on each name's present owner, which was one submodule for both.
+- **Fix:** A submodule is put back first if another existing one replaced it, or if saved entries went with it.
+- **Test:** `tests/adapters/test_pytorch_recovery.py`: `test_submodule_returns_after_a_failed_call`.

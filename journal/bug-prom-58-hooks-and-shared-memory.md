@@ -9,7 +9,6 @@
   replaced with a hook gets its earlier attributes.
 - **Cost:** Each call lists the storages of the excluded tensors.
 - **Open:** The code must still build any other hook, parametrization or submodule, as for `weight_norm`: saving those would make loading
-  the file run code. The restore refuses the file by the tensor's name and leaves it intact. It does so too after a failed call that
-  replaced such a layer with a plain one.
+  the file run code. The restore refuses the file by the tensor's name and leaves it intact.
 - **Test:** `test_pruned_layer_survives_a_restart`, `test_buffer_that_no_longer_shares_a_parameters_memory_survives_a_restart`, and
   `tests/adapters/test_pytorch_recovery.py`, which has the expected failures.

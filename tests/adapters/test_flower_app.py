@@ -344,3 +344,52 @@ def test_nan_in_a_part_of_an_array_is_undone_if_the_next_calls_fail(last_value):
             train(model, CONTEXT)
 
     assert train(model, CONTEXT).metrics == {"loss": 1}
+
+
+def train_rows(directory, diverged_index, *, accepts_nan=False, failed_indexes=(), has_cache=False):
+    """Each call increments the next of 4 rows. Return the rows before each successful call."""
+    call_indexes, seen_rows, results = iter(range(24)), [], []
+
+    def create_reply(content, context):
+        initial = flower.ArrayRecord([np.zeros(4), np.zeros(1, int), np.zeros(30)])
+        rows, cursor, cache = context.state.get("private", initial).to_numpy_ndarrays()
+        index, row_index = next(call_indexes), cursor[0] % 4
+        if index in failed_indexes or (np.isnan(rows[row_index]) and not accepts_nan):
+            raise OSError
+        seen_rows.append(rows.copy())
+        rows[row_index] += np.nan if index == diverged_index else 1
+        cache[cursor] = np.nan if has_cache else 0
+        context.state["private"] = flower.ArrayRecord([rows, cursor + 1, cache])
+        return create_content(content["arrays"], {"num-examples": 1})
+
+    for _ in range(24):
+        train = adapter.create_trainer(create_app(create_reply))
+        with contextlib.suppress(SecaggError, OSError):
+            train({"parameter_0000": np.ones(1)}, TrainContext("site-1", 0, 0.0, directory))
+            results.append(seen_rows[-1].tolist())
+    return results
+
+
+@pytest.mark.parametrize("has_cache", [False, True])
+def test_diverged_row_that_a_later_call_reads_gets_its_last_value(has_cache, tmp_path):
+    results = train_rows(tmp_path, 5, has_cache=has_cache)
+
+    assert [3, 1, 2, 2] in results
+    assert len(results) == (18 if has_cache else 20)
+    assert np.isfinite(results[-1]).all()
+
+
+@pytest.mark.parametrize("failure_count", range(1, 9))
+def test_outage_replaces_no_missing_value(failure_count, tmp_path):
+    results = train_rows(tmp_path, 5, accepts_nan=True, failed_indexes=range(8, 8 + failure_count))
+
+    assert np.isnan([rows[1] for rows in results[6:]]).all()
+    assert len(results) >= 23 - failure_count
+    assert not (tmp_path / "flower-state.undone.bin").exists()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="LOSS-64: a new row has no earlier value"
+)
+def test_site_recovers_from_a_row_that_diverged_in_a_new_array(tmp_path):
+    assert np.isfinite(train_rows(tmp_path, 0)[-1]).all()

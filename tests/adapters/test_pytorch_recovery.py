@@ -131,6 +131,38 @@ def test_fault_changes_no_later_result(kind, fault, fault_index, tmp_path):
     assert run_calls(kind, tmp_path / "fault", fault, fault_index) == expected
 
 
+SUBMODULE_CHANGES = {
+    "aliased": lambda layers: layers.__setitem__(0, layers[1]),
+    "deleted": lambda layers: layers.__delitem__(0),
+    "wrapped": lambda layers: layers.__setitem__(0, nn.Sequential(layers[0])),
+    "unparametrized": lambda layers: layers.__setitem__(2, nn.Linear(2, 2)),
+}
+
+
+@pytest.mark.parametrize("kind", SUBMODULE_CHANGES)
+def test_submodule_returns_after_a_failed_call(kind, tmp_path):
+    layers = nn.ModuleList(nn.Linear(2, 2) for _ in range(3))
+    nn.utils.parametrizations.weight_norm(layers[2])
+    changes, expected = (
+        [SUBMODULE_CHANGES[kind]],
+        (list(layers), describe_state(layers.state_dict())),
+    )
+
+    def fit(module, context):
+        if changes:
+            layers[0].bias.data += 1
+            changes.pop()(layers)
+            raise OSError
+        return 1
+
+    train = start_trainer(create_network(layers), tmp_path, fit)
+    with pytest.raises(OSError):
+        train()
+    train()
+
+    assert (list(layers), describe_state(layers.state_dict())) == expected
+
+
 def test_pruned_weight_is_restored_before_the_first_forward_pass(tmp_path):
     layers = [prune.l1_unstructured(nn.Linear(4, 1), "weight", 1) for _ in range(2)]
 

@@ -37,6 +37,20 @@ class _AttributeSnapshot:
         hooks = self._registries.get("_forward_pre_hooks")
         return type(self.owner) is not self._type or self.owner._forward_pre_hooks != hooks
 
+    def restore_submodule(self, child_name: str) -> None:
+        """Put back one child at its earlier index, and retain all others."""
+        earlier, current = self._registries["_modules"], self.owner._modules
+        children = current | {child_name: earlier[child_name]}
+        current.clear()
+        current.update({name: children[name] for name in earlier | children if name in children})
+
+    def list_replaced_submodules(self) -> dict[str, torch.nn.Module | None]:
+        """Return the present value of each child that was replaced or deleted."""
+        earlier, current = self._registries.get("_modules", {}), self.owner._modules
+        return {
+            name: current.get(name) for name in earlier if current.get(name) is not earlier[name]
+        }
+
     def restore_attributes(self) -> None:
         object.__setattr__(self.owner, "__class__", self._type)
         vars(self.owner).clear()
@@ -84,6 +98,17 @@ class StructureRollback:
             for owner_name in {name.rpartition(".")[0] for name in lost_names}:
                 if (earlier := self._snapshots.get(owner_name)) and earlier.has_changed_hooks():
                     earlier.restore_attributes()
+            self._restore_submodules(lost_names)
+
+    def _restore_submodules(self, lost_names: set[str]) -> None:
+        """A new submodule with all saved entries stays, because an optimizer may refer to it."""
+        earlier_ids = {id(snapshot.owner) for snapshot in self._snapshots.values()}
+        for owner_name, snapshot in self._snapshots.items():
+            for name, child in snapshot.list_replaced_submodules().items():
+                prefix = f"{owner_name}.{name}.".removeprefix(".")
+                affected_names = self._excluded_names if id(child) in earlier_ids else lost_names
+                if any(item.startswith(prefix) for item in affected_names):
+                    snapshot.restore_submodule(name)
 
     def _list_added_parameters(self) -> set[torch.nn.Parameter]:
         return set(self._module.parameters()).difference(
