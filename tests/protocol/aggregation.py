@@ -150,7 +150,11 @@ class Aggregation:
 
     def create_calibration_format(self):
         encoding = Encoding(
-            modulus_bits=32, steps=(), dropped_bits=bytes(len(self.results)), metric_names=()
+            modulus_bits=32,
+            steps=(),
+            dropped_bits=bytes(len(self.results)),
+            metric_names=(),
+            max_size_limits=self.typical_sizes.calibration_limits,
         )
         context = self.membership.create_context(kind=RunKind.CALIBRATION)
         return UploadFormat(context, encode(encoding), self.base)

@@ -624,3 +624,27 @@ def test_common_jump_beside_large_sites_excludes_no_site(ratios):
     rounds = [[ratio * rate for ratio in ratios] for rate in (4, 1, 1, 20) * 15]
 
     assert publish_factors("weight", rounds) == [[]] * len(rounds)
+
+
+def calibrate_counts(counts, previous, survivors):
+    results = [TrainResult({"weight": np.ones(1)}, count) for count in counts]
+    run = Aggregation({"weight": np.zeros(1)}, results, survivors=survivors, typical_sizes=previous)
+    totals = run.compute_totals(run.create_calibration_format()).sizes
+    return outliers.derive_typical_sizes(
+        previous, totals, run.base, survivor_indexes=survivors, outlier_indexes=()
+    )
+
+
+@pytest.mark.parametrize(("site_count", "outlier_count"), [(4, 1), (6, 2), (10, 4), (5, 5), (9, 9)])
+def test_sizes_above_the_limit_do_not_raise_it_in_a_calibration(site_count, outlier_count):
+    counts = [20_000_000] * outlier_count + [2000] * (site_count - outlier_count)
+
+    sizes = calibrate_counts(counts, TypicalSizes(limits=(15.5e6,)), range(site_count))
+
+    assert 12e6 < sizes.get_limits(0)[0] < 20e6
+
+
+def test_retry_keeps_its_power_sums_if_large_sites_miss_its_calibration():
+    aborted = derive_sizes(sum_sizes([2000] * 7 + [12e6]), survivors=range(8))
+
+    assert calibrate_counts([2000] * 8, aborted, range(7)).has_count_skew

@@ -35,7 +35,7 @@ class Encoding(Document, frozen=True, kw_only=True):
     wide_shift: int = 0
     """The bits that a high word adds."""
     max_size_limits: Sizes = NO_LIMITS
-    """For the trailer's limit flags. With a limit for each site, they could describe just one."""
+    """For limit flags and a calibration's roots. Limits for each site could isolate one site."""
     has_count_powers: bool = False
     """Whether a main run's trailer sums the powers of counts, as a calibration's does."""
     group_key_digest: bytes = b""
@@ -90,6 +90,7 @@ class UploadFormat:
             encoding.max_size_limits,
             context.size,
             has_count_powers=self.is_calibration or encoding.has_count_powers,
+            is_calibration=self.is_calibration,
         )
         self.bundle_size = get_upload_bundle_size(len(context.committee))
         flags = unpack_flags(encoding.wide, len(encoding.steps)) if encoding.wide else ()

@@ -70,6 +70,8 @@ _RELIABLE_SITE_COUNT = 7
 """In a calibration of fewer sites, the ratios of counts grow to absorb its larger noise."""
 MIN_CLUSTERING_SAMPLE_SIZE = 7
 """In a smaller sample, `SizeTotal.power_sums` could be solved for every survivor's size."""
+_MIN_COMMON_RISE = 4.0
+"""Without power sums, absent small sites can raise a sample's typical size nearly this much."""
 _MIN_LIMIT_RATIO, _MAX_WEIGHT_MAGNITUDE = 4.0, 0.25
 _RARE_UPDATE_LIMIT_FACTOR = 16.0
 """Multiplies the minimum limit of a tensor that fewer than `_MIN_SITE_COUNT` sites change."""
@@ -106,6 +108,11 @@ class TypicalSizes(Document, frozen=True, kw_only=True):
             has_count_skew=self.has_count_skew,
             trimmed_limits=self.trimmed_limits,
         )
+
+    @property
+    def calibration_limits(self) -> Sizes:
+        """A calibration omits larger sizes. A sent outlier may have raised `limits`."""
+        return self.included_limits if self.site_indexes else self.limits
 
     @cached_property
     def _limits_by_site(self) -> dict[int, Sizes]:
@@ -238,7 +245,7 @@ def _list_rules(
     count_ratio = tensor_ratio = _COUNT_RATIO
     if not count_total.linear_sum:
         tensor_ratio = _NORM_RATIO
-        if not count_total.power_sums:
+        if not (count_total.power_sums or count_total.omitted_count):
             # The noise of a large site's root cannot be separated from the others' roots.
             count_ratio *= max(1.0, _RELIABLE_SITE_COUNT / count_total.site_count) ** 2
     count_limit = count_total.get_limit(_COUNT_RATIO, is_included=False)
@@ -248,7 +255,9 @@ def _list_rules(
     rules = [
         _SizeRule(
             ratio,
-            min_limit=reference if total.site_count < _MIN_SITE_COUNT else 0.0,
+            min_limit=reference
+            if max(total.site_count, total.omitted_count) < _MIN_SITE_COUNT
+            else 0.0,
             # No limit has checked the only site of a calibration.
             has_typical_size=total.site_count > (0 if total.linear_sum else 1),
             default_limit=ratio * reference,
@@ -306,6 +315,18 @@ def _has_unresolved_skew(total: SizeTotal, *, is_count: bool) -> bool:
     return total.is_skewed and (total.can_request_powers if is_count else not total.upper_cluster)
 
 
+def _get_calibrated_limits(
+    total: SizeTotal, rule: _SizeRule, previous_limit: float
+) -> tuple[float, float]:
+    """Return `SizeTotal.get_limits` for a calibration under `previous_limit`."""
+    _, included_limit = total.get_limits(rule.ratio, may_jump=False)
+    # A site that missed the calibration added no noise that a higher ratio must absorb.
+    limit = total.get_limit(min(rule.ratio, _COUNT_RATIO), is_included=False)
+    if not total.power_sums and limit < _MIN_COMMON_RISE * previous_limit:
+        limit = min(limit, previous_limit)
+    return limit, min(limit, included_limit)
+
+
 def derive_typical_sizes(
     previous: TypicalSizes,
     totals: Sequence[SizeTotal],
@@ -318,20 +339,22 @@ def derive_typical_sizes(
     limits, included_limits, trimmed_limits = [], [], []
     rules = _list_rules(totals, previous.limits, base)
     count_flags = list_count_flags(base.tensors)
-    # Outliers take part in a calibration, and without power sums would raise their own limits.
-    is_small_calibration = not (totals[0].linear_sum or totals[0].power_sums)
-    for total, rule, is_count, previous_limit, previous_trimmed_limit in zip(
+    is_calibration = not totals[0].linear_sum
+    for total, rule, is_count, previous_limit, previous_trimmed_limit, calibration_limit in zip(
         totals,
         rules,
         count_flags,
         _pad_limits(previous.limits),
         _pad_limits(previous.trimmed_limits),
+        _pad_limits(previous.calibration_limits),
         strict=False,
     ):
         limit = included_limit = previous_limit if previous_limit < math.inf else rule.default_limit
         trimmed_limit = math.inf
         if rule.has_typical_size:
             limit, included_limit = total.get_limits(rule.ratio, may_jump=not is_count)
+            if is_calibration:
+                limit, included_limit = _get_calibrated_limits(total, rule, calibration_limit)
             trimmed_limit = _get_trimmed_limit(total, rule, is_count=is_count)
             if (
                 not is_count
@@ -341,15 +364,16 @@ def derive_typical_sizes(
             ):
                 # A retry of counts has power sums to decide by. One of norms would learn no more.
                 limit = included_limit = min(included_limit, previous_trimmed_limit)
-            if is_small_calibration:
-                limit, included_limit = (
-                    min(item, previous_limit) for item in (limit, included_limit)
-                )
         trimmed_limits.append(max(trimmed_limit, rule.min_limit))
         limits.append(max(limit, rule.min_limit))
         included_limits.append(max(included_limit, rule.min_limit))
     outliers, outlier_limits = set(unpack_indexes(previous.outlier_indexes)), NO_LIMITS
     outliers |= set(outlier_indexes) & set(unpack_indexes(previous.site_indexes))
+    has_count_skew = any(total.is_skewed for total in itertools.compress(totals, count_flags))
+    if is_calibration:
+        outliers.clear()
+        # A retry needs the power sums that its predecessor lacked, even if large sites are late.
+        has_count_skew |= previous.has_count_skew and bool(previous.site_indexes)
     if outliers:
         earlier = map(_pad_limits, (previous.included_limits, previous.outlier_limits))
         outlier_limits = tuple(min(items) for items in zip(included_limits, *earlier, strict=False))
@@ -359,7 +383,7 @@ def derive_typical_sizes(
         included_limits=tuple(included_limits),
         outlier_indexes=pack_indexes(sorted(outliers)),
         outlier_limits=outlier_limits,
-        has_count_skew=any(total.is_skewed for total in itertools.compress(totals, count_flags)),
+        has_count_skew=has_count_skew,
         trimmed_limits=tuple(trimmed_limits),
     )
 
@@ -403,6 +427,9 @@ def list_size_terms(
 
     Noise hides the site in the difference of two runs whose survivors differ by it. All tensors
     share one draw, which would otherwise average out over them.
+
+    In a calibration, a size above its limit has no root, so that it cannot raise that limit. Its
+    last term is 1, which adds to `SizeTotal.omitted_count`.
     """
     noise_bits = _CALIBRATION_NOISE_BITS if is_calibration else _NOISE_BITS
     terms, exponent = [], 0.0
@@ -417,6 +444,8 @@ def list_size_terms(
         if index >= _WEIGHT_NORM_INDEX:
             # With the weighted magnitude, the exact norm of a tensor's only site gives its count.
             linear = min(linear * math.exp2(factor * (exponent + noise_bits)), sys.float_info.max)
+        if is_calibration and size > limit:
+            root, linear = 0.0, 1.0
         terms.append((float(size > 0), root, linear))
     return terms
 

@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import NamedTuple
 
@@ -118,6 +118,22 @@ class SizeTotal:
     """Whether this run omitted `power_sums` that another run of its sample size can have."""
     linear_bias: float = 1.0
     """The factor by which `linear_sum` is known to exceed the sum of the roots' eighth powers."""
+    omitted_count: int = 0
+    """The sites of a calibration that sent no root, because their size exceeds its limit."""
+
+    def impute_omitted_sizes(self, omitted_count: int) -> "SizeTotal":
+        """Scale the sums as if `omitted_count` of `site_count` sites were like the others."""
+        if not omitted_count:
+            return self
+        if omitted_count >= self.site_count:
+            return SizeTotal(0, 0.0, 0.0, omitted_count=omitted_count)
+        factor = self.site_count / (self.site_count - omitted_count)
+        return replace(
+            self,
+            root_sum=factor * self.root_sum,
+            power_sums=tuple(factor * item for item in self.power_sums),
+            omitted_count=omitted_count,
+        )
 
     @property
     def _typical_size(self) -> float:
@@ -147,7 +163,10 @@ class SizeTotal:
 
     @property
     def _max_cluster_count(self) -> float:
-        return self.max_cluster_fraction * self.site_count
+        """With the omitted sites, a cluster may be half of the sample. Imputation scales it."""
+        count = self.max_cluster_fraction * self.site_count
+        count = min(count, count * 0.5 / MAX_CLUSTER_FRACTION - self.omitted_count)
+        return count * self.site_count / (self.site_count - self.omitted_count)
 
     @cached_property
     def upper_cluster(self) -> UpperCluster | None:
@@ -177,7 +196,10 @@ class SizeTotal:
             return None
         low, middle, top = nodes
         max_count = self._max_cluster_count
-        if middle.root <= compute_root(MAX_HEALTHY_RATIO) * low.root:
+        if middle.root < _MIN_CLUSTER_ROOT_RATIO * low.root:
+            # A fit that splits the small sites between a tiny one and a large one has this ratio.
+            max_count = self.site_count / 2
+        elif middle.root <= compute_root(MAX_HEALTHY_RATIO) * low.root:
             # Healthy sites stay in the sum, so with them the outliers may be half of the sample.
             max_count *= 0.5 / MAX_CLUSTER_FRACTION
         other_root = low.root
@@ -246,7 +268,10 @@ class SizeTotal:
         `may_jump`: whether a healthy `upper_cluster` needs room for a common rise of all sizes.
         """
         limit = self.get_untrimmed_limit(ratio, is_included=False)
-        included_limit = min(limit, self.get_untrimmed_limit(ratio, is_included=True))
+        # The largest sites of a calibration with `omitted_count` are not in its sums.
+        included_limit = min(
+            limit, self.get_untrimmed_limit(ratio, is_included=not self.omitted_count)
+        )
         # A sum that large could pass for one outlier. With the higher limit in force,
         # `find_possible_outlier` would refuse the same healthy sizes in every attempt.
         if self.linear_sum > included_limit:

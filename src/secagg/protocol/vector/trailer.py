@@ -120,6 +120,7 @@ class TrailerFormat:
         sample_size: int,
         *,
         has_count_powers: bool,
+        is_calibration: bool = False,
     ) -> None:
         """Power sums of the counts in two runs give close estimates of a site that one lacks."""
         self._base, tensors = base, base.tensors
@@ -127,6 +128,7 @@ class TrailerFormat:
         self._fraction_bits = [fraction_bits for fraction_bits, _ in formats]
         self._tensors, self._metric_names = tensors, metric_names
         self._seed, self._max_limits, self._sample_size = seed, max_limits, sample_size
+        self._is_calibration = is_calibration
         size_formats = [_FLOAT64_FORMAT] * len(SIZE_NAMES) + formats
         powers = ROOT_POWERS if sample_size >= MIN_CLUSTERING_SAMPLE_SIZE else ()
         self._size_formats = [
@@ -176,7 +178,9 @@ class TrailerFormat:
         fields += [0] * (len(_METRIC_WIDTHS) * len(self._metric_names))
         fields += [0] * (_LIMIT_GROUP_COUNT * len(LIMIT_FRACTIONS))
         sizes = self._measure_sizes(update)
-        fields += self._encode_sizes(list_size_terms(sizes, sizes, NO_LIMITS, is_calibration=True))
+        fields += self._encode_sizes(
+            list_size_terms(sizes, sizes, self._max_limits, is_calibration=True)
+        )
         fields += [0] * (len(Signs) * len(self._tensors))
         return self._join_fields([*fields, 0])
 
@@ -223,15 +227,16 @@ class TrailerFormat:
             get_limit_fraction([_read_flag(fields) for _ in LIMIT_FRACTIONS])
             for _ in range(_LIMIT_GROUP_COUNT)
         ]
-        totals: list[SizeTotal] = []
+        totals, survivor_count = [], 0.0
         for index, formats in enumerate(self._size_formats):
-            count, root_sum, linear_sum, *sums = (
+            count, root_sum, value, *sums = (
                 _divide(next(fields), 1 << bits) for bits, _ in formats
             )
             fraction = limit_fractions[min(index, len(SIZE_NAMES))]
             power_sums = tuple(sums) if all(sums) else ()
-            survivor_count = totals[0].site_count if totals else count  # All have a sample count.
+            survivor_count = survivor_count or count  # All have a sample count.
             cluster_fraction = MAX_CLUSTER_FRACTION * self._sample_size / max(1, survivor_count)
+            omitted_count, linear_sum = (int(value), 0.0) if self._is_calibration else (0, value)
             totals.append(
                 SizeTotal(
                     int(count),
@@ -242,7 +247,7 @@ class TrailerFormat:
                     cluster_fraction,
                     linear_bias=get_linear_bias(index, fraction),
                     can_request_powers=not sums and self._sample_size >= MIN_CLUSTERING_SAMPLE_SIZE,
-                )
+                ).impute_omitted_sizes(omitted_count)
             )
         return tuple(totals)
 

@@ -186,7 +186,11 @@ class SetupPlanner(PhasePlanner):
         settings, context = run.attempt.settings, run.context
         if context.descriptor.kind is RunKind.CALIBRATION or scales is None:
             return Encoding(
-                modulus_bits=32, steps=(), dropped_bits=bytes(context.size), metric_names=()
+                modulus_bits=32,
+                steps=(),
+                dropped_bits=bytes(context.size),
+                metric_names=(),
+                max_size_limits=view.state.typical_sizes.calibration_limits,
             )
         narrow_positions = view.pacing.select_narrow_positions(
             {item: self._presence.get_report(context.sample[item]) for item in collection.answers}

@@ -1,6 +1,9 @@
 """The upload phase, which ends with the choice of the survivor set."""
 
+import dataclasses
 from collections.abc import Iterable, Set
+
+from msgspec.structs import replace
 
 from secagg.protocol.descriptor import RunKind
 from secagg.protocol.operations import AbortReason, Exclusion
@@ -8,15 +11,28 @@ from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.phases.planner import PhasePlanner
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.retry_rule import RetryRule
+from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.survivor_search import select_survivors
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import RunView, StateView
-from secagg.protocol.vector.outliers import MIN_CLUSTERING_SAMPLE_SIZE
 from secagg.protocol.wire import list_positions, pack_positions, unpack_indexes
 
 _CALIBRATION_GRACE_FRACTION = 0.1
 """Of the attempt's age: how long a calibration waits for more than the minimum of answers."""
 _MIN_CALIBRATION_GRACE_SECONDS = 1.0
+
+
+def _schedule_calibration(previous: ClusterState, abort: Proposal) -> Proposal:
+    """Make the retry measure the limits, because `abort` listed outliers and opened no trailer.
+
+    Repeated calibrations average out their noise, so identical aborts double the interval.
+    """
+    last_exclusions, exclusions = (
+        item.last_attempt and item.last_attempt.exclusions for item in (previous, abort.state)
+    )
+    if exclusions == last_exclusions and previous.abort_count.bit_count() > 1:
+        return abort
+    return dataclasses.replace(abort, state=replace(abort.state, scales=None))
 
 
 class UploadPlanner(PhasePlanner):
@@ -162,10 +178,10 @@ class UploadPlanner(PhasePlanner):
         )
 
     def _needs_new_limits(self, exclusions: transitions.Exclusions) -> bool:
-        """A small sample's calibration can admit outliers, so it waits if absent sites suffice."""
+        """Whether the limits would prevent a version even if no other site were missing."""
         size = self.collection.view.context.size
         others = (item for item in range(size) if exclusions.get(item) is not Exclusion.OUTLIER)
-        return size >= MIN_CLUSTERING_SAMPLE_SIZE or bool(self._find_validation_error(others))
+        return bool(self._find_validation_error(others))
 
     def _abort_without_survivors(
         self, view: StateView, available: set[int], now: float
@@ -196,6 +212,7 @@ class UploadPlanner(PhasePlanner):
             reason = AbortReason.RETRY_RULE
             message = self._describe_refusal(view, available, set(exclusions.values()))
         state = view.state
-        if validation_error and outlier_count and self._needs_new_limits(exclusions):
+        if reason is AbortReason.UPDATE_SCALE_CHANGED or self._needs_new_limits(exclusions):
             state = transitions.reset_size_limits(state)
-        return transitions.abort_attempt(state, run, reason, message, now, exclusions=exclusions)
+        abort = transitions.abort_attempt(state, run, reason, message, now, exclusions=exclusions)
+        return _schedule_calibration(state, abort) if outlier_count else abort
