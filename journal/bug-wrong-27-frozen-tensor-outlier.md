@@ -13,3 +13,7 @@
 - **Open:** Only the whole norms limit a statistic, a frozen integer tensor, and a constant tensor with another name. The only
   healthy user of such a buffer sends the same result as a buggy site (PROM-32), so no rule on sizes separates them.
   `test_buffer_does_not_hide_an_outlier_in_a_tensor_without_a_limit` is an expected failure.
+- **Proof:** Take two federations with the same model and history. In the first, one site starts to use an input that is zero elsewhere and has a mean of 1e5, so its
+  `running_mean` moves from 0 to 1e5. In the second, a bug at that site writes 1e5. Every site's result is identical byte for byte, so even a rule that saw all results
+  decides both alike, and the first must be counted. The same holds for an integer tensor that counts a category which only that site has, and for a constant buffer of any name.
+  Only outside knowledge separates them, such as a signed `max_update_norm`.

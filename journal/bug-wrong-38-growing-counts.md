@@ -10,6 +10,9 @@
   A calibration with many large sites counts as skewed. The case of two steps needed the three clusters of [WRONG-39](bug-wrong-39-large-sites-hide-outlier.md).
 - **Open:** Unequal large counts beside a majority that fell in the same round have the two sums of fewer large sites beside an unchanged majority.
   The [sweep](decision-power-sums.md#three-clusters) counts them in 13 of 764 versions with such a fall, instead of 94.
+- **Why no rule on these sums can fix it:** After a run of seven counts of 1, take (6,000, and six of 1) and (5,600, 405.3, and five of 0.139). Both have the same sum of roots and plain sum,
+  and both largest counts lie between the flag at 0.71 of the limit and the limit. The first must be counted without an abort (PROM-1). The second holds 40,000 times the median.
+  Only an abort of both, or further sums in every run (SEC-46), excludes it.
 - **Tried:** Always testing the run's own worst case gave 0, but aborted 55 of 989 healthy versions with sampled large sites. The retry has a new sample, so such a site
   would often miss versions, as in PROM-48. Power sums in every run would close it too, but extend SEC-46 to every federation.
 - **Test:** In `tests/protocol/test_outliers.py`, `test_minority_that_grows_over_several_rounds_is_left_out`, `test_minority_whose_counts_jump_from_a_mild_skew_is_left_out`

@@ -8,7 +8,7 @@ because one for each site would let a lying coordinator isolate a chosen site's 
 
 **Measurement.** A seeded sweep passed sizes through the production trailer and rule, with a model of the retry rule: 22,800 federations with samples of 3 to 30,
 19 kinds of skew, jump and bug, dropouts, absent and late sites, reverts and recoveries. A version is wrong if it counts 10,000 times the small sites' typical size.
-A stall is 8 attempts without a version although enough healthy sites are live; in a healthy federation it counts only if the live sites are within 84% of the ratio.
+Samples of 6 had no [power sums](decision-power-sums.md#the-smallest-sample) yet. A stall is 8 attempts without a version although enough healthy sites are live; in a healthy federation it counts only if the live sites are within 84% of the ratio.
 
 | Sample | Federations | Wrong versions | Versions without a healthy site | Aborts before a version | Stalls |
 | --- | --- | --- | --- | --- | --- |

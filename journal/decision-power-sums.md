@@ -53,3 +53,21 @@ with samples of 5 to 60, up to 25% dropouts, and 15 kinds of skew and bug. A ver
 
 The sweep includes rounds in which outliers and dropouts together exceed a third, and no version is possible. Samples of 5 had 137 wrong versions of 2,155 before
 and 140 after: coarser flags had aborted a few by chance.
+
+## The smallest sample
+
+Nearly all wrong versions in the [sweep with the retry rule](decision-calibration-under-limits.md) had samples below 7.
+
+| Sample | Option | Wrong versions | Stalls, buggy | Healthy federations: versions without a site | Stalls, healthy |
+| --- | --- | --- | --- | --- | --- |
+| 6 | No power sums | 457 | 389 | 84 | 4 |
+| 6 | Only in calibrations | 264 | 431 | 89 | 10 |
+| 6 | As from 7 on. Chosen. | 2 | 662 | 156 | 35 |
+| 3 to 5 | No power sums. Chosen. | 232 | 1,090 | 178 | 34 |
+| 3 to 5 | A limit of 7,750 times the small sites, estimated from the flags and the plain sum | 135 | 1,003 | 250 | 37 |
+| 3 to 5 | Power sums | 1 | 1,169 | 230 | 52 |
+
+**Cost at 6.** All but one of the 35 healthy stalls have a tiny site (HANG-81). After `possible_outlier`, six sites wait for the retry rule. SEC-46 now applies to them, and
+one absent site, instead of two of seven, lets the coordinator estimate each noisy size.
+
+**Below 6,** power sums would give it every site's noisy count in the first calibration of every federation. The estimate from the flags leaves most wrong versions, and takes the room for a common jump from large sites (PROM-50).

@@ -367,7 +367,9 @@ def test_two_buggy_sites_in_a_calibration_are_left_out():
     assert publish_changes(Federation({"weight": np.zeros(2)}, 10), rows.__getitem__, 3) == [0, 1]
 
 
-@pytest.mark.parametrize(("site_count", "large_count"), [(7, 2), (10, 2), (10, 3), (60, 20)])
+@pytest.mark.parametrize(
+    ("site_count", "large_count"), [(6, 2), (7, 2), (10, 2), (10, 3), (60, 20)]
+)
 @pytest.mark.parametrize("name", ["sample_count", "weight", "counter"])
 def test_calibration_separates_several_outliers_from_several_large_sites(
     site_count, large_count, name
@@ -470,7 +472,6 @@ def test_only_user_of_a_large_buffer_with_an_unknown_name_is_no_outlier():
     assert list_outliers_after_single_change("arr_1", np.eye(8)) == []
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-29: below 7 sites the trailer has no power sums")
 def test_two_buggy_sites_in_a_calibration_of_six_are_left_out():
     rows = [{"weight": 1e4}] * 2 + [{"weight": 1.0}] * 4
 
@@ -546,7 +547,7 @@ def publish_factors(name, rounds, max_attempt_count=3):
 @pytest.mark.parametrize("healthy_version_count", [0, 2])
 @pytest.mark.parametrize(
     ("site_count", "large_count", "factor"),
-    [(13, 4, 20_000), (12, 4, 30_000), (10, 2, 10_000), (30, 10, 10_000)],
+    [(6, 1, 12_000), (13, 4, 20_000), (12, 4, 30_000), (10, 2, 10_000), (30, 10, 10_000)],
 )
 def test_large_sites_do_not_hide_the_outlier_of_a_small_site(
     name, healthy_version_count, site_count, large_count, factor
@@ -648,3 +649,17 @@ def test_retry_keeps_its_power_sums_if_large_sites_miss_its_calibration():
     aborted = derive_sizes(sum_sizes([2000] * 7 + [12e6]), survivors=range(8))
 
     assert calibrate_counts([2000] * 8, aborted, range(7)).has_count_skew
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-29: below 6 sites the trailer has no power sums")
+def test_two_buggy_sites_in_a_calibration_of_five_exceed_the_limit():
+    sizes = calibrate_counts([20_000_000] * 2 + [2000] * 3, TypicalSizes(), range(5))
+
+    assert sizes.get_limits(0)[0] < 20e6
+
+
+@pytest.mark.xfail(strict=True, reason="PROM-67: the limits precede the jump")
+def test_hundredfold_jump_keeps_a_healthy_large_site():
+    rounds = [[200 * rate] + [rate] * 9 for rate in (1, 100)]
+
+    assert publish_factors("weight", rounds) == [[], []]

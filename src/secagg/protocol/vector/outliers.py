@@ -67,8 +67,8 @@ _NEAR_LIMIT_FRACTION, _NEAR_LIMIT_NOISE_FACTOR = 1 / 64, 1 / 16
 """A large site's root dominates a small sample's sum, so its noise would hide the typical size."""
 _MIN_SITE_COUNT = 3
 _RELIABLE_SITE_COUNT = 7
-"""In a calibration of fewer sites, the ratios of counts grow to absorb its larger noise."""
-MIN_CLUSTERING_SAMPLE_SIZE = 7
+"""In a calibration of fewer sites and no power sums, the ratios of counts grow to absorb noise."""
+MIN_CLUSTERING_SAMPLE_SIZE = 6
 """In a smaller sample, `SizeTotal.power_sums` could be solved for every survivor's size."""
 _MIN_COMMON_RISE = 4.0
 """Without power sums, absent small sites can raise a sample's typical size nearly this much."""
