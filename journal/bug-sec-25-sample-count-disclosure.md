@@ -15,6 +15,17 @@
 - **Reasoned, not built:** Random values from each site without the metric hide the sum, but then one site's NaN removes the
   metric for all. Rounding the count before the comparison with a limit leaves it known within 3%, because coarser
   rounding does not fit between the healthy 6,000-fold and the refused 10,000-fold.
+- **Attempt, for single-site tensors:** A NumPy prototype withheld the exact magnitude, and sent the vector with private rounding. A search
+  within a factor of 1.4 then solved the count from 64 float32 values of deviation 0.5, in this many of 100 cases. A step of 2^-17 of the largest
+  change is about the accuracy floor, so no permitted step hides the count of small updates.
+
+  | Deviation of the update | Step of 2^-24, as now | Step of 2^-17 |
+  | --- | --- | --- |
+  | 1e-2 | 100 | 0 |
+  | 1e-4 | 100 | 100 |
+- **Proof, for the search with limits:** A site above a limit must be left out and named (RND-20), and the limit must follow the others' hidden
+  sizes (RND-21). For any false limit, some honest federation has that limit, and gives the site the same view. It must therefore answer
+  in both, and each answer halves the range of its count.
 - **Open:** Single-site tensors, metrics with few digits, a colluder who tells the key, and the search with limits.
 - **Test:** `tests/protocol/test_group_key.py`, and `test_metric_of_one_site_does_not_give_the_coordinator_its_count` in
   `tests/protocol/test_count_privacy.py`. That file has expected failures for single-site tensors.

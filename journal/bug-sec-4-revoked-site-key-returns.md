@@ -12,6 +12,10 @@
   earlier release replaced and that is in no remaining roster cannot be told from a new key, because no record of it exists.
 - **Corrections after an independent test:** A key that the cluster's newest roster still had, because 0.2.0 replaced it
   offline, was not recorded (`guard/earlier_site_key_returns`). It is now.
-- **Open:** Nodes refuse a key that is in no roster, but `approve --replace-key` enrolls it again from its old request
-  (`test_replaced_site_key_that_is_in_no_roster_is_refused`, an expected failure). Refusing every request of an earlier release was
-  considered: it refuses pending valid requests too, and `site request` in the old directory gives a new request for the same key.
+- **Old request files:** `approve --replace-key` enrolled a key that is in no roster again from its old file. A site's request now has a
+  marker, and one without it replaces no key (`test_request_file_of_an_earlier_release_replaces_no_site_key`). A replacement that is pending
+  at the upgrade needs `site request` again.
+- **Open, with a proof:** `site request` in the old directory gives a new request for the same key
+  (`test_replaced_site_key_that_is_in_no_roster_is_refused`, an expected failure). If no roster or other record holds that key, the
+  authority's and the cluster's state are independent of it. Its request then has the same distribution as one for a fresh key, so a
+  rule that refuses one refuses the other.

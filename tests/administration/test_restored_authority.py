@@ -8,6 +8,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 from cryptography import x509
+from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec.structs import replace
 
@@ -32,7 +33,12 @@ from secagg.administration.synchronization import (
 )
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError, ProtocolError
-from secagg.identity.certificates import compute_key_digest, generate_key, load_certificate
+from secagg.identity.certificates import (
+    compute_key_digest,
+    create_subject,
+    generate_key,
+    load_certificate,
+)
 from secagg.identity.issuance import (
     CertificateAuthority,
     CertificateRequest,
@@ -425,6 +431,17 @@ def test_replaced_site_key_that_is_in_no_roster_is_refused(scenario):
 
     with pytest.raises(ConfigurationError, match="is revoked"):
         scenario.commit_change(replace_key, key)
+
+
+def test_request_file_of_an_earlier_release_replaces_no_site_key(scenario):
+    key = generate_key("site")
+    builder = x509.CertificateSigningRequestBuilder().subject_name(create_subject("site", "site-1"))
+    legacy_request = builder.sign(key, None).public_bytes(serialization.Encoding.PEM)
+
+    with pytest.raises(ConfigurationError, match="predates release"):
+        approve_node_request(scenario, legacy_request, replace_key=True)
+
+    assert approve_node_request(scenario, encode_request("site", "site-1", key), replace_key=True)
 
 
 def approve_node_request(scenario, data, **options):

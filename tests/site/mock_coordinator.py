@@ -58,6 +58,7 @@ class MockCoordinator:
         self.rounds = MemoryCoordinator(self.membership)
         self.heartbeat_seconds = 3.0
         self.transform_blob = lambda part, data: data
+        self.served_policy = self.membership.signed_policy
         self.status_changes = {}
         """Fields that replace those of each status. With None, no status is sent."""
         self.data_directory = self._directory.data_directory
@@ -157,6 +158,8 @@ class MockCoordinator:
         match request.path.split("/")[2:]:
             case ["session"]:
                 return await self._handle_session(request)
+            case ["policy"]:
+                return web.Response(body=self.served_policy)
             case ["rosters", digest]:
                 return web.Response(body=blobs[bytes.fromhex(digest)])
             case ["versions"]:

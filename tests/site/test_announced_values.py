@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 from cryptography.hazmat.primitives.serialization import Encoding
+from msgspec.structs import replace
 from safetensors.numpy import save
 
 from secagg.administration.authority import Authority
@@ -15,6 +16,7 @@ from secagg.identity.certificates import generate_key, load_certificate
 from secagg.identity.issuance import CertificateAuthority, CertificateRequest
 from secagg.protocol.chain import verify_model_size
 from secagg.protocol.manifest import Manifest
+from secagg.protocol.membership import sign_document
 from secagg.protocol.messages import Endpoint, Endpoints, KeysAnswer, KeysRequest
 from secagg.protocol.signed_base import sign_base
 from secagg.protocol.wire import BlobRef
@@ -171,17 +173,23 @@ def test_model_that_grows_without_a_signed_base_is_refused(scenario, has_verifie
     scenario.run_script(script)
 
 
-def test_large_initial_model_is_downloaded_only_after_the_policy(scenario, monkeypatch):
-    monkeypatch.setattr("secagg.site.agent._MAX_UNSIGNED_MODEL_BYTES", 1)
-    assert_download_follows_policy(scenario)
+def test_initial_model_is_prefetched_with_the_served_policy(scenario):
+    parts = []
+    scenario.transform_blob = lambda part, data: parts.append(part) or data
+
+    scenario.run_script(lambda: wait_until(lambda: "model" in parts))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SEC-24: up to 1 GiB is prefetched")
-def test_small_initial_model_is_downloaded_only_after_the_policy(scenario):
-    assert_download_follows_policy(scenario)
-
-
-def assert_download_follows_policy(scenario):
+@pytest.mark.parametrize("is_forged", [False, True])
+def test_small_initial_model_is_downloaded_only_after_the_policy(scenario, is_forged):
+    membership = scenario.membership
+    scenario.served_policy = (
+        sign_document(derive_signing_key("other"), membership.policy)
+        if is_forged
+        else sign_document(
+            membership.signing_key, replace(membership.policy, genesis_digest=bytes(32))
+        )
+    )
     parts = []
     scenario.transform_blob = lambda part, data: parts.append(part) or data
     scenario.heartbeat_seconds = 0.5

@@ -78,6 +78,8 @@ class AuthorityState(wire.Document, frozen=True, kw_only=True):
     operators: dict[str, bytes] = {}  # noqa: RUF012 - msgspec copies the default
     """The newest certificate of each unrevoked operator, as PEM."""
     signed_revocations: tuple[bytes, ...] = ()
+    unsent_revocations: tuple[bytes, ...] = ()
+    """Those of replicas that the cluster has not confirmed. Such a replica may still vote."""
     signed_renewals: bytes | None = None
     sufficient_renewals_digests: tuple[bytes | None, ...] = ()
     """Of earlier values of `signed_renewals` that lack no certificate that a holder waits for."""

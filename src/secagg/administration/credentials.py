@@ -65,10 +65,13 @@ def _add_revocation(
 
 def revoke_node(authority: Authority, state: AuthorityState, name: str) -> AuthorityState:
     """The name stays, for a replacement."""
-    record = get_node_record(state, name)
+    record, earlier_count = get_node_record(state, name), len(state.signed_revocations)
     state = _add_revocation(
         authority, state, "node", name, record.certificate, record.earlier_serial_numbers
     )
+    if any(replica.name == name for replica in record.config.replicas):
+        entries = state.unsent_revocations + state.signed_revocations[earlier_count:]
+        state = replace(state, unsent_revocations=entries)
     return replace(state, nodes={**state.nodes, name: record.remove_certificates()})
 
 

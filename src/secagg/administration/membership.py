@@ -180,6 +180,7 @@ def approve_requests(
         if isinstance(request.public_key, Ed25519PublicKey)
     }
     entries = _enroll_sites(state, site_keys, rows, replace_key)
+    _refuse_legacy_replacements(state, requests)
     decision = _sign_membership(authority, state, entries, policy_changes, allow_stall=False)
     issued = _issue_certificates(authority, decision.state, requests)
     notes = list(decision.notes)
@@ -223,6 +224,22 @@ def _validate_requests(
             certificate = get_node_record(state, request.name).certificate
             if certificate and _read_public_key(certificate) != request.public_key:
                 raise _create_key_conflict_error(request.name)
+
+
+def _refuse_legacy_replacements(
+    state: AuthorityState, requests: Sequence[CertificateRequest]
+) -> None:
+    """An earlier release may have replaced the key of such a request, and left no record of it."""
+    for request in requests:
+        index = state.roster.index_by_site_id.get(request.name)
+        if request.is_legacy and index is not None:
+            key = Ed25519PublicKey.from_public_bytes(state.roster.sites[index].identity_key)
+            if key != request.public_key:
+                raise ConfigurationError(
+                    f"this request of {request.name} predates release 0.3.0, so its key may have "
+                    "been replaced since; leave it out. If that key is the new one, the site must "
+                    "repeat `secagg site request` with this release"
+                )
 
 
 def _validate_key_time(state: AuthorityState, request: CertificateRequest) -> None:

@@ -179,6 +179,12 @@ def recreate_node(
     with lock_authority(federation) as authority:
         state = authority.read_state()
         config = get_node_record(state, name).config
+        if replicas is None:  # Offline, any unsent revocation of another replica may be deferred.
+            deferred_revocations = [
+                entry
+                for entry, item in zip(state.signed_revocations, state.revocations, strict=True)
+                if entry in state.unsent_revocations and item.name != name
+            ]
         replicas = replicas or _read_replica_config(federation, state).replicas
         ports_by_name = {replica.name: replica.ports for replica in replicas}
         # Only ports are adopted, because the certificate is issued for the host.

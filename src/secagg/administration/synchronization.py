@@ -121,6 +121,7 @@ async def commit_decision(
             state = authority.write_state(decision.state)
             deferred_names = await list_deferred_replicas(client, status, state, checked_names)
             await _send_documents(client, status, _omit_revocations(state, deferred_names))
+            state = _record_sent_revocations(directory, state, deferred_names)
         if deferred_names:
             notes.append(f"The cluster still lacks {describe_deferral(deferred_names)}.")
         return dataclasses.replace(decision, state=state, notes=[*notes, *decision.notes])
@@ -140,7 +141,19 @@ async def synchronize_cluster(
             write_authority_state(path, state)
             names = [] if allow_stall else await list_deferred_replicas(client, status, state)
             await _send_documents(client, status, _omit_revocations(state, names))
+            state = _record_sent_revocations(directory, state, names)
         return Synchronization(state, notes, status, names)
+
+
+def _record_sent_revocations(
+    directory: FederationDirectory, state: AuthorityState, deferred_names: Collection[str]
+) -> AuthorityState:
+    sent = _omit_revocations(state, deferred_names).signed_revocations
+    unsent = tuple(entry for entry in state.unsent_revocations if entry not in sent)
+    if unsent != state.unsent_revocations:
+        state = replace(state, unsent_revocations=unsent)
+        write_authority_state(directory.authority_path, state)
+    return state
 
 
 def _omit_revocations(state: AuthorityState, node_names: Collection[str]) -> AuthorityState:

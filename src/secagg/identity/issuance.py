@@ -39,6 +39,8 @@ _SITE_PORT_PREFIX = "urn:secagg:site-port:"
 """Of the alternative name that states the port on which sites reach a node."""
 _KEY_TIME_PREFIX = "urn:secagg:key-time-ns:"
 """Of the alternative name that states `CertificateRequest.key_time_ns`."""
+_SITE_REQUEST_MARKER = "urn:secagg:request-format:3"
+"""An alternative name of each site's request since release 0.3.0."""
 _SERIAL_PART_BITS = 64
 """A serial number is the time of issue in Unix nanoseconds, followed by this many random bits."""
 
@@ -66,6 +68,8 @@ class CertificateRequest:
     public_key: PublicKey
     key_time_ns: int = 0
     """A revocation of the name with a greater `issued_before_ns` may cover this key."""
+    is_legacy: bool = False
+    """Whether this is a site's request file from before release 0.3.0."""
 
     @property
     def fingerprint(self) -> str:
@@ -167,19 +171,25 @@ def _create_builder(
 def encode_request(role: Role, name: str, key: PrivateKey, key_time_ns: int = 0) -> bytes:
     """Return a PEM certificate signing request, which proves possession of `key`."""
     builder = x509.CertificateSigningRequestBuilder().subject_name(create_subject(role, name))
-    if key_time_ns:
-        uri = x509.UniformResourceIdentifier(f"{_KEY_TIME_PREFIX}{key_time_ns}")
+    if key_time_ns or role == "site":
+        text = f"{_KEY_TIME_PREFIX}{key_time_ns}" if key_time_ns else _SITE_REQUEST_MARKER
+        uri = x509.UniformResourceIdentifier(text)
         builder = builder.add_extension(x509.SubjectAlternativeName([uri]), critical=False)
     algorithm = None if isinstance(key, Ed25519PrivateKey) else hashes.SHA256()
     return builder.sign(key, algorithm).public_bytes(serialization.Encoding.PEM)
 
 
-def _read_key_time_ns(request: x509.CertificateSigningRequest) -> int:
+def _list_request_uris(request: x509.CertificateSigningRequest) -> list[str]:
     for extension in request.extensions:
         if isinstance(extension.value, x509.SubjectAlternativeName):
-            for uri in extension.value.get_values_for_type(x509.UniformResourceIdentifier):
-                if uri.startswith(_KEY_TIME_PREFIX):
-                    return int(uri.removeprefix(_KEY_TIME_PREFIX))
+            return extension.value.get_values_for_type(x509.UniformResourceIdentifier)
+    return []
+
+
+def _read_key_time_ns(request: x509.CertificateSigningRequest) -> int:
+    for uri in _list_request_uris(request):
+        if uri.startswith(_KEY_TIME_PREFIX):
+            return int(uri.removeprefix(_KEY_TIME_PREFIX))
     return 0
 
 
@@ -192,6 +202,7 @@ def decode_request(data: bytes) -> CertificateRequest:
         if not request.is_signature_valid:
             raise ValueError("the signature does not match the public key")
         key_time_ns = _read_key_time_ns(request) if role == "node" else 0
+        is_legacy = role == "site" and _SITE_REQUEST_MARKER not in _list_request_uris(request)
     except (
         ValueError,
         TypeError,
@@ -205,7 +216,7 @@ def decode_request(data: bytes) -> CertificateRequest:
         if isinstance(key, ec.EllipticCurvePublicKey) and isinstance(key.curve, ec.SECP256R1):
             return CertificateRequest(role, name, key, key_time_ns)
     elif isinstance(key, Ed25519PublicKey):
-        return CertificateRequest(role, name, key)
+        return CertificateRequest(role, name, key, is_legacy=is_legacy)
     raise ConfigurationError(
         f"invalid certificate request of {name}: expected a P-256 key for a node "
         "and an Ed25519 key otherwise"

@@ -13,6 +13,8 @@ from secagg.protocol.wire import Digest, Document, decode, encode
 
 Renewals = dict[str, bytes]
 """The newest signed certificate of each holder, by `format_holder`."""
+_REVOCATION_FORMAT_VERSION = 2
+"""Release 0.2.0 reads it, so a node that returns to that release still refuses the key."""
 
 
 class Revocation(Document, frozen=True):
@@ -37,7 +39,8 @@ def format_holder(role: str, name: str) -> str:
 
 
 def sign_revocation(authority_key: Ed25519PrivateKey, revocation: Revocation) -> bytes:
-    return sign_bytes(authority_key, "revocation", encode(revocation))
+    payload = encode(revocation, _REVOCATION_FORMAT_VERSION)
+    return sign_bytes(authority_key, "revocation", payload, _REVOCATION_FORMAT_VERSION)
 
 
 def verify_revocation(authority_key: bytes, signed_revocation: bytes) -> Revocation:

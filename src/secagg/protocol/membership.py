@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from secagg.protocol.parameters import Parameters, ThreatModel, compute_parameters
 from secagg.protocol.signatures import Purpose, sign_payload, verify_signature
-from secagg.protocol.wire import Count, Digest, Document, decode, encode
+from secagg.protocol.wire import FORMAT_VERSION, Count, Digest, Document, decode, encode
 
 ConfigValue = bool | int | float | str
 TrainerConfig = dict[str, ConfigValue]
@@ -78,8 +78,13 @@ class _Signed(Document, frozen=True):
     signature: bytes
 
 
-def sign_bytes(authority_key: Ed25519PrivateKey, purpose: Purpose, payload: bytes) -> bytes:
-    return encode(_Signed(payload, sign_payload(authority_key, purpose, payload)))
+def sign_bytes(
+    authority_key: Ed25519PrivateKey,
+    purpose: Purpose,
+    payload: bytes,
+    format_version: int = FORMAT_VERSION,
+) -> bytes:
+    return encode(_Signed(payload, sign_payload(authority_key, purpose, payload)), format_version)
 
 
 def sign_document(authority_key: Ed25519PrivateKey, document: Roster | Policy) -> bytes:

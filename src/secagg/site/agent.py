@@ -1,6 +1,7 @@
 """A running site: it follows the head version, and takes part in the runs that sample it."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 import random
@@ -10,6 +11,7 @@ from secagg.concurrency import run_until_first_returns, wait_until_cancelled
 from secagg.configuration import ClientDirectory
 from secagg.errors import ProtocolError
 from secagg.protocol.descriptor import RunKind
+from secagg.protocol.membership import verify_policy
 from secagg.protocol.messages import Report
 from secagg.protocol.signed_base import SignedBase, verify_base
 from secagg.site.certified_hosts import EndpointFilter
@@ -32,9 +34,6 @@ from secagg.transport.errors import RequestError
 
 logger = logging.getLogger(__name__)
 
-_MAX_UNSIGNED_MODEL_BYTES = 2**30
-"""Only the policy of a run proves version 0, so a larger one is not prefetched."""
-
 _Target = tuple[int, bytes, SignedBase | None, bool]
 """The head version, its manifest's digest, what replaces its model, and whether it is needed."""
 
@@ -54,6 +53,7 @@ class SiteAgent:
     ) -> None:
         """`executor` runs the signature checks and key agreements; the default is the loop's."""
         self._executor = executor
+        self._genesis_digest: bytes | None = None
         self._directory, self._produce_update, self._models = directory, produce_update, models
         self._observer = observer or SiteObserver()
         self._proxy, self._socket_factory = proxy, socket_factory
@@ -138,6 +138,26 @@ class SiteAgent:
             **self._link.get_report_fields(),
         )
 
+    async def _wait_for_genesis_proof(self, digest: bytes) -> None:
+        """Only a signed policy proves version 0. A node serves it, and each run brings it too."""
+
+        async def wait_for_run() -> None:
+            await self._connection.changed.wait_until(lambda: self._runs.genesis_digest == digest)
+
+        async def fetch_policy() -> None:
+            client, authority_key = self._connection.client, self._directory.config.authority_key
+            with contextlib.suppress(RequestError, ProtocolError):
+                data = await self._connection.call(
+                    lambda node: client.request(node, "GET", "/v1/policy")
+                )
+                if verify_policy(authority_key, data).genesis_digest == digest:
+                    return
+            await wait_until_cancelled()
+
+        if digest not in (self._genesis_digest, self._runs.genesis_digest):
+            await run_until_first_returns(wait_for_run(), fetch_policy())
+            self._genesis_digest = digest
+
     async def _follow_head(self, guard: Guard, until_version: int | None) -> None:
         """Return once `until_version` is verified."""
         connection = self._connection
@@ -162,11 +182,8 @@ class SiteAgent:
                     if until_version is not None and version >= until_version:
                         return True
                     verify_base(self._directory.config.authority_key, base, digest)
-                    is_large = manifests[-1].model.size > _MAX_UNSIGNED_MODEL_BYTES
-                    if version == 0 and base is None and is_large:
-                        await connection.changed.wait_until(
-                            lambda: self._runs.genesis_digest == digest
-                        )
+                    if is_needed and version == 0 and base is None:
+                        await self._wait_for_genesis_proof(digest)
                     if is_needed:
                         await self._downloader.fetch_version(
                             [*manifests[:-1], manifests[-1].apply_base(base)]

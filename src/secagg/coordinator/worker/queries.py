@@ -72,6 +72,7 @@ class QueryHandlers:
             web.get("/v1/catch-ups/{base}/{version}", self.send_catch_up),
             web.get("/v1/catch-ups/{base}/{version}/{digest}", self.send_catch_up),
             web.get("/v1/evidence", _pace_queries(self.send_evidence_page)),
+            web.get("/v1/policy", self.send_policy),
             web.get("/v1/rosters", self.send_roster_list),
             web.get("/v1/rosters/{digest}", self.send_roster),
             web.get("/v1/renewals/{digest}", self.send_renewals),
@@ -170,6 +171,11 @@ class QueryHandlers:
         return create_response(
             await asyncio.gather(*map(repair_if_corrupt, manifests, blobs, contents))
         )
+
+    async def send_policy(self, request: web.Request) -> web.Response:
+        if (state := self._services.follower.state) is None:
+            raise UnavailableError("this node has not read the cluster's state yet")
+        return web.Response(body=state.signed_policy)
 
     async def send_roster_list(self, request: web.Request) -> web.Response:
         _require_operator(request)

@@ -1,0 +1,30 @@
+"""The revocations in the directory of a replica that is replaced without a route to the cluster."""
+
+from pathlib import Path
+
+from secagg.configuration import NodeDirectory
+from secagg.identity.revocations import RevocationSet
+from tests.cli.test_revocation_checks import (
+    list_sent_revocations,
+    start_replicas,
+    wait_for_all_votes,
+)
+from tests.support.commands import run_command
+
+
+def test_offline_successor_joins_while_a_revocation_is_deferred(start_command):
+    processes = start_replicas(start_command)
+    run_command("authority", "revoke", "federation", "--node", "replica-1", "--offline")
+    processes[1].terminate()
+    processes[1].wait(60)
+    command = ("coordinator", "replace", "federation", "--allow-loss", "--offline")
+
+    run_command(*command, "replica-2", "--output", "new")
+
+    start_command("coordinator", "run", "new")
+    wait_for_all_votes()
+    run_command("authority", "sync", "federation", "--timeout", 60)
+    assert sorted(list_sent_revocations()) == ["replica-1", "replica-2"]
+    run_command(*command, "replica-1", "--output", "later")
+    entries = RevocationSet(NodeDirectory(Path("later"))).entries.values()
+    assert {entry.name for entry in entries} == {"replica-1", "replica-2"}
