@@ -12,6 +12,7 @@ from secagg.administration.ports import allocate_loopback_address
 from secagg.storage.etcd_gateway import EtcdError
 from tests.support.replica_group import (
     create_replicas,
+    kill_replicas,
     start_replicas,
     wait_until,
     wait_until_serving,
@@ -54,6 +55,39 @@ def test_writes_resume_after_the_quota_is_exceeded(tmp_path):
         assert replicas[0].call_store(fill_database)
         for replica in replicas:
             replica.write_value(replica.path.name, os.urandom(200_000))
+
+
+def test_replicas_serve_after_a_restart_under_the_quota_alarm(tmp_path):
+    async def raise_alarm(gateway):
+        member_id = (await gateway.get_status()).member_id
+        alarm = {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": str(member_id)}
+        return await gateway.call_method("maintenance/alarm", alarm)
+
+    preamble = (
+        "import asyncio, secagg.cluster.maintenance as module\n"
+        "module.Maintenance._recover_space = lambda *_: asyncio.sleep(0)"
+    )
+    with create_replicas(tmp_path) as replicas:
+        start_replicas(*replicas, preamble=preamble)
+        assert replicas[0].call_gateway(raise_alarm)["alarms"]
+        kill_replicas(*replicas)
+        start_replicas(*replicas)
+        replicas[0].write_value("key", b"1")
+
+
+def test_restarted_majority_serves_although_a_log_scan_outlasts_its_request(tmp_path):
+    preamble = (
+        "import pathlib, time, secagg.cluster.etcd_wal as module\n"
+        f"marker, scan = pathlib.Path({str(tmp_path / 'slow')!r}), module._scan_segment\n"
+        "module._scan_segment = lambda path: time.sleep(6 * marker.exists()) or scan(path)"
+    )
+    with create_replicas(tmp_path) as replicas:
+        start_replicas(*replicas, preamble=preamble)
+        replicas[0].write_value("key", b"1")
+        (tmp_path / "slow").touch()
+        kill_replicas(*replicas[1:])
+        start_replicas(*replicas[1:])
+        assert replicas[1].read_value("key") == b"1"
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="strace delays the system calls")

@@ -12,9 +12,11 @@ from secagg.coordinator.core import compaction
 from secagg.coordinator.core.compaction import ModelCompactor
 from secagg.coordinator.models import ModelReader
 from secagg.coordinator.replication import BlobReplicator
+from secagg.errors import UnavailableError
 from secagg.protocol.wire import compute_digest
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import RECENT_VERSION_COUNT
+from secagg.transport.errors import RequestError
 from tests.upgrade.released import BACKUP_VERSION, extract_archive, read_backup_manifests
 
 LAST_DELETED_VERSION = BACKUP_VERSION - RECENT_VERSION_COUNT
@@ -120,3 +122,30 @@ def test_chain_that_a_restore_replaced_is_checked_again(history):
     manifests[-2] = replace(manifests[-2], model=store.write_blob(10**6, data))
 
     assert compact_history(store, manifests)[1] == first_count > 0
+
+
+def test_disk_error_of_a_slow_rebuild_reaches_later_requests_until_it_expires(history, monkeypatch):
+    store, manifests = history
+
+    async def send_requests():
+        models, may_fail = ModelReader(create_services(store, manifests)), asyncio.Event()
+
+        async def fail_rebuild(manifest):
+            await may_fail.wait()
+            may_fail.clear()
+            raise OSError("No space left on device")
+
+        models.is_kept_whole, models._open_file = lambda _: False, lambda _: None
+        models.load_model = fail_rebuild
+        with pytest.raises(RequestError, match="rebuilding"):
+            await models.open_model(manifests[1])
+        may_fail.set()
+        await asyncio.wait([models._rebuild[1]])
+        for _ in range(4):
+            with pytest.raises((OSError, UnavailableError), match="No space"):
+                await models.open_model(manifests[1])
+        monkeypatch.setattr("secagg.coordinator.models._DISK_ERROR_SECONDS", 0)
+        with pytest.raises(RequestError, match="rebuilding"):
+            await models.open_model(manifests[1])
+
+    asyncio.run(send_requests())

@@ -81,6 +81,7 @@ def test_cpu_steps_repeat_only_while_they_are_behind_schedule(
 def create_disk_services(data_directory):
     return SimpleNamespace(
         directory=SimpleNamespace(data_directory=data_directory),
+        follower=SimpleNamespace(state=None),
         staging=Staging(data_directory / "staging"),
         health=Mock(report=SimpleNamespace(disk_seconds=0.0)),
     )

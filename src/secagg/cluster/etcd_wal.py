@@ -11,6 +11,7 @@ Segments are not memory-mapped: etcd may truncate one at any time, which would r
 """
 
 import contextlib
+import hashlib
 import itertools
 import os
 import re
@@ -18,6 +19,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import BinaryIO
+
+from blake3 import blake3
 
 from secagg.cluster.crc32c import update_crc32c
 from secagg.errors import UnavailableError
@@ -170,6 +173,15 @@ def _list_segments(etcd_directory: Path) -> list[Path]:
 
 def has_log(etcd_directory: Path) -> bool:
     return bool(_list_segments(etcd_directory))
+
+
+def compute_segment_digests(etcd_directory: Path) -> list[bytes]:
+    digests = []
+    for path in _list_segments(etcd_directory):
+        # A running etcd deletes old segments.
+        with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+            digests.append(hashlib.file_digest(file, blake3).digest())  # type: ignore[type-var]
+    return digests
 
 
 def read_log_position(etcd_directory: Path) -> LogPosition | None:

@@ -27,13 +27,17 @@ class Maintenance:
         """
         status = await self._gateway.get_status()
         revision, self._previous_revision = self._previous_revision, status.revision
-        if any("NOSPACE" in error for error in status.errors):
-            await self._recover_space(status.member_id, status.revision)
-        elif status.leader == status.member_id:
+        if status.leader == status.member_id:
             if revision - self._compacted_revision >= MIN_COMPACTION_REVISIONS:
                 await self._compact_history(revision)
         elif status.db_size > 2 * status.db_size_in_use + MIN_RECLAIMED_BYTES:
             await self._defragment_database()
+
+    async def disarm_space_alarm(self) -> None:
+        """The alarm outlasts a restart and refuses the barrier, which verifies a member."""
+        status = await self._gateway.get_status()
+        if any("NOSPACE" in error for error in status.errors):
+            await self._recover_space(status.member_id, status.revision)
 
     async def _compact_history(self, revision: int) -> None:
         try:

@@ -127,7 +127,12 @@ class ReplicaMember:
             try:
                 launch = await self._planner.wait_for_admission()
                 restart = await run_until_first_returns(
-                    self._run_etcd(launch), self._watch_peers(), self._serve(launch)
+                    self._run_etcd(launch),
+                    self._watch_peers(),
+                    self._serve(launch),
+                    repeat_forever(
+                        Maintenance(self._gateway).disarm_space_alarm, MAINTENANCE_INTERVAL_SECONDS
+                    ),
                 )
             except (UnavailableError, OSError) as error:
                 restart = Restart(str(error))

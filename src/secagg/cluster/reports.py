@@ -1,14 +1,13 @@
 """What a supervisor tells its peers about its member, and what they last told it."""
 
-import asyncio
 import contextlib
 from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
 
 from secagg.cluster.admission import DiskCondition, Report
-from secagg.cluster.etcd_wal import read_log_position
 from secagg.cluster.guarded_disk import GuardedDisk
+from secagg.cluster.log_position_reader import LogPositionReader
 from secagg.cluster.override import list_rejected_generations
 from secagg.cluster.override_record import OverrideRecord
 from secagg.cluster.peers import PeerClient
@@ -38,6 +37,7 @@ class ReportExchange:
         """What the scrub or etcd has found since the member last caught up."""
         self.blocking_names: frozenset[str] = frozenset()
         self.failure_count = 0
+        self._log_reader = LogPositionReader(disk.etcd_directory)
 
     async def create_report(self, with_log_position: bool) -> Report:
         condition, log_position = self._disk.condition, None
@@ -45,9 +45,7 @@ class ReportExchange:
         if condition is DiskCondition.PRESENT or (condition is DiskCondition.COPIED and is_removed):
             condition = self.observed_condition
         if with_log_position and condition is not DiskCondition.UNUSABLE:
-            log_position = self._disk.loaded_log_position or await asyncio.to_thread(
-                read_log_position, self._disk.etcd_directory
-            )
+            log_position = self._disk.loaded_log_position or await self._log_reader.read_position()
         is_corrupt = self.failure_count >= MAX_FAILURE_COUNT
         return Report(
             name=self._name,

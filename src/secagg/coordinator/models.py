@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import math
 
+from secagg.concurrency import get_monotonic_time
 from secagg.coordinator.services import NodeServices
 from secagg.errors import UnavailableError
 from secagg.protocol.manifest import Manifest
@@ -14,6 +16,8 @@ from secagg.transport.errors import ErrorCode, RequestError
 _CACHED_MODEL_COUNT = 4
 _REBUILD_WAIT_SECONDS = 0.1
 """Below a client's hedge delay, so that one request does not make every replica rebuild."""
+_DISK_ERROR_SECONDS = 30.0
+"""How long a rebuild's disk error is repeated. A site leaves only after consecutive errors."""
 _REBUILD_LOCK = BlobRef(0, bytes(32), 0)
 
 
@@ -24,6 +28,7 @@ class ModelReader:
         self._cache = BlobStore(services.directory.data_directory / "rebuilt")
         """Rebuilt models that clients are downloading, all under attempt 0."""
         self._rebuild: tuple[Manifest, asyncio.Task[None]] | None = None
+        self._disk_error, self._disk_failed_at = "", -math.inf
 
     def is_kept_whole(self, manifest: Manifest) -> bool:
         state = self._follower.state
@@ -85,6 +90,8 @@ class ModelReader:
             with contextlib.suppress(UnavailableError):
                 return await self._blobs.open_blob(blob)
         while not (reader := await asyncio.to_thread(self._open_file, blob)):
+            if get_monotonic_time() < self._disk_failed_at + _DISK_ERROR_SECONDS:
+                raise UnavailableError(f"disk error: {self._disk_error}")
             if self._rebuild is None or (self._rebuild[1].done() and self._rebuild[0] != manifest):
                 task = asyncio.create_task(self._cache_model(manifest))
                 task.add_done_callback(lambda task: task.cancelled() or task.exception())
@@ -106,10 +113,15 @@ class ModelReader:
         return reader or self._cache.open_blob(0, blob.digest)
 
     async def _cache_model(self, manifest: Manifest) -> None:
-        async with self._cache.lock_blob(_REBUILD_LOCK):
-            if not await asyncio.to_thread(self._open_file, manifest.model):
-                data = await self.load_model(manifest)
-                await asyncio.to_thread(self._write_to_cache, manifest.model, data)
+        try:
+            async with self._cache.lock_blob(_REBUILD_LOCK):
+                if not await asyncio.to_thread(self._open_file, manifest.model):
+                    data = await self.load_model(manifest)
+                    await asyncio.to_thread(self._write_to_cache, manifest.model, data)
+        except OSError as error:
+            self._disk_error = error.strerror or str(error)
+            self._disk_failed_at, self._rebuild = get_monotonic_time(), None
+            raise
 
     def _write_to_cache(self, blob: BlobRef, data: memoryview) -> None:
         directory = self._cache.get_path(0, blob.digest).parent

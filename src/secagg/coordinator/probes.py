@@ -158,12 +158,19 @@ class Probes:
         path = self._services.directory.data_directory / "fsync-probe"
         try:
             await asyncio.to_thread(sync_probe_file, path)
-            await asyncio.to_thread(self._services.staging.probe_directory)
+            if not await asyncio.to_thread(self._probe_staging):
+                self._health.report_failure("its disk has no space for one model")
         except OSError as error:
             failed_path = error.filename or path
             self._health.report_failure(f"it cannot write {failed_path}: {error.strerror}")
             return False
         return True
+
+    def _probe_staging(self) -> bool:
+        """Return whether one model fits."""
+        staging, state = self._services.staging, self._services.follower.state
+        staging.probe_directory()
+        return state is None or staging.has_capacity(state.base_manifest.model.size)
 
     async def _read_store(self, store: Store) -> bool:
         """A read that hangs is abandoned, so that it does not outlast the store's recovery."""

@@ -109,6 +109,14 @@ class Staging:
         self._directory.mkdir(parents=True, exist_ok=True)
         return shutil.disk_usage(self._directory).free
 
+    def has_capacity(self, byte_count: int) -> bool:
+        """Staged uploads count as free space, because a checkpoint deletes them."""
+        if (missing_size := byte_count - self.get_free_size()) > 0:
+            for path in self._directory.glob("[0-9]*/*"):
+                with contextlib.suppress(FileNotFoundError):
+                    missing_size -= path.stat().st_size
+        return missing_size <= 0
+
     def probe_directory(self) -> None:
         """List the directory and write an unnamed file, which fails or blocks if uploads would."""
         self._directory.mkdir(parents=True, exist_ok=True)
