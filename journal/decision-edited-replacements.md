@@ -41,6 +41,16 @@ replaced the sampled section and its comparisons. Later rounds are matched by th
 | The L1 distance of histograms | 1,600 appended ones outweighed a step, so a second extension missed the first. |
 | Comparing the sections of a sketch whose layouts agree | Without the sampled section only the statistics remained, and HANG-68's case stalled again. |
 
+## Regressions
+
+An independent test of this change, run by a model, found three leaks. Their cases pass now.
+
+| Case | Fix |
+| --- | --- |
+| `retry7-extending-repeated-head-exposes-site` | An extension of the head is exempt only if the head repeats no version. |
+| `retry7-undoing-replacement-exposes-site` | Beside records of another layout, a revert gets an origin too. |
+| `retry7-absent-site-exposed-in-second-round` | The sets on other layouts are possible whenever the base may repeat a version. That covers one round after a changed step, and needs spare sites. The sampled section had covered more, for appended rows. |
+
 ## Cost
 
 `KeysAnswer` and the run have `possible_sets`, and the state has one flag. The histogram takes 3 ns for each value of each new base, and a record is 256 bytes smaller.

@@ -260,7 +260,18 @@ def change_results(world, indexes):
     world.workload.create_result = create_changed_result
 
 
-def test_leader_learns_a_forgotten_sum_from_the_sites():
+@pytest.mark.parametrize(
+    "has_records",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, reason="SEC-11: no copy of the set exists")
+        ),
+    ],
+)
+def test_leader_learns_a_forgotten_sum_from_the_sites(monkeypatch, has_records):
+    if not has_records:  # As for a sum from before release 0.3.0, or beyond the last 256 bases.
+        monkeypatch.setattr("secagg.site.guard.insert_record", lambda records, record: ())
     with open_world_with_aborted_vector() as world:
         state = world.checker.state.replace_known_sums(KnownSums())
         world.store.apply_transaction(world.leader, {}, {STATE_KEY: encode(state)}, ())
@@ -485,8 +496,8 @@ def test_survivors_on_an_unrecognized_replacement_differ_from_every_earlier_set(
         assert min(len(item ^ survivors) for item in earlier_sets if item) == 3
 
 
-@pytest.mark.parametrize("repeated_count", [0, 1])
-def test_small_federation_waits_for_a_dropout_after_reset_rows(repeated_count):
+@pytest.mark.parametrize(("repeated_count", "extends_head"), [(0, False), (1, False), (1, True)])
+def test_small_federation_waits_for_a_dropout_after_reset_rows(repeated_count, extends_head):
     with open_world(0, Layout(back_to_back=False, parameter_count=1000)) as world:
         create_result = world.workload.create_result
         world.workload.create_result = lambda index, version, values: create_result(
@@ -497,6 +508,8 @@ def test_small_federation_waits_for_a_dropout_after_reset_rows(repeated_count):
             world, 1, lambda values: np.pad(values[300:990], (300, 0), constant_values=-50)
         )
         world.wait_for_version(3 + repeated_count, 200)
+        if extends_head:
+            replace_by_edited_version(world, 4, lambda values: np.pad(values, (0, 5)))
         world.sites[0].crash()
         assert world.run_for(200, lambda: AbortReason.RETRY_RULE in list_abort_reasons(world))
         world.sites[0].boot()

@@ -92,13 +92,13 @@ class Federation:
         sums = select_reported_sums(context, answers, KnownSums(), includes_forks=True)
         return RetryRule(context, sums, select_possible_sets(context, answers))
 
-    def run_round(self, absent=(), replacement=None):
+    def run_round(self, absent=(), replacement=None, signed_base=REPLACEMENT):
         """Return the survivors, or None if the round waits."""
         version, live = replacement or self.versions[-1], self._records.keys() - set(absent)
         values = version.values.astype(np.float32)
         model = Model(save({version.name: values}))
         base = BaseId(len(self.versions) - 1, b"head", compute_digest(model.data))
-        rule = self._create_rule(live, base, model, replacement and REPLACEMENT)
+        rule = self._create_rule(live, base, model, replacement and signed_base)
         deferred = select_deferred_sites(rule, live, random.Random(base.version))
         min_survivors = self._membership.policy.min_survivors
         survivors = select_survivors(
@@ -160,6 +160,43 @@ def test_small_federation_waits_for_a_dropout_on_a_related_model(edit, round_cou
 
     assert federation.run_round([0], replacement) is None
     assert len(federation.run_round((), replacement)) == 5
+
+
+def test_site_that_stays_absent_after_an_edit_is_not_exposed_in_the_second_round():
+    federation = create_federation(9, 6)
+    federation.run_round([0], rename_tensor(federation.versions[1]))
+
+    assert len(federation.run_round([0])) == 6
+
+
+@pytest.mark.parametrize(("site_count", "min_survivors"), [(5, 4), (9, 6)])
+@pytest.mark.parametrize("repeated_count", range(3))
+def test_revert_to_a_replaced_head_exposes_no_site(repeated_count, site_count, min_survivors):
+    federation = create_federation(site_count, min_survivors)
+    head, revert = federation.versions[-1], replace(REPLACEMENT, source_version=4)
+    for replacement in (rename_tensor(head), None, None):
+        federation.run_round((), replacement)
+
+    for index in range(repeated_count + 1):
+        federation.run_round([0] * (index == repeated_count), None if index else head, revert)
+
+    assert federation.exposure_count == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="SEC-11: the histograms of noisy steps differ"
+)
+def test_noisy_step_after_a_change_of_layout_exposes_no_site():
+    federation = create_federation(5, 4)
+    federation.run_round((), rename_tensor(federation.versions[1]))
+    federation.versions[-1].values[:] += np.random.default_rng(0).normal(
+        0, 0.45 * STEP_SIZE, PARAMETER_COUNT
+    )
+    federation.run_round()
+
+    federation.run_round([0])
+
+    assert federation.exposure_count == 0
 
 
 @pytest.mark.parametrize("seed", range(1, 9))

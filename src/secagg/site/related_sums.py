@@ -34,6 +34,7 @@ from secagg.site.model_sketch import (
     compute_sketch_norm,
     compute_step_distance,
     find_common_buckets,
+    has_equal_layout,
 )
 from secagg.site.value_histogram import (
     compute_histogram_distance,
@@ -81,6 +82,12 @@ def _compute_relative_distance(base: BaseRecord, other: BaseRecord) -> float:
     if norm := compute_sketch_norm(base.model_sketch, buckets):
         return compute_sketch_distance(*pair, buckets) / norm
     return math.inf
+
+
+def _list_other_layouts(records: Sequence[BaseRecord], base: BaseRecord) -> list[BaseRecord]:
+    """Return the records whose sketches cannot be compared with that of the sketched `base`."""
+    sketched = (item for item in records if item.has_sketch)
+    return [item for item in sketched if not has_equal_layout(base.model_sketch, item.model_sketch)]
 
 
 def _is_related_model(base: BaseRecord, other: BaseRecord) -> bool:
@@ -134,7 +141,7 @@ def create_compared_record(
         return record
     record = create_sketched_record(records, base, model, is_signed=signed_base is not None)
     origins: list[BaseRecord] = []
-    if signed_base and signed_base.source_version is None:
+    if signed_base and (signed_base.source_version is None or _list_other_layouts(records, record)):
         origins, _ = _rank_models(records, record)
     elif record.predecessor and (start := get_record(records, record.predecessor)).origin_digest:
         # Each earlier step is repeated once at most, so that an oscillation ends the sequence.
@@ -175,7 +182,13 @@ def find_related_sums(
     digests = find_similar_digests(records, base)
     similar_sums = merge_sums(digests)
     possible = [item for item in others if item.origin_digest in digests]
-    if signed_base and signed_base.source_version is None and record.has_sketch:
+    other_layouts = _list_other_layouts(records, record) if record.has_sketch else []
+    possible += _rank_models(other_layouts, record)[0]
+    # No site has trained on a head that was replaced, so a revert to it has no similar record.
+    is_unknown_model = signed_base and (
+        signed_base.source_version is None or (other_layouts and not similar_sums)
+    )
+    if is_unknown_model and record.has_sketch:
         possible, is_copy = _rank_models(records, record)
         if is_copy:
             origin_sums = merge_sums(find_similar_digests(possible, possible[0].base))

@@ -110,7 +110,7 @@ class ClusterState(Document, frozen=True, kw_only=True):
     signed_base: SignedBase | None = None
     """Set by a revert or a replacement, until the next version."""
     base_extends_head: bool = False
-    """Whether `signed_base` holds all of the head's values, so that it copies no earlier model."""
+    """Whether `signed_base` holds all of the head's values, in their positions."""
     signed_policy: bytes
     roster: BlobRef
     settings: Settings
@@ -165,7 +165,7 @@ class ClusterState(Document, frozen=True, kw_only=True):
 
     @property
     def may_copy_earlier_model(self) -> bool:
-        return not self.base_extends_head if self.signed_base else self.may_repeat_version
+        return self.may_repeat_version or bool(self.signed_base and not self.base_extends_head)
 
     @property
     def known_sums(self) -> KnownSums:
