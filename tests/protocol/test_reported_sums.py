@@ -38,9 +38,14 @@ def test_one_site_cannot_turn_a_trailer_into_a_vector():
     assert select_sums([[KnownSums((SURVIVORS,))], [trailer], [trailer], []]) == trailer
 
 
-@pytest.mark.parametrize("item", [b"", b"abc", pack_indexes([1, 1, 2]), pack_indexes([0, 1, 4])])
+@pytest.mark.parametrize("item", [b"", b"abc", pack_indexes([1, 1, 2]), pack_indexes([0, 2, 1])])
 def test_malformed_set_is_ignored(item):
     assert not select_sums([[KnownSums((item,))]] * 4)
+
+
+def test_set_with_an_index_beyond_the_roster_is_adopted():
+    sums = KnownSums((pack_indexes([0, 1, 4, 2**32 - 1]),))
+    assert select_sums([[sums]] * 4) == sums
 
 
 @pytest.mark.parametrize("includes_forks", [False, True])

@@ -15,8 +15,10 @@ from secagg.concurrency import run_in_thread_to_completion
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.protocol.descriptor import RunContext
 from secagg.protocol.manifest import Statement
+from secagg.protocol.membership import Roster
 from secagg.protocol.wire import Document, decode, encode
 from secagg.site.base_records import BaseRecord, insert_record
+from secagg.site.roster_indexes import translate_records
 from secagg.storage.files import (
     CorruptFileError,
     acquire_lock,
@@ -101,6 +103,13 @@ class Guard:
 
     async def store_base_record(self, record: BaseRecord) -> None:
         await self._store_changes(base_records=insert_record(self.state.base_records, record))
+
+    async def translate_sums(self, previous: Roster, roster: Roster) -> None:
+        """The new serial number excludes a run under `previous`, and a second translation."""
+        if previous.serial >= self.state.roster_serial:
+            records = translate_records(self.state.base_records, previous, roster)
+            if records != self.state.base_records:
+                await self._store_changes(base_records=records, roster_serial=roster.serial)
 
     async def store_version(self, version: int, digest: bytes) -> None:
         if version > self.state.version:

@@ -59,21 +59,32 @@ class VersionTracker:
     async def get_roster(self, digest: bytes) -> Roster:
         async with self._roster_lock:
             if digest not in self._rosters:
-                data = b""
-                with contextlib.suppress(OSError):  # The file only saves a download.
-                    data = self._roster_path.read_bytes()
+                data = stored_data = b""
+                with contextlib.suppress(OSError):
+                    data = stored_data = self._roster_path.read_bytes()
                 is_cached = compute_digest(data) == digest
                 if not is_cached:
                     data = await self._fetch_body(f"/v1/rosters/{digest.hex()}")
                     verify_digest(data, digest, "roster")
                 roster = self._cache.parse_roster(self._config.authority_key, data)
                 if not is_cached and roster.serial >= self._guard.state.roster_serial:
-                    with contextlib.suppress(OSError):
-                        self._roster_path.unlink(missing_ok=True)
-                        self._roster_path.write_bytes(data)
-                        self._observer.on_roster_stored(self._roster_path, digest)
+                    await self._replace_stored_roster(stored_data, data, roster)
                 self._rosters = {**dict(list(self._rosters.items())[-1:]), digest: roster}
             return self._rosters[digest]
+
+    async def _replace_stored_roster(self, stored_data: bytes, data: bytes, roster: Roster) -> None:
+        """The guard's sets have the indexes of the stored roster. If that is lost, they stay."""
+        previous = None
+        with contextlib.suppress(ProtocolError):
+            previous = self._cache.parse_roster(self._config.authority_key, stored_data)
+        if previous is not None:
+            if previous.serial > roster.serial:
+                return
+            await self._guard.translate_sums(previous, roster)
+        with contextlib.suppress(OSError):
+            self._roster_path.unlink(missing_ok=True)
+            self._roster_path.write_bytes(data)
+            self._observer.on_roster_stored(self._roster_path, compute_digest(data))
 
     def create_run_context(self, descriptor: bytes, policy: Policy, roster: Roster) -> RunContext:
         """`policy` and `roster` must be the verified documents that `descriptor` names."""

@@ -71,7 +71,7 @@ def _select_credible_sums(context: RunContext, reports: Mapping[int, KnownSums])
     members = reports.keys() & set(context.committee)
 
     def is_credible(item: bytes, positions: set[int]) -> bool:
-        if not item or len(item) % 4 or not _is_in_roster(context, unpack_indexes(item)):
+        if not item or len(item) % 4 or not _is_ascending(unpack_indexes(item)):
             return False
         organizations = {context.sites[position].organization for position in positions}
         return len(members - positions) < context.parameters.threshold or (
@@ -84,5 +84,5 @@ def _select_credible_sums(context: RunContext, reports: Mapping[int, KnownSums])
     )
 
 
-def _is_in_roster(context: RunContext, indexes: list[int]) -> bool:
-    return indexes == sorted(set(indexes)) and indexes[-1] < len(context.roster.sites)
+def _is_ascending(indexes: list[int]) -> bool:
+    return indexes == sorted(set(indexes))

@@ -21,6 +21,8 @@ if TYPE_CHECKING:
 MIN_DIFFERENT_SITES = 3
 _MAX_PREFERRED_SITES = 60
 _TOLERANCE = 1e-9
+_UNKNOWN_NAME = "(not in the roster)"
+"""Such a site may belong to any organization, so it adds none to a difference."""
 _MIN_TRAILER_ORGANIZATIONS = 2
 """Only the coordinator sees a trailer, so no organization can subtract its own sites from one."""
 
@@ -108,10 +110,11 @@ class RetryRule:
         return min(self.min_organizations, max(count, _MIN_TRAILER_ORGANIZATIONS))
 
     def get_organization(self, index: int) -> str:
-        return self._sites[index].organization
+        """After a restore of the authority, a known set can hold an index beyond the roster."""
+        return self._sites[index].organization if index < len(self._sites) else _UNKNOWN_NAME
 
     def get_organizations(self, indexes: Iterable[int]) -> set[str]:
-        return set(map(self.get_organization, indexes))
+        return set(map(self.get_organization, indexes)) - {_UNKNOWN_NAME}
 
     def compute_shortfall(self, minimum: MinDifference, survivors: Set[int]) -> int:
         """Return at least how many more sites must differ."""
@@ -125,7 +128,10 @@ class RetryRule:
 
     def list_exposed_sites(self, survivors: Set[int]) -> list[str]:
         """Return the site IDs that the sum over `survivors` would newly expose."""
-        return [self._sites[index].site_id for index in sorted(self._find_exposed_sites(survivors))]
+        return [
+            self._sites[index].site_id if index < len(self._sites) else _UNKNOWN_NAME
+            for index in sorted(self._find_exposed_sites(survivors))
+        ]
 
     def is_permitted(self, survivors: Set[int]) -> bool:
         if self.is_full and survivors not in self.revealed_sets:
@@ -145,7 +151,9 @@ class RetryRule:
         if self.min_organizations > 1:
             for index in set(survivors).union(*self.known_sets):
                 sites_by_organization[self.get_organization(index)].add(index)
-        exposed, groups = set[int](), sites_by_organization.values()
+        unknown_sites = sites_by_organization.pop(_UNKNOWN_NAME, set())
+        groups = [sites | unknown_sites for sites in sites_by_organization.values()]
+        exposed = set[int]()
         for site_sets in (self.revealed_sets, self.known_sets):
             if len(site_sets) > 1:
                 already_exposed = _find_isolated_sites(site_sets, groups)
