@@ -7,4 +7,5 @@
 - **Fix:** Both use `backup`'s bisection, and ask once for a lost roster. They finish, name the affected versions and exit with 1.
   The listing has `"survivors": null` for those.
 - **Test:** `test_list_and_verify_continue_after_a_lost_file`. The original case lists 7 versions, and verifies 4 certificates and 7 models.
-- **Cost:** Each request for a lost file takes `--timeout`, and the bisection needs several.
+- **Cost:** A lost roster, model or delta takes `--timeout`. Each step of the bisection did too, for 47 to 80 s in all. Now only its first failure
+  does, if every replica answers: `test_bisection_repeats_no_request_that_every_replica_has_refused`.

@@ -30,6 +30,7 @@ class MockClient:
             signed_policy=index.signed_policy,
             settings=index.settings,
             signed_base=None,
+            nodes=(),
         )
 
     async def get_status(self):
@@ -49,7 +50,7 @@ class MockClient:
             raise MissingFileError("no replica has the roster")
         return self.source.read_blob(BlobRef(0, digest, 0))
 
-    async def iterate_evidence(self, items):
+    async def iterate_evidence(self, items, *, retry_missing=True):
         for item in items:
             yield item, self.source.read_blob(item.manifest.evidence)
 

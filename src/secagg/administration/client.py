@@ -96,8 +96,12 @@ class ClusterClient:
     async def __aexit__(self, *exception: object) -> None:
         await self._client.close()
 
-    async def _request_first(self, send: Callable[[Endpoint], Awaitable[T]]) -> T:
-        endpoint, result = await request_first(self._endpoints, send, self.timeout_seconds)
+    async def _request_first(
+        self, send: Callable[[Endpoint], Awaitable[T]], *, retry_missing: bool = True
+    ) -> T:
+        endpoint, result = await request_first(
+            self._endpoints, send, self.timeout_seconds, retry_missing=retry_missing
+        )
         self._endpoints = sorted(self._endpoints, key=lambda other: other != endpoint)
         return result
 
@@ -108,14 +112,19 @@ class ClusterClient:
         )
 
     async def _get_document(
-        self, path: str, parse: Callable[[bytes], T], params: Params = None
+        self,
+        path: str,
+        parse: Callable[[bytes], T],
+        params: Params = None,
+        *,
+        retry_missing: bool = True,
     ) -> T:
         """`parse` raises for an unacceptable answer, which leaves the request to other replicas."""
 
         async def send(endpoint: Endpoint) -> T:
             return parse(await self._get_body(endpoint, path, params))
 
-        return await self._request_first(send)
+        return await self._request_first(send, retry_missing=retry_missing)
 
     def _require_version(self, version: int, min_version: int) -> None:
         if version < min_version:
@@ -156,7 +165,9 @@ class ClusterClient:
         except ValueError:
             raise ProtocolError(f"the reply of {endpoint.name} is not a PEM certificate") from None
 
-    async def get_replica_addresses(self, excluded_name: str) -> tuple[NodeAddress, ...] | None:
+    async def get_replica_addresses(
+        self, excluded_name: str = ""
+    ) -> tuple[NodeAddress, ...] | None:
         """Return the addresses in the `node.json` of any other replica that answers at once."""
         answers = []
 
@@ -206,7 +217,13 @@ class ClusterClient:
         return (await self._list_manifests(version + 1, head))[0].manifest.previous_digest == digest
 
     async def _get_page(
-        self, path: str, start: int, limit: int, parse_item: Callable[[int, bytes], T]
+        self,
+        path: str,
+        start: int,
+        limit: int,
+        parse_item: Callable[[int, bytes], T],
+        *,
+        retry_missing: bool = True,
     ) -> list[T]:
         def parse_page(data: bytes) -> list[T]:
             items = wire.decode(data, list[bytes])[:limit]
@@ -214,7 +231,9 @@ class ClusterClient:
                 raise UnavailableError(f"a replica does not have version {start} yet")
             return [parse_item(version, item) for version, item in enumerate(items, start)]
 
-        return await self._get_document(path, parse_page, {"start": start, "limit": limit})
+        return await self._get_document(
+            path, parse_page, {"start": start, "limit": limit}, retry_missing=retry_missing
+        )
 
     async def _list_manifests(self, start: int, head: EncodedManifest) -> list[EncodedManifest]:
         items: list[EncodedManifest] = []
@@ -248,7 +267,7 @@ class ClusterClient:
         return (await self._list_manifests(version, head))[0].manifest
 
     async def iterate_evidence(
-        self, manifests: list[EncodedManifest]
+        self, manifests: list[EncodedManifest], *, retry_missing: bool = True
     ) -> AsyncIterator[tuple[EncodedManifest, bytes]]:
         """Yield the digest-verified evidence of consecutive versions. Version 0 has none."""
         items = {item.manifest.version: item for item in manifests if item.manifest.version}
@@ -262,7 +281,9 @@ class ClusterClient:
         start, stop = min(items, default=0), max(items, default=-1) + 1
         while start < stop:
             limit = min(stop - start, EVIDENCE_PAGE_SIZE)
-            page = await self._get_page("/v1/evidence", start, limit, verify_digest)
+            page = await self._get_page(
+                "/v1/evidence", start, limit, verify_digest, retry_missing=retry_missing
+            )
             start += len(page)
             for pair in page:
                 yield pair
@@ -456,12 +477,15 @@ class ClusterClient:
 
 
 async def iterate_available_evidence(
-    client: ClusterClient, manifests: list[EncodedManifest]
+    client: ClusterClient, manifests: list[EncodedManifest], *, retry_missing: bool = True
 ) -> AsyncIterator[tuple[EncodedManifest, bytes]]:
-    """Omit lost files. A page fails as a whole, so they are located by bisection."""
+    """Omit lost files. A page fails as a whole, so they are located by bisection.
+
+    Only the first failure waits for a replica that lags.
+    """
     items, yielded_count = [item for item in manifests if item.manifest.version], 0
     try:
-        async for pair in client.iterate_evidence(items):
+        async for pair in client.iterate_evidence(items, retry_missing=retry_missing):
             yield pair
             yielded_count += 1
     except MissingFileError:
@@ -469,5 +493,5 @@ async def iterate_available_evidence(
             return
         middle = (yielded_count + len(items)) // 2
         for half in (items[yielded_count:middle], items[middle:]):
-            async for pair in iterate_available_evidence(client, half):
+            async for pair in iterate_available_evidence(client, half, retry_missing=False):
                 yield pair

@@ -31,6 +31,10 @@ def is_retriable(error: SecaggError) -> bool:
     return isinstance(error, UnavailableError)
 
 
+def _is_not_found(error: SecaggError) -> bool:
+    return isinstance(error, RequestError) and error.code is ErrorCode.NOT_FOUND
+
+
 async def _cancel_tasks(tasks: Collection[asyncio.Task[Any]]) -> None:
     for task in tasks:
         task.cancel()
@@ -54,14 +58,18 @@ async def request_first(
     endpoints: Sequence[Endpoint],
     send: Callable[[Endpoint], Awaitable[T]],
     timeout_seconds: float,
+    *,
+    retry_missing: bool = True,
 ) -> tuple[Endpoint, T]:
     """Return the first successful answer. `send` must bound its own waits.
 
     Failures are retried for `timeout_seconds`. A transfer that is making progress is not cut off.
+    Without `retry_missing`, the retries end once every endpoint has answered NOT_FOUND.
     """
     loop = asyncio.get_running_loop()
     deadline = loop.time() + timeout_seconds
     has_failed = [asyncio.Event() for _ in endpoints]
+    is_missing = [False] * len(endpoints)
 
     async def ask_endpoint(index: int) -> tuple[Endpoint, T]:
         if index:
@@ -71,6 +79,9 @@ async def request_first(
                 return endpoints[index], await send(endpoints[index])
             except SecaggError as error:
                 has_failed[index].set()
+                is_missing[index] |= _is_not_found(error)
+                if all(is_missing) and not retry_missing:
+                    raise
                 if not is_retriable(error) or loop.time() + RETRY_DELAY_SECONDS > deadline:
                     raise
             await asyncio.sleep(RETRY_DELAY_SECONDS)
@@ -102,9 +113,7 @@ def combine_errors(errors: Sequence[SecaggError]) -> SecaggError:
             "other replicas, or, if the operator confirms that versions were lost in a restore or "
             f"a recovery, run `secagg accept-loss`:{causes}"
         )
-    if any(
-        isinstance(error, RequestError) and error.code is ErrorCode.NOT_FOUND for error in errors
-    ):
+    if any(map(_is_not_found, errors)):
         return MissingFileError(
             "no replica that answers has the requested files; start the other replicas, or see "
             f"the warnings of `secagg status`:{causes}"

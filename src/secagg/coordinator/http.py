@@ -44,6 +44,9 @@ async def _render_errors(request: web.Request, handler: Handler) -> web.StreamRe
         code, message = error.code, error.message
     except (UnavailableError, TimeoutError, ConnectionError, aiohttp.ClientError) as error:
         code, message = ErrorCode.UNAVAILABLE, str(error) or type(error).__name__
+    except FileNotFoundError as error:  # Pruning does not wait for the transfers of an attempt.
+        logger.info("a file was deleted during %s %s: %s", request.method, request.path, error)
+        code, message = ErrorCode.UNAVAILABLE, "a file of this request was deleted"
     except OSError as error:
         logger.error("disk error in %s %s: %s", request.method, request.path, error)
         code, message = ErrorCode.UNAVAILABLE, f"disk error: {error.strerror}"

@@ -88,6 +88,9 @@ class BlobPruner:
             )
             if is_replica:
                 self._mark_published(kept)
+            else:  # An aggregator repairs nothing: it fetches a file when it needs it.
+                for attempt, digest in self._local.list_repair_requests():
+                    self._local.delete_repair_request(attempt, digest)
             if is_recovered:
                 self._prune_abandoned_attempts(state.first_prunable_attempt, kept)
             for attempt in attempts:
