@@ -6,3 +6,5 @@
 - **Fix:** A renewal also registers the certificates from before 0.3.0.
 - **Test:** `test_offline_renewal_of_a_replaced_legacy_key_does_not_revoke_its_successor`. The tester's case passes.
 - **Cost:** None.
+- **Second case:** A later test ran `sync` before the restore. The old copy's own `sync` then revoked the current key, because it dated its recorded
+  key by the renewal. Both keys are now dated by their earliest certificate. The same test covers it, and the tester's case passes.

@@ -11,3 +11,6 @@
 **Test.** `test_successor_gets_the_edited_ports`.
 
 **Cost.** One route. With no replica reachable and no local directory, the operator must still edit the file.
+
+**The same mistake elsewhere.** A later test found it in `aggregator add` and `add-operator`. The first now asks the replicas too, and the second
+takes the ports from `operator/client.json`. `test_new_aggregator_and_operator_get_the_edited_ports` shows both.

@@ -10,5 +10,7 @@
 
 **Test.** `tests/integration/test_status_records.py::test_stopped_aggregator_is_a_problem_until_it_is_revoked`.
 
-**Cost.** A retired aggregator must be revoked. A new leader makes one more read. After `restore`, an aggregator is
-expected only once it has linked again.
+**Cost.** A retired aggregator must be revoked. A new leader makes one more read.
+
+**After a restore.** A later test showed the same symptom there. A backup now has the names, and `restore` takes their certificates from the
+list that the authority has sent. The same test covers it.

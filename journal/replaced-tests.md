@@ -133,3 +133,11 @@ It implies the assertions of e3df128, and also covers the first version. It allo
 | The six tests of `tests/site/test_forked_sums.py` that call `list_counted_models` | They also read the origin's sums, which the leader counts. Their models and expected results are unchanged. Two were expected failures. |
 | The rest of that file, and `tests/site/test_random_histories.py` | Their helpers call `related_sums`. Assertions and seeds are unchanged. |
 | `test_retry_with_another_sample_compares_the_replacement` | Its second case is no longer an expected failure, and it has one more assertion. |
+
+## LOSS-63, LOSS-66 and SEC-49
+
+| Test | Change |
+| --- | --- |
+| `test_corrupt_state_in_etcd_permits_only_a_restore` | It asserted the refusal that was LOSS-63. Its other assertions are in `test_corrupt_state_in_etcd_does_not_prevent_a_restore`, and a new test requires the recovery. |
+| `test_malformed_set_is_ignored` | A set beyond the roster must now be adopted, which a new test requires. An unsorted set takes its place. |
+| `test_killed_replace_can_be_repeated` | The successor must have `requires-restore` too. |

@@ -190,6 +190,11 @@ class NodeDirectory(CredentialDirectory):
         return self.path / "genesis.bin"
 
     @property
+    def successor_marker_path(self) -> Path:
+        """With this file, a single replica without a store does not start from the genesis."""
+        return self.path / "requires-restore"
+
+    @property
     def blob_directory(self) -> Path:
         return self.data_directory / "blobs"
 

@@ -268,7 +268,7 @@ def test_killed_replace_can_be_repeated(tmp_path):
     federation = extract_archive(tmp_path / "federation", 1)
     [node] = federation.node_directories
     name, expected_names = node.config.name, {path.name for path in node.path.iterdir()} - {"data"}
-    expected_names.add("revocations")
+    expected_names |= {"revocations", node.successor_marker_path.name}
     arguments = ("coordinator", "replace", federation.path, name, "--offline")
     files = hash_files(tmp_path)
     assert "already exists" in read_error_output(*arguments)

@@ -563,13 +563,18 @@ def test_restored_record_of_a_replaced_legacy_key_does_not_revoke_its_successor(
     assert scenario.is_revoked(predecessor) and not scenario.is_refused(successor)
 
 
-def test_offline_renewal_of_a_replaced_legacy_key_does_not_revoke_its_successor(scenario):
+@pytest.mark.parametrize("has_synchronized", [False, True])
+def test_offline_renewal_of_a_replaced_legacy_key_does_not_revoke_its_successor(
+    scenario, has_synchronized
+):
     state_path = scenario.authority.path / "state.bin"
     with emulate_legacy_issuance(scenario, age_days=2):
         predecessor = scenario.replace_node("predecessor")
     earlier_copy = state_path.read_bytes()
     with emulate_legacy_issuance(scenario, age_days=1):
         successor = scenario.replace_node("successor")
+    if has_synchronized:
+        scenario.synchronize_cluster()
     current_copy = state_path.read_bytes()
     state_path.write_bytes(earlier_copy)
     scenario.commit_change(renew_certificates, [], ["node"], is_offline=True)
@@ -578,3 +583,13 @@ def test_offline_renewal_of_a_replaced_legacy_key_does_not_revoke_its_successor(
 
     assert successor in scenario.synchronize_cluster().certificates
     assert scenario.is_revoked(predecessor) and not scenario.is_refused(successor)
+
+
+def test_successor_of_an_adopted_aggregator_keeps_its_ports(scenario):
+    original = add_aggregator(scenario.federation.path, "later", host="127.0.0.9:8445")
+    scenario.restore_backup()
+    scenario.synchronize_cluster()
+
+    successor = recreate_node(scenario.federation.path, "later", scenario.path / "new")
+
+    assert successor.config.address == original.config.address

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from secagg.administration.authority import lock_authority
-from secagg.administration.restore import recover_from_disk
+from secagg.administration.restore import recover_from_disk, restore_backup
 from secagg.cluster.sqlite_scrub import repair_damaged_store
 from secagg.errors import ConfigurationError
 from secagg.identity.revocations import load_revocations
@@ -33,20 +33,37 @@ def execute_query(node, query):
         return connection.execute(query, (STATE_KEY,)).fetchall()
 
 
+def write_settings_command(node, sequence_number, **values):
+    command = AuditRecord(
+        sequence_number=sequence_number,
+        time=0.0,
+        operator="operator",
+        key_fingerprint="",
+        command="ChangeSettings",
+        values=values,
+    )
+    write_record(node, get_audit_key(sequence_number), encode(command))
+
+
+def test_rebuilt_state_omits_the_settings_that_a_restore_discarded(tmp_path):
+    [node] = extract_archive(tmp_path, 1).node_directories
+    write_settings_command(node, 10**6, round_seconds=123.0)
+    asyncio.run(restore_backup(tmp_path / "backup", node))
+    restored = read_stored_state(node)
+    write_settings_command(node, restored.sequence_number + 1, max_versions=77)
+    execute_query(node, CORRUPT_STATE)
+
+    asyncio.run(recover_from_disk(node))
+
+    assert read_stored_state(node).settings == replace(restored.settings, max_versions=77)
+
+
 @pytest.mark.parametrize("query", [CORRUPT_STATE, DELETE_STATE], ids=["corrupt", "missing"])
 def test_recover_rebuilds_the_state_record(tmp_path, query):
     federation = extract_archive(tmp_path, 1)
     [node] = federation.node_directories
     original = read_stored_state(node)
-    command = AuditRecord(
-        sequence_number=2**60,
-        time=0.0,
-        operator="operator",
-        key_fingerprint="",
-        command="ChangeSettings",
-        values={"round_seconds": 123.0},
-    )
-    write_record(node, get_audit_key(command.sequence_number), encode(command))
+    write_settings_command(node, 2**60, round_seconds=123.0)
     BlobStore(node.blob_directory).write_blob(10**11, b"of the open attempt")
     with lock_authority(federation) as authority:
         revoked_key = Revocation("operator", "former", bytes(32))
@@ -61,7 +78,7 @@ def test_recover_rebuilds_the_state_record(tmp_path, query):
     assert state.head == original.head and state.head_manifest.version == HEAD_VERSION
     assert (state.roster, state.signed_policy) == (original.roster, original.signed_policy)
     assert (state.settings.round_seconds, state.settings.paused) == (123.0, True)
-    assert state.attempt_count > 10**11 and state.sequence_number > command.sequence_number
+    assert state.attempt_count > 10**11 and state.sequence_number > 2**60
     assert state.needs_known_sums and revocation in state.signed_revocations
 
 

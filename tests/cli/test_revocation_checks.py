@@ -1,8 +1,10 @@
 """Revocations on running nodes, after a restore and without a spare replica."""
 
+import contextlib
 import shutil
 import time
 from pathlib import Path
+from unittest import mock
 
 import psutil
 import pytest
@@ -11,6 +13,7 @@ from secagg.administration.authority import read_authority_state
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.failover import request_first
 from secagg.administration.operators import create_operator
+from secagg.cli.authority import check_node_revocation
 from secagg.cli.session import run_with_client
 from secagg.cluster.etcd_binary import require_etcd
 from secagg.identity.certificates import generate_key
@@ -126,12 +129,12 @@ def test_revocation_needs_a_majority_of_other_voters(start_command, monkeypatch,
     assert not read_authority_state(FEDERATION.authority_path).revocations
 
 
-def wait_for_all_votes():
+def wait_for_all_votes(path=FEDERATION.path):
     async def confirm_votes(client):
         for endpoint in client.directory.config.endpoints:
             await request_first([endpoint], client.confirm_vote, 120)
 
-    run_with_client(FEDERATION.path, 10, confirm_votes)
+    run_with_client(path, 10, confirm_votes)
 
 
 def start_replicas(start_command):
@@ -188,20 +191,28 @@ def test_deferred_revocation_delays_no_other_change(start_command):
     )
 
 
-def test_lost_replica_is_replaced_while_a_revocation_is_deferred(start_command):
+@pytest.mark.parametrize("has_new_operator_key", [False, True])
+def test_lost_replica_is_replaced_while_a_revocation_is_deferred(
+    start_command, has_new_operator_key
+):
     processes = start_replicas(start_command)
+    observer = create_operator(FEDERATION, "observer")  # It holds no unsent revocation.
     run_command("authority", "revoke", "federation", "--node", "replica-1", "--offline")
     processes[1].terminate()
     processes[1].wait(60)
     assert list_sent_revocations() == []
+    expected_names = ["replica-1", "replica-2"]
+    if has_new_operator_key:
+        run_command("authority", "add-operator", "federation", "operator", "--replace-key")
+        expected_names.insert(0, "operator")
     command = ("coordinator", "replace", "federation", "--allow-loss", "--timeout", 10)
 
     run_command(*command, "replica-2", "--output", "new")
 
     start_command("coordinator", "run", "new")
-    wait_for_all_votes()
+    wait_for_all_votes(observer.path)
     run_command("authority", "sync", "federation", "--timeout", 60)
-    assert sorted(list_sent_revocations()) == ["replica-1", "replica-2"]
+    assert sorted(list_sent_revocations()) == expected_names
 
 
 def test_revocation_is_sent_if_the_successor_is_a_required_voter(start_command):
@@ -228,3 +239,27 @@ def test_replica_with_an_unsent_revocation_is_no_remaining_voter(start_command):
 
     assert "earlier revocation of replica-1" in output
     assert len(read_authority_state(FEDERATION.authority_path).revocations) == 1
+
+
+def test_no_revocation_follows_the_majority_check_of_another_command(start_command):
+    start_replicas(start_command)
+    with contextlib.ExitStack() as stack:
+        context = mock.Mock(with_resource=stack.enter_context)
+        check_node_revocation(context, FEDERATION.path, ["replica-1"], 60)
+
+        for command in (
+            ("authority", "revoke", "federation", "--node", "replica-2"),
+            (
+                "coordinator",
+                "replace",
+                "federation",
+                "replica-2",
+                "--allow-loss",
+                "--output",
+                "new",
+            ),
+        ):
+            assert "another command is revoking a node" in read_error_output(*command)
+
+    run_command("authority", "revoke", "federation", "--node", "replica-2", "--timeout", 60)
+    assert list_sent_revocations() == ["replica-2"]

@@ -49,3 +49,25 @@ def test_peer_without_guard_state_ranks_by_its_bounds(tmp_path, monkeypatch, bou
 
     assert bool(refusal) == is_refused
     assert not refusal or "This disk has version 5. Start replica-0 again" in refusal
+
+
+@pytest.mark.parametrize(
+    ("is_state_rebuilt", "peer_index", "is_refused"),
+    [(False, 50, False), (True, 49, False), (True, 50, True), (True, 51, True)],
+)
+def test_peer_with_an_equal_log_precedes_a_rebuilt_state(
+    tmp_path, monkeypatch, is_state_rebuilt, peer_index, is_refused
+):
+    monkeypatch.setattr("secagg.cluster.override.read_disk_order", lambda _: (0, (2, 50)))
+    peer = Report(
+        name="replica-1",
+        state=GuardState(),
+        condition=DiskCondition.PRESENT,
+        log_position=(2, peer_index),
+    )
+    summary = StoreSummary(5, is_damaged=False, is_state_rebuilt=is_state_rebuilt)
+
+    with create_replicas(tmp_path) as replicas:
+        refusal = find_override_refusal(replicas[0].directory, [peer], None, summary)
+
+    assert bool(refusal) == is_refused

@@ -200,6 +200,29 @@ def zero_sector_in_value(path, value):
         file.write(bytes(512))
 
 
+@pytest.mark.parametrize("damage", ["first_sector", "deleted"])
+def test_override_keeps_a_database_without_a_usable_log(tmp_path, damage):
+    with create_replicas(tmp_path) as replicas:
+        chosen, wiped, _ = replicas
+        start_replicas(*replicas)
+        chosen.write_value("key", b"acknowledged")
+        flush_database(chosen)
+        kill_replicas(*replicas)
+        (path,) = GuardedDisk(chosen.directory).etcd_directory.glob("member/wal/*.wal")
+        if damage == "deleted":
+            path.unlink()
+        else:
+            path.write_bytes(bytes(512) + path.read_bytes()[512:])
+        wiped.wipe_disk()
+
+        chosen.override_cluster()
+
+        for _ in range(2):
+            start_replicas(*replicas)
+            assert_all_are_voters(replicas, {"key": b"acknowledged"})
+            kill_replicas(*replicas)
+
+
 def test_override_starts_etcd_on_a_log_that_reaches_its_database(tmp_path, monkeypatch):
     """etcd 3.5.30 panics otherwise. Earlier releases do not, so the test checks the log itself."""
     start_etcd, start_indexes = offline_store.start_etcd, []
@@ -227,7 +250,7 @@ def test_override_starts_etcd_on_a_log_that_reaches_its_database(tmp_path, monke
         assert start_indexes == [applied_index]
 
 
-@pytest.mark.parametrize("damaged_segment", ["last", "previous"])
+@pytest.mark.parametrize("damaged_segment", ["last", "last_header", "previous"])
 def test_override_keeps_the_writes_of_several_snapshots_after_the_damage(tmp_path, damaged_segment):
     async def write_entries(store):
         for value in [b"s" * 1_000_000] * 70 + [b"e" * 4000] + [b"1"] * 800:
@@ -250,6 +273,8 @@ def test_override_keeps_the_writes_of_several_snapshots_after_the_damage(tmp_pat
         if damaged_segment == "last":
             zero_sector_in_value(last_path, b"e" * 4000)
             previous_paths[0].unlink()  # etcd does so once it has a third segment.
+        elif damaged_segment == "last_header":
+            last_path.write_bytes(bytes(512) + last_path.read_bytes()[512:])
         else:
             flip_bit(previous_paths[0], previous_paths[0].read_bytes().index(b"s" * 4000))
         for replica in wiped:

@@ -1,4 +1,4 @@
-"""Overrides of a replica whose state record is corrupt."""
+"""Overrides of a replica whose state record is corrupt or missing."""
 
 import asyncio
 
@@ -6,10 +6,11 @@ import pytest
 
 from secagg.cluster.guarded_disk import GuardedDisk
 from secagg.cluster.offline_store import override_with_own_log
+from secagg.protocol.rounds.state import get_version_key
 from secagg.storage.store import ChecksumError
 from tests.administration.test_state_rebuild import CORRUPT_STATE, execute_query
 from tests.integration.base_case import ALL_SITES, assert_version
-from tests.support.commands import read_error_output, read_json_output, run_command
+from tests.support.commands import read_json_output, run_command
 from tests.support.replica_group import Replica
 
 
@@ -33,7 +34,7 @@ def test_training_continues_from_a_rebuilt_state(create_deployment):
     assert_version(deployment, 3, ALL_SITES)
 
 
-def test_corrupt_state_in_etcd_permits_only_a_restore(create_deployment, tmp_path):
+def test_corrupt_state_in_etcd_does_not_prevent_a_restore(create_deployment, tmp_path):
     deployment = create_deployment(replica_count=3)
     node = deployment.cluster.nodes["replica-1"]
     run_command("backup", deployment.path, tmp_path / "backup", "--timeout", 90)
@@ -48,9 +49,54 @@ def test_corrupt_state_in_etcd_permits_only_a_restore(create_deployment, tmp_pat
 
     with pytest.raises(ChecksumError):
         asyncio.run(override_with_own_log(node))
-    output = read_error_output("coordinator", "recover", node.path, "--yes")
-    assert "choose another replica" in output
     run_command("restore", tmp_path / "backup", node.path, "--yes")
 
     deployment.cluster.start_all_nodes()
     assert expected_record in read_json_output("audit", deployment.path, "--timeout", 90)
+
+
+def test_recover_keeps_every_version_of_an_etcd_disk_with_corrupt_records(create_deployment):
+    deployment = create_deployment(replica_count=3, max_versions=2)
+    cluster, node = deployment.cluster, deployment.cluster.nodes["replica-1"]
+    replica, path = Replica(node.path), GuardedDisk(node).etcd_directory / "member/snap/db"
+    deployment.start_training()
+    deployment.wait_for_version(2)
+    deployment.wait_until_complete("replica-1")
+    manifest = replica.read_value(get_version_key(1))
+    cluster.stop_nodes("replica-2", "replica-3")
+    replica.call_gateway(lambda gateway: gateway.call_method("maintenance/hash", {}))  # Flushes.
+    cluster.stop_nodes("replica-1")
+
+    for value, is_state in ((manifest, False), (b"signed_policy", True)):
+        content = path.read_bytes()
+        assert value in content
+        path.write_bytes(content.replace(value, value[:-1] + bytes([value[-1] ^ 1])))
+        result = run_command("coordinator", "recover", node.path, "--yes")
+        assert ("was rebuilt" in result.stdout + result.stderr) == is_state
+
+    cluster.start_all_nodes()
+    deployment.wait_for_status(lambda status: status.head_version == 2, "it serves")
+    run_command("authority", "sync", deployment.path, "--timeout", 90)
+    deployment.change_settings(max_versions=3, paused=False)
+    assert_version(deployment, 3, ALL_SITES)
+    assert read_json_output("model", "verify", deployment.path, "--timeout", 90)["model_count"] == 4
+
+
+def test_successor_of_a_single_replica_waits_for_a_restore(create_deployment, tmp_path):
+    deployment = create_deployment(max_versions=1)
+    [(name, node)] = deployment.cluster.nodes.items()
+    deployment.start_training()
+    deployment.wait_for_version(1)
+    run_command("backup", deployment.path, tmp_path / "backup")
+    deployment.cluster.stop_nodes(name)
+    node.path.rename(tmp_path / "lost")
+
+    output = run_command("coordinator", "replace", deployment.path, name, "--offline").stdout
+    deployment.cluster.start_nodes(name)
+
+    Replica(node.path).wait_for_reason("secagg restore")
+    assert "secagg restore BACKUP" in output
+    deployment.cluster.stop_nodes(name)
+    run_command("restore", tmp_path / "backup", node.path, "--yes")
+    deployment.cluster.start_nodes(name)
+    assert deployment.get_status().head_version == 1

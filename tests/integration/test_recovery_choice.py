@@ -20,12 +20,12 @@ def damage_disk(disk, damage):
         flip_bit(log_path, offset)
     else:
         with log_path.open("r+b") as file:
-            file.seek(offset)
+            file.seek(0 if damage == "log_header" else offset)
             file.write(bytes(512))
 
 
 @pytest.mark.parametrize("first_choice", ["newer", "older"])
-@pytest.mark.parametrize("damage", ["guard_bit", "log_bit", "log_sector"])
+@pytest.mark.parametrize("damage", ["guard_bit", "log_bit", "log_sector", "log_header"])
 @pytest.mark.parametrize("damaged_disk", ["newer", "older"])
 def test_refusals_lead_to_the_newest_version(create_deployment, damaged_disk, damage, first_choice):
     deployment = create_deployment(replica_count=3)

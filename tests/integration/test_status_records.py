@@ -1,9 +1,11 @@
 """What the cluster remembers about its nodes, its attempts and the time."""
 
 import asyncio
+import shutil
 import time
 from unittest import mock
 
+import pytest
 from msgspec.structs import replace
 
 from secagg.administration import restore
@@ -11,18 +13,20 @@ from secagg.administration.nodes import add_aggregator
 from secagg.protocol.rounds.state import STATE_KEY, get_attempt_key
 from secagg.protocol.wire import encode
 from secagg.simulation.nodes.local_cluster import LocalCluster
+from secagg.storage.blobs import BlobStore
 from tests.administration.test_interruptions import (
     DAY_SECONDS,
     copy_directory,
     read_stored_state,
     write_record,
 )
+from tests.administration.test_state_rebuild import corrupt_record_and_copy
 from tests.integration.base_case import ALL_SITES, assert_version
 from tests.integration.deployment import Deployment
 from tests.integration.steps import Gate
 from tests.support.attempt_records import create_record
 from tests.support.commands import read_json_output, run_command
-from tests.support.replica_group import wait_until
+from tests.support.replica_group import Replica, wait_until
 
 
 def stop_only_replica(deployment):
@@ -32,11 +36,54 @@ def stop_only_replica(deployment):
     return node
 
 
-def test_stopped_aggregator_is_a_problem_until_it_is_revoked(tmp_path):
+def create_deployment_with_aggregator(tmp_path):
     deployment = Deployment(tmp_path / "federation")
     add_aggregator(deployment.path)
     deployment.cluster.close()
-    deployment.cluster = cluster = LocalCluster(deployment.path)
+    deployment.cluster = LocalCluster(deployment.path)
+    return deployment
+
+
+def test_leader_replaces_a_corrupt_aggregator_record(tmp_path):
+    deployment = create_deployment_with_aggregator(tmp_path)
+    node, key = deployment.cluster.nodes["replica-1"], "secagg/aggregators/aggregator-1"
+    write_record(node, key, b"value")
+    corrupt_record_and_copy(node, key)
+
+    with deployment:
+        deployment.get_status()
+        assert b"aggregator-1" in Replica(node.path).read_value(key)
+
+
+def test_aggregator_deletes_its_repair_requests(tmp_path):
+    with create_deployment_with_aggregator(tmp_path) as deployment:
+        store = BlobStore(deployment.cluster.nodes["aggregator-1"].blob_directory)
+        blob = store.write_blob(0, b"original")
+        store.get_path(0, blob.digest).write_bytes(b"corrupt")
+        assert store.read_blob(0, blob.digest) is None
+
+        deployment.start_training()
+
+        wait_until(lambda: not store.list_repair_requests(), "the request is deleted")
+
+
+@pytest.mark.xfail(strict=True, reason="PROM-63: a waiting replica does not open its site port")
+def test_status_shows_why_a_remote_replica_waits(create_deployment, tmp_path):
+    deployment = create_deployment(replica_count=3)
+    deployment.get_status()
+    deployment.cluster.stop_nodes(*deployment.cluster.nodes)
+    deployment.cluster.start_nodes("replica-1")
+    Replica(deployment.cluster.nodes["replica-1"].path).wait_for_reason("unreachable")
+    path = shutil.copytree(deployment.path / "operator", tmp_path / "operator")
+
+    report = read_json_output("status", path, "--timeout", 5, expected_exit_code=None)
+
+    assert "unreachable" in (report["nodes"][0]["supervisor"] or "")
+
+
+def test_stopped_aggregator_is_a_problem_until_it_is_revoked(tmp_path):
+    deployment = create_deployment_with_aggregator(tmp_path)
+    cluster = deployment.cluster
 
     def is_reported(status):
         return any("aggregator-1" in problem.nodes for problem in status.problems)
@@ -45,6 +92,12 @@ def test_stopped_aggregator_is_a_problem_until_it_is_revoked(tmp_path):
         log_path = cluster.get_log_path("replica-1")
         wait_until(lambda: "registered aggregator-1" in log_path.read_text(), "it has linked")
         cluster.kill_nodes("aggregator-1", "replica-1")
+        cluster.start_nodes("replica-1")
+        assert is_reported(deployment.get_status())
+        run_command("authority", "sync", deployment.path)
+        run_command("backup", deployment.path, tmp_path / "backup")
+        cluster.stop_nodes("replica-1")
+        run_command("restore", tmp_path / "backup", cluster.nodes["replica-1"].path, "--yes")
         cluster.start_nodes("replica-1")
         assert is_reported(deployment.get_status())
 

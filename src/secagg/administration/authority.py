@@ -44,6 +44,7 @@ from secagg.protocol.membership import Policy, Roster, verify_policy, verify_ros
 from secagg.storage.files import (
     acquire_lock,
     delete_temporary_files,
+    lock_directory,
     read_state_file,
     write_durably,
     write_state_file,
@@ -232,15 +233,28 @@ def lock_authority(directory: FederationDirectory) -> Iterator[Authority]:
         yield Authority.load(path)
 
 
-@contextlib.contextmanager
-def lock_authority_path(directory: FederationDirectory) -> Iterator[Path]:
-    """Exclude every other command that changes the authority's state. Needs no passphrase."""
+def _require_authority_path(directory: FederationDirectory) -> Path:
     path = directory.authority_path
     if not path.is_dir():
         raise ConfigurationError(
             f"{path} does not exist; this command needs the authority's keys, so run it on the "
             "federation directory that `secagg init` created"
         )
+    return path
+
+
+def lock_node_revocations(
+    directory: FederationDirectory,
+) -> contextlib.AbstractContextManager[None]:
+    """Held from a check of the running majority until the revocation that it permits is sent."""
+    path = _require_authority_path(directory)
+    return lock_directory(path, "another command is revoking a node; retry when it has finished")
+
+
+@contextlib.contextmanager
+def lock_authority_path(directory: FederationDirectory) -> Iterator[Path]:
+    """Exclude every other command that changes the authority's state. Needs no passphrase."""
+    path = _require_authority_path(directory)
     with (path / "lock").open("a") as lock_file:
         acquire_lock(
             lock_file.fileno(), f"another command is changing {path}; retry when it has finished"

@@ -55,6 +55,8 @@ class BackupIndex(Config, frozen=True, kw_only=True):
     """The versions whose certificates are stored without a roster. Each run requests it again."""
     has_redundancy: bool = False
     """Whether the run wrote `backup.bin` and parity files. Releases 0.1.0 and 0.2.0 did not."""
+    aggregator_names: tuple[str, ...] = ()
+    """Of those that the cluster expects. `signed_renewals` has their certificates."""
 
     def list_blobs(self, manifest: Manifest) -> list[BlobRef]:
         is_whole = self.whole_versions is None or manifest.version in self.whole_versions

@@ -118,7 +118,9 @@ class _BackupRun:
         revocations = previous.signed_revocations if previous else ()
         # The directory has stored those of every status, also if none has arrived in this run.
         revocations += tuple(load_revocations(client.directory).entries)
+        aggregator_names = previous.aggregator_names if previous else ()
         if status is not None:
+            aggregator_names = tuple(node.name for node in status.nodes if not node.is_replica)
             try:
                 await self._copy_roster(status.roster_digest)
             except MissingFileError:
@@ -152,6 +154,7 @@ class _BackupRun:
             signed_renewals=signed_renewals,
             unverified_versions=frozenset(self._unverified_versions),
             has_redundancy=True,
+            aggregator_names=aggregator_names,
         )
         self._backup.write_index(index)
         return BackupReport(

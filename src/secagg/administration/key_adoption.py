@@ -58,7 +58,8 @@ def adopt_certificates(
         if recorded and _identify_key(recorded[0]) == key and not is_covered:
             state = _record_certificates(state, key, recorded + certificates)
         elif not (revocations or is_covered) and all(
-            _is_superseded(item, time_ns) for item in recorded
+            _is_superseded([item, *certificates_by_key.get(_identify_key(item), ())], time_ns)
+            for item in recorded
         ):
             if recorded:
                 state = _revoke_recorded_key(load_authority(), state, recorded[0])
@@ -87,8 +88,12 @@ def register_legacy_certificates(
         return state
 
 
-def _is_superseded(recorded: x509.Certificate, other_key_time_ns: int) -> bool:
-    """Release 0.1.0 replaced a node's key without a revocation, so only the times order them."""
+def _is_superseded(certificates: list[x509.Certificate], other_key_time_ns: int) -> bool:
+    """Release 0.1.0 replaced a node's key without a revocation, so only the times order them.
+
+    `certificates` are those of the recorded key, which the earliest one dates.
+    """
+    recorded = min(certificates, key=get_issue_time_ns)
     is_node = _identify_key(recorded)[0] == "node"
     is_earlier = get_issue_time_ns(recorded) < other_key_time_ns
     return is_node and is_legacy_certificate(recorded) and is_earlier
@@ -132,7 +137,12 @@ def _create_aggregator_config(
     host, site_port = read_node_address(certificate)
     configs = [record.config for record in state.nodes.values()]
     is_shared = any(config.address.host == host for config in configs)
-    address = allocate_loopback_address(name) if is_shared else parse_address(name, LOOPBACK_HOST)
+    if site_port and host != LOOPBACK_HOST:  # `--host` assigns consecutive ports.
+        address = parse_address(name, f"{LOOPBACK_HOST}:{site_port}")
+    elif is_shared:
+        address = allocate_loopback_address(name)
+    else:
+        address = parse_address(name, LOOPBACK_HOST)
     return create_node_config(
         configs[0],
         replace(

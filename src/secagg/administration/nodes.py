@@ -110,8 +110,12 @@ def add_aggregator(
     host: str | None = None,
     worker_count: int | None = None,
     enroll_by_request: bool = False,
+    replicas: tuple[NodeAddress, ...] | None = None,
 ) -> NodeDirectory:
-    """Create the directory of a node that has no vote. It registers with the leader when run."""
+    """Create the directory of a node that has no vote. It registers with the leader when run.
+
+    `replicas` are the addresses that the cluster uses, whose ports may have been edited.
+    """
     federation = FederationDirectory(path)
     with lock_authority(federation) as authority:
         state = authority.read_state()
@@ -127,18 +131,29 @@ def add_aggregator(
         if host is None and template.listen_host != LOOPBACK_HOST:
             raise ConfigurationError("the replicas have host names, so --host is required")
         address = allocate_loopback_address(name) if host is None else parse_address(name, host)
-        validate_distinct_addresses(
-            [*(node.config.address for node in state.nodes.values()), address]
-        )
+        replicas = _adopt_ports(template.replicas, replicas or ())
+        addresses = _adopt_ports([node.config.address for node in state.nodes.values()], replicas)
+        validate_distinct_addresses([*addresses, address])
         config = create_node_config(
             template,
             address,
-            template.replicas,
+            replicas,
             worker_count or template.worker_count,
             is_public=host is not None,
         )
         output_path = federation.get_node_directory(name).path
         return _create_node(authority, state, config, output_path, enroll_by_request)
+
+
+def _adopt_ports(
+    addresses: Collection[NodeAddress], replicas: Collection[NodeAddress]
+) -> tuple[NodeAddress, ...]:
+    """The hosts of `addresses` stay, because the certificates are issued for them."""
+    ports_by_name = {replica.name: replica.ports for replica in replicas}
+    return tuple(
+        msgspec.structs.replace(item, ports=ports_by_name.get(item.name, item.ports))
+        for item in addresses
+    )
 
 
 def _read_replica_config(federation: FederationDirectory, state: AuthorityState) -> NodeConfig:
@@ -167,39 +182,24 @@ def recreate_node(
     *,
     enroll_by_request: bool = False,
     replicas: tuple[NodeAddress, ...] | None = None,
-    deferred_revocations: Collection[bytes] = (),
 ) -> NodeDirectory:
     """Create a directory without data for a node whose machine was lost, and revoke its key.
 
     It is not prepared for a first boot, so a replica catches up from its peers before it votes.
     `replicas` are the addresses that the cluster uses, whose ports may have been edited.
-    The directory omits `deferred_revocations`, which are of voters that must admit the replica.
     """
     federation = FederationDirectory(path)
     with lock_authority(federation) as authority:
         state = authority.read_state()
         config = get_node_record(state, name).config
-        if replicas is None:  # Offline, any unsent revocation of another replica may be deferred.
-            deferred_revocations = [
-                entry
-                for entry, item in zip(state.signed_revocations, state.revocations, strict=True)
-                if entry in state.unsent_revocations and item.name != name
-            ]
         replicas = replicas or _read_replica_config(federation, state).replicas
-        ports_by_name = {replica.name: replica.ports for replica in replicas}
-        # Only ports are adopted, because the certificate is issued for the host.
-        address, *addresses = (
-            msgspec.structs.replace(item, ports=ports_by_name.get(item.name, item.ports))
-            for item in (config.address, *config.replicas)
-        )
+        address, *addresses = _adopt_ports((config.address, *config.replicas), replicas)
         config = msgspec.structs.replace(
             config, address=address, replicas=tuple(addresses), listen_ports=address.ports
         )
         output_path = output_path or federation.get_node_directory(name).path
         state = revoke_node(authority, state, name)
-        return _create_node(
-            authority, state, config, output_path, enroll_by_request, deferred_revocations
-        )
+        return _create_node(authority, state, config, output_path, enroll_by_request)
 
 
 def _create_node(
@@ -208,8 +208,8 @@ def _create_node(
     config: NodeConfig,
     path: Path,
     enroll_by_request: bool,
-    deferred_revocations: Collection[bytes] = (),
 ) -> NodeDirectory:
+    """Omit the unsent revocations of other replicas, which may be needed to admit this node."""
     with create_directory_atomically(path) as staging_path:
         record = write_node_directory(
             NodeDirectory(staging_path),
@@ -219,8 +219,14 @@ def _create_node(
             has_key=not enroll_by_request,
             min_issue_time_ns=state.get_min_issue_time_ns("node", config.name),
         )
+        if config.is_replica and len(config.replicas) == 1:
+            write_durably(NodeDirectory(staging_path).successor_marker_path, b"", PUBLIC_FILE_MODE)
         revocation_directory = NodeDirectory(staging_path).revocation_directory
-        entries = [entry for entry in state.signed_revocations if entry not in deferred_revocations]
+        entries = [
+            entry
+            for entry, item in zip(state.signed_revocations, state.revocations, strict=True)
+            if entry not in state.unsent_revocations or item.name == config.name
+        ]
         store_revocations(revocation_directory, entries)
         store_site_keys(revocation_directory, state.roster.revoked_keys)
         nodes = {**state.nodes, config.name: record}

@@ -12,7 +12,7 @@ from secagg.administration.authority import (
 )
 from secagg.administration.credentials import get_operator_certificate, revoke_operator
 from secagg.administration.directories import FederationDirectory, create_directory_atomically
-from secagg.configuration import NAME_PATTERN, ClientDirectory, encode_config
+from secagg.configuration import NAME_PATTERN, ClientConfig, ClientDirectory, encode_config
 from secagg.errors import ConfigurationError
 from secagg.identity.certificates import (
     PUBLIC_FILE_MODE,
@@ -67,7 +67,7 @@ def create_operator(
             authority.client_ca.issue_certificate(request, min_issue_time_ns=time_ns)
         )
         state = replace(state, operators={**state.operators, name: certificate})
-        config = replace(state.operator_config, name=name)
+        config = replace(_adopt_site_ports(state.operator_config, federation), name=name)
 
         def write_files(directory: ClientDirectory) -> None:
             authority.write_state(state)  # First, so that no key exists that cannot be revoked.
@@ -86,6 +86,16 @@ def create_operator(
             write_durably(staging.config_path, encode_config(config), PUBLIC_FILE_MODE)
             write_files(staging)
         return directory
+
+
+def _adopt_site_ports(config: ClientConfig, federation: FederationDirectory) -> ClientConfig:
+    """A port change edits the `client.json` of the authority's operator, and not the record."""
+    if not federation.operator_directory.config_path.exists():
+        return config
+    current = {(e.name, e.host): e for e in federation.operator_directory.config.endpoints}
+    return replace(
+        config, endpoints=tuple(current.get((e.name, e.host), e) for e in config.endpoints)
+    )
 
 
 def adopt_operator_revocation(

@@ -15,14 +15,18 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
+from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec.structs import asdict, replace
 
-from secagg.administration.backup import Backup
+from secagg.administration.backup import Backup, BackupIndex
 from secagg.administration.backup_verification import verify_backup
 from secagg.administration.client import EncodedManifest
 from secagg.administration.launcher import validate_node
 from secagg.administration.progress import ProgressCallback, ignore_progress
-from secagg.administration.renewals import select_latest_renewals
+from secagg.administration.renewals import (
+    list_node_and_operator_certificates,
+    select_latest_renewals,
+)
 from secagg.cluster.data_replacement import (
     commit_replacement,
     finish_replacement,
@@ -45,11 +49,15 @@ from secagg.cluster.override import (
     read_disk_order,
 )
 from secagg.configuration import Genesis, NodeDirectory
+from secagg.coordinator.leader.aggregators import create_aggregator_record
 from secagg.coordinator.leader.state_store import read_state
 from secagg.errors import ConfigurationError, SecaggError
+from secagg.identity.certificates import parse_subject
+from secagg.identity.issuance import get_issue_time_ns
 from secagg.identity.revocations import load_revocations
 from secagg.protocol import wire
 from secagg.protocol.chain import get_survivor_indexes, verify_link
+from secagg.protocol.credentials import verify_renewals
 from secagg.protocol.descriptor import Descriptor, RunKind
 from secagg.protocol.manifest import Evidence, Manifest, Statement
 from secagg.protocol.membership import verify_roster
@@ -87,6 +95,14 @@ _MAX_COMMITS_PER_ATTEMPT = 1000
 """On average, at the maximum rate of attempts."""
 _PAGE_SIZE = 1000
 _MAX_KEY_NUMBER = 10**12 - 1
+_RESTORED_SETTINGS_KEY = "secagg/restored-settings"
+
+
+class _RestoredSettings(wire.Document, frozen=True):
+    """`restore` keeps the commands before `sequence_number` in the log, but not their effects."""
+
+    settings: Settings
+    sequence_number: int
 
 
 @dataclass(frozen=True)
@@ -212,7 +228,7 @@ async def recover_from_disk(node: NodeDirectory, version: int | None = None) -> 
                 state = stored_state or await _rebuild_state(node, store, genesis)
                 items = await _rewrite_state(node, store, state, version, created_at)
             is_damaged = is_truncated or not read_disk_order(staged)
-            summary = StoreSummary(state.head_manifest.version, is_damaged)
+            summary = StoreSummary(state.head_manifest.version, is_damaged, stored_state is None)
             peers = await check_override(node, None, summary)
             replaced_path = commit_replacement(node, [path.name for path in list_store_paths(node)])
     has_blob = BlobStore(node.blob_directory).has_blob
@@ -231,7 +247,7 @@ async def recover_from_disk(node: NodeDirectory, version: int | None = None) -> 
 
 
 async def _read_intact_state(store: Store) -> ClusterState | None:
-    """Return None if the record is missing, or is corrupt on a single replica."""
+    """Return None if the record is missing or corrupt."""
     try:
         record = await read_state(store)
     except ChecksumError:
@@ -240,14 +256,14 @@ async def _read_intact_state(store: Store) -> ClusterState | None:
 
 
 async def _rebuild_state(node: NodeDirectory, store: Store, genesis: Genesis) -> ClusterState:
-    """Derive a single replica's state from its other records and its files.
+    """Derive a replica's state from its other records and its files.
 
     The caller must add the node's revocations and call `advance_counters`, after which the leader
     reads the known sums from the history.
     """
     versions = await _list_records(store, get_version_key(0), get_version_key(_MAX_KEY_NUMBER))
     rosters = await _list_records(store, get_roster_key(b""), get_roster_key(b"") + "g")
-    if runs_etcd_member(node.config) or not versions or not rosters:
+    if not versions or not rosters:
         raise ConfigurationError(
             f"{node.data_directory} holds no cluster state; choose another replica, or "
             "run `secagg restore`"
@@ -264,8 +280,13 @@ async def _rebuild_state(node: NodeDirectory, store: Store, genesis: Genesis) ->
     evidence_blobs = (item.manifest.evidence for item in reversed(items))
     evidence = next(filter(None, (read_intact_blob(blobs, b) for b in evidence_blobs if b)), None)
     policy = wire.decode(evidence, Evidence).signed_policy if evidence else genesis.signed_policy
-    values, sequence_number = asdict(genesis.settings), 0
-    for item in await _list_readable_records(store, get_audit_key(0), get_audit_key(2**62)):
+    baseline = _RestoredSettings(genesis.settings, 0)
+    with contextlib.suppress(ChecksumError):
+        if record := await store.get(_RESTORED_SETTINGS_KEY):
+            baseline = wire.decode(record.value, _RestoredSettings)
+    values, sequence_number = asdict(baseline.settings), baseline.sequence_number
+    start_key = get_audit_key(sequence_number)
+    for item in await _list_readable_records(store, start_key, get_audit_key(2**62)):
         command = wire.decode(item.value, AuditRecord)
         sequence_number = command.sequence_number + 1
         if command.command == ChangeSettings.__name__:
@@ -335,16 +356,16 @@ async def _rewrite_state(
 async def _repair_manifests(store: Store, state: ClusterState) -> list[EncodedManifest]:
     """Return the chain before the first lost record. The state has a copy of the head's.
 
-    A bit that flipped before the store had checksums is in both copies of a record. The digest in
-    the successor identifies it.
+    etcd keeps no second copy of a record, and in SQLite a bit that flipped before the upgrade is in
+    both. The digest in the successor identifies one flipped bit.
     """
     keys = [get_version_key(number) for number in range(state.head_manifest.version + 1)]
     records = await _list_readable_records(store, keys[0], keys[-1])
     values = {record.key: record.value for record in records} | {keys[-1]: state.head}
     for successor_key, key in itertools.pairwise(reversed(keys)):
         digest = EncodedManifest(values[successor_key]).manifest.previous_digest or b""
-        if wire.compute_digest(value := values.get(key, b"")) != digest:
-            if (corrected_value := correct_bit(bytearray(value), digest)) is None:
+        if wire.compute_digest(values.get(key, b"")) != digest:
+            if (corrected_value := await _correct_record(store, key, digest)) is None:
                 break
             values[key] = corrected_value
             await store.commit({}, {key: corrected_value})
@@ -352,6 +373,14 @@ async def _repair_manifests(store: Store, state: ClusterState) -> list[EncodedMa
     for number, (previous, item) in enumerate(itertools.pairwise(items)):
         verify_link(number, previous.digest, item.manifest)
     return items
+
+
+async def _correct_record(store: Store, key: str, digest: bytes) -> bytes | None:
+    try:
+        value = record.value if (record := await store.get(key)) else b""
+    except ChecksumError as error:
+        value = error.unverified_value
+    return value if wire.compute_digest(value) == digest else correct_bit(bytearray(value), digest)
 
 
 def _add_node_revocations(state: ClusterState, node: NodeDirectory) -> ClusterState:
@@ -457,12 +486,15 @@ async def restore_backup(
         items, head = items[: version + 1], items[version].manifest
         records = {get_version_key(item.manifest.version): item.data for item in items}
         records |= {get_roster_key(blob.digest): wire.encode(blob) for blob in rosters}
+        records |= _create_aggregator_records(index, signed_renewals)
         peers = await check_override(node, index.head_version)
         for item in (*await _read_audit_records(node), *index.audit_records):
             records[get_audit_key(item.sequence_number)] = wire.encode(item)
             state = replace(
                 state, sequence_number=max(state.sequence_number, item.sequence_number + 1)
             )
+        baseline = _RestoredSettings(state.settings, state.sequence_number)
+        records[_RESTORED_SETTINGS_KEY] = wire.encode(baseline)
         with stage_replacement(node) as staged:
             _require_free_bytes(staged.path, sum(blob.size for blob in (*blobs, head.model)))
             async with open_staged_store(node, staged, peers.generation) as store:
@@ -485,6 +517,20 @@ async def restore_backup(
     return RestoreReport(
         items[-1], replaced_path, peers.unreachable_names, backup_damage=verified.damage
     )
+
+
+def _create_aggregator_records(
+    index: BackupIndex, signed_renewals: bytes | None
+) -> dict[str, bytes]:
+    """Each has the aggregator's latest certificate, so that a revoked one is not expected."""
+    renewals = verify_renewals(index.authority_key, signed_renewals) if signed_renewals else {}
+    certificates = list_node_and_operator_certificates(index.authority_key, renewals)
+    records: dict[str, bytes] = {}
+    for certificate in sorted(certificates, key=get_issue_time_ns):
+        role, name = parse_subject(certificate.subject)
+        if role == "node" and name in index.aggregator_names:
+            records |= create_aggregator_record(name, certificate.public_bytes(Encoding.DER))
+    return records
 
 
 async def _read_audit_records(node: NodeDirectory) -> list[AuditRecord]:

@@ -93,18 +93,18 @@ def _can_end_quorum(client: ClusterClient, names: Collection[str]) -> bool:
 
 async def check_running_majority(
     client: ClusterClient, state: AuthorityState, revoked_names: Collection[str]
-) -> list[bytes]:
+) -> None:
     """Raise `ConfigurationError` if a revoked replica runs and too few of the others vote.
 
     The unsent revocations in `state` are sent with the new ones, so they end votes too. If none
-    of `revoked_names` runs, return those that must instead be deferred until a successor votes.
+    of `revoked_names` runs, they are instead deferred until a successor votes.
     """
     if not _can_end_quorum(client, revoked_names):
-        return []
+        return
     poll = await _poll_replicas(client, state, revoked_names)
     poll.require_majority(revoked_names)
     if poll.permits_revocation([*poll.revoked_voter_names, *revoked_names]):
-        return []
+        return
     if poll.running_names.intersection(revoked_names):
         raise ConfigurationError(
             f"this command would also send the earlier revocation of "
@@ -112,14 +112,6 @@ async def check_running_majority(
             "successor could join. Nothing was changed; run `secagg authority sync`, and wait "
             "until the earlier successor follows"
         )
-    sent_entries = (await client.get_status()).signed_revocations
-    return [
-        entry
-        for entry, item in zip(state.signed_revocations, state.revocations, strict=True)
-        if item.role == "node"
-        and item.name in poll.revoked_voter_names
-        and entry not in sent_entries
-    ]
 
 
 async def list_deferred_replicas(

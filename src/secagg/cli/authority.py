@@ -133,12 +133,16 @@ def send_missing_revocation(directory: Path, node_name: str, timeout_seconds: fl
 
 
 def check_node_revocation(
-    directory: Path, names: Sequence[str], timeout_seconds: float
-) -> list[bytes]:
+    context: typer.Context, directory: Path, names: Sequence[str], timeout_seconds: float
+) -> None:
+    """No other command passes this check until the command of `context` has ended."""
+    from secagg.administration.authority import lock_node_revocations
+    from secagg.administration.directories import FederationDirectory
     from secagg.administration.running_majority import check_running_majority
 
+    context.with_resource(lock_node_revocations(FederationDirectory(directory)))
     state = _read_state(directory)
-    return run_with_client(
+    run_with_client(
         directory, timeout_seconds, lambda client: check_running_majority(client, state, names)
     )
 
@@ -181,6 +185,7 @@ def _deliver_and_report(
 
 @app.command("approve")
 def approve_enrollment(
+    context: typer.Context,
     directory: FederationPath,
     request_paths: Annotated[
         list[Path], typer.Argument(metavar="REQUEST...", help="Files, or directories of *.csr.")
@@ -224,7 +229,7 @@ def approve_enrollment(
         )
 
     if replace_key and not offline and (names := _list_replaced_nodes(directory, requests)):
-        check_node_revocation(directory, names, timeout)
+        check_node_revocation(context, directory, names, timeout)
     if dry_run:
         with lock_authority(FederationDirectory(directory)) as authority:
             decision = decide(authority, authority.read_state())
@@ -340,6 +345,7 @@ def add_operator(
 
 @app.command("revoke")
 def revoke_enrollment(
+    context: typer.Context,
     directory: FederationPath,
     site_ids: Annotated[list[str] | None, typer.Argument(metavar="[SITE_ID...]")] = None,
     organizations: Annotated[
@@ -363,7 +369,7 @@ def revoke_enrollment(
         raise ConfigurationError("pass a SITE_ID, --organization, --operator or --node")
     values = _parse_policy_values(assignments)
     if node_names and not (offline or allow_stall):
-        check_node_revocation(directory, node_names, timeout)
+        check_node_revocation(context, directory, node_names, timeout)
 
     def list_site_ids(state: "AuthorityState") -> list[str]:
         groups = (list_organization_sites(state.roster, name) for name in organizations or ())

@@ -88,6 +88,7 @@ def install_certificate(directory: NodePath, certificate: CertificatePath) -> No
 
 @coordinator_app.command("replace")
 def replace_node(
+    context: typer.Context,
     directory: FederationPath,
     name: Annotated[str, typer.Argument(help="The node whose machine or directory was lost.")],
     output: Annotated[
@@ -118,9 +119,9 @@ def replace_node(
             "exists, keep it until `secagg status` has no warning."
         )
         print_notes([note])
-    replicas, deferred_revocations = None, list[bytes]()
+    replicas = None
     if not offline:
-        deferred_revocations = check_node_revocation(directory, [name], timeout)
+        check_node_revocation(context, directory, [name], timeout)
         replicas = run_with_client(
             directory, timeout, lambda item: item.get_replica_addresses(name)
         )
@@ -130,7 +131,6 @@ def replace_node(
         output,
         enroll_by_request=enroll,
         replicas=replicas,
-        deferred_revocations=deferred_revocations,
     )
     send_if_reachable(directory, f"the revocation of the old {name}", timeout, is_offline=offline)
     _print_next_step(node)
@@ -197,8 +197,16 @@ def add_node(
     """Create an aggregator's directory. The node registers with the leader when it runs."""
     from secagg.administration.nodes import add_aggregator
 
+    replicas = None
+    if not offline:
+        replicas = run_with_client(directory, timeout, lambda item: item.get_replica_addresses())
     node = add_aggregator(
-        directory, name, host=host, worker_count=worker_count, enroll_by_request=enroll
+        directory,
+        name,
+        host=host,
+        worker_count=worker_count,
+        enroll_by_request=enroll,
+        replicas=replicas,
     )
     if not enroll:
         register_key(directory, node.config.name, timeout, is_offline=offline)
@@ -208,4 +216,8 @@ def add_node(
 def _print_next_step(node: "NodeDirectory") -> None:
     command = "run" if node.key_path.exists() else "request"
     print_line(f"Created {node.path}. Move it to {node.config.address.host}, and run there:")
+    if node.successor_marker_path.exists() and node.key_path.exists():
+        print_line(f"  secagg restore BACKUP {quote_path(node.path)}")
     print_line(f"  secagg coordinator {command} {quote_path(node.path)}")
+    if not node.config.is_replica:
+        print_line(f"Sites will connect to its port {node.config.address.ports.site}.")

@@ -23,11 +23,15 @@ _BRANCH_FLAG = 1
 _MAX_TREE_DEPTH = 16
 
 
+def get_database_path(etcd_directory: Path) -> Path:
+    return etcd_directory / "member" / "snap" / "db"
+
+
 def read_applied_index(etcd_directory: Path) -> int:
     """Return 0 if the database is missing, malformed or has no index. etcd must be stopped."""
     with (
         contextlib.suppress(FileNotFoundError, KeyError, ValueError, OverflowError, struct.error),
-        (etcd_directory / "member" / "snap" / "db").open("rb") as file,
+        get_database_path(etcd_directory).open("rb") as file,
         mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data,
     ):
         page_size, root_page = _read_meta_page(data)

@@ -199,6 +199,12 @@ def read_log_position(etcd_directory: Path) -> LogPosition | None:
     return None if position == (0, 0) else position
 
 
+def can_extend_log(etcd_directory: Path) -> bool:
+    """Return whether the log has an entry, and its last segment has its header records."""
+    has_entry = read_log_position(etcd_directory) is not None
+    return has_entry and len(_scan_segment(_list_segments(etcd_directory)[-1]).frames) > 2
+
+
 def _zero_remainder(file: BinaryIO, offset: int) -> None:
     size = file.seek(0, os.SEEK_END)
     file.truncate(offset)

@@ -51,6 +51,13 @@ class GuardedDisk:
         self.condition = DiskCondition.UNUSABLE
         self.loaded_log_position: LogPosition | None = None
         """From `load_state`. Whoever starts etcd resets it."""
+        self._has_log_without_entries = False
+
+    @property
+    def has_unranked_log(self) -> bool:
+        if self._has_log_without_entries and self.condition is DiskCondition.UNUSABLE:
+            return self.state.version_count > 0
+        return self.state.is_lost and bool(self.loaded_log_position)
 
     def load_state(self) -> None:
         """Set `state` and `condition` from the files."""
@@ -59,6 +66,9 @@ class GuardedDisk:
         try:
             self.state = self.read_state()
             self.loaded_log_position = read_log_position(self.etcd_directory)
+            self._has_log_without_entries = not self.loaded_log_position and has_log(
+                self.etcd_directory
+            )
         except OSError as error:
             if error.errno != errno.EIO:
                 raise

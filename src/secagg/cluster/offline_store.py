@@ -9,7 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from secagg.cluster.data_replacement import commit_replacement, stage_replacement
-from secagg.cluster.etcd_database import read_applied_index
+from secagg.cluster.etcd_database import get_database_path, read_applied_index
 from secagg.cluster.etcd_process import (
     MIN_ELECTION_MILLISECONDS,
     build_etcd_command,
@@ -20,6 +20,7 @@ from secagg.cluster.etcd_process import (
     start_etcd,
 )
 from secagg.cluster.etcd_wal import (
+    can_extend_log,
     commit_whole_log,
     delete_obsolete_segments,
     has_log,
@@ -83,6 +84,7 @@ async def open_staged_store(
         store = open_local_store(staged)
         gateway = None
         if runs_etcd_member(config):
+            await _replace_unusable_log(node, staged)
             gateway = await stack.enter_async_context(_run_etcd(node, staged, store))
         stack.push_async_callback(store.close)
         if (
@@ -107,6 +109,18 @@ async def override_with_own_log(node: NodeDirectory) -> None:
             await store.get(STATE_KEY)  # Raises rather than give every replica a corrupt state.
         # Not on a thread: a cancellation would delete the staged files during their commit.
         commit_replacement(node, [path.name for path in list_store_paths(node)])
+
+
+async def _replace_unusable_log(node: NodeDirectory, staged: NodeDirectory) -> None:
+    """Give a database without a usable log that of a new cluster of one, which is then padded."""
+    etcd_directory = GuardedDisk(staged).etcd_directory
+    if not read_applied_index(etcd_directory) or can_extend_log(etcd_directory):
+        return
+    database_path = get_database_path(etcd_directory).rename(staged.path / "database")
+    shutil.rmtree(etcd_directory)
+    async with _run_etcd(node, staged, store := open_local_store(staged)):
+        await store.close()
+    database_path.replace(get_database_path(etcd_directory))
 
 
 @contextlib.asynccontextmanager

@@ -28,6 +28,7 @@ class StoreSummary:
     head_version: int
     is_damaged: bool
     """The store may lack writes of its log or of its checkpoint."""
+    is_state_rebuilt: bool = False
 
 
 def find_serving_majority(config: NodeConfig, reports: Collection[Report]) -> str | None:
@@ -134,6 +135,17 @@ def _list_candidate_disks(node: NodeDirectory, reports: Collection[Report]) -> l
     return [usable[name] for name in names] + [r for r in reports if r.has_unranked_log]
 
 
+def _get_min_log_position(
+    state: GuardState, log_position: LogPosition | None
+) -> LogPosition | None:
+    order = get_disk_order(state, log_position)
+    return log_position if state.is_lost else order and order[1]
+
+
+def _describe_unranked_log(peer: Report) -> str:
+    return "has lost its guard.json" if peer.state.is_lost else "cannot read its log"
+
+
 def _compare_store(
     node: NodeDirectory, store: StoreSummary, peer: Report, bounds: DiskBounds
 ) -> str | None:
@@ -150,9 +162,13 @@ def _compare_store(
     if state.generation in state.rejected_generations or (
         own_order and peer_order and (own_order[0] != peer_order[0] or not is_damaged)
     ):
+        if store.is_state_rebuilt and own_order == peer_order:
+            return "has the same log, and this disk's state record is corrupt"
         return _compare_disk(node, peer, None)
-    own_position = log_position if state.is_lost else own_order and own_order[1]
-    peer_position = bounds.log_position if peer.has_unranked_log else peer_order and peer_order[1]
+    own_position = _get_min_log_position(state, log_position)
+    peer_position = _get_min_log_position(
+        peer.state, bounds.log_position if peer.has_unranked_log else peer.log_position
+    )
     # At the same version, the longer log may have later commands. A backup has no position.
     has_longer_log = own_position and peer_position and peer_position > own_position
     min_later_version = store.head_version + (0 if has_longer_log else 1)
@@ -162,7 +178,7 @@ def _compare_store(
         return "has an unknown version"
     if bounds.max_version < min_later_version:
         return None
-    damage = "has lost its guard.json, but " if peer.has_unranked_log else ""
+    damage = f"{_describe_unranked_log(peer)}, but " if peer.has_unranked_log else ""
     log_note = " and a longer log" if has_longer_log else ""
     return f"{damage}has a record of version {bounds.max_version}{log_note}"
 
@@ -170,7 +186,7 @@ def _compare_store(
 def _compare_disk(node: NodeDirectory, peer: Report, backup_version: int | None) -> str | None:
     """Return the evidence that `peer` may be more recent than the source of the override."""
     if peer.has_unranked_log:
-        return "has lost its guard.json, but has a log that may be more recent"
+        return f"{_describe_unranked_log(peer)}, but has a store that may be more recent"
     if backup_version is None:
         state = GuardedDisk(node).read_state()
         own_order = read_disk_order(node)
@@ -215,10 +231,11 @@ def find_override_refusal(
             # Only `recover` opens a store, so the one on the peer must be able to ask this replica.
             return (
                 f"{peer.name} {finding}. This disk has version {store.head_version}. Start "
-                f"{node.config.name} again, and wait until `secagg status` shows why it waits. "
+                f"{node.config.name} again, and wait until it logs `supervisor is waiting`. "
                 f"Then stop {peer.name} and run `secagg coordinator recover` there, which compares "
-                "both. If that refuses too, stop both and recover the one with the later version. "
-                "If it fails, or to discard its data, repeat this command while both are stopped"
+                "both. If that refuses too, stop both and recover the one with the later version, "
+                "or either if they are equal. If it fails, or to discard its data, repeat this "
+                "command while both are stopped"
             )
     return None
 

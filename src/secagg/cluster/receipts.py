@@ -67,6 +67,13 @@ class HeadReceipts:
 
     async def find_rollback(self) -> str | None:
         """Return why the replica must not serve, if the store lacks the receipt's version."""
+        marker_path = self._directory.successor_marker_path
+        if marker_path.exists() and not self._directory.sqlite_path.exists():
+            return (  # Its new key verifies no receipt.
+                "this successor of the only replica has no versions. Stop it, and run `secagg "
+                "restore`, or move the previous `data` directory here. To start again from "
+                f"version 0, delete {marker_path}"
+            )
         with contextlib.suppress(OSError, UnavailableError):
             version = self._decode_version(_read_file(self._path))
             if version <= self._stored_version:

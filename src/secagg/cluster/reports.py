@@ -58,7 +58,7 @@ class ReportExchange:
             reachable_names=frozenset(self.reports),
             degradations=self._get_degradations(),
             log_position=log_position,
-            has_unranked_log=self._disk.state.is_lost and bool(self._disk.loaded_log_position),
+            has_unranked_log=self._disk.has_unranked_log,
             override_names=OverrideRecord(self._config, self._disk.state.generation).read_names(),
         )
 

@@ -24,10 +24,11 @@ _VALUE_HEADER_BYTES = 5
 class CorruptRecordError(ChecksumError):
     """A value does not match its checksum. etcd's database file has no checksums of its own."""
 
-    def __init__(self, encoded_key: bytes) -> None:
+    def __init__(self, encoded_key: bytes, unverified_value: bytes = b"") -> None:
         super().__init__(
             f"the stored value of key={encoded_key!r} does not match its checksum",
             encoded_key.removeprefix(KEY_PREFIX).decode(errors="replace"),
+            unverified_value,
         )
         self.encoded_key = encoded_key
 
@@ -51,7 +52,7 @@ def decode_records(reply: Reply) -> list[Record]:
         key, stored_value = base64.b64decode(pair["key"]), base64.b64decode(pair.get("value", ""))
         value = stored_value[_VALUE_HEADER_BYTES:]
         if stored_value[:_VALUE_HEADER_BYTES] != _compute_value_header(key, value):
-            raise CorruptRecordError(key)
+            raise CorruptRecordError(key, value)
         records.append(
             Record(key.removeprefix(KEY_PREFIX).decode(), value, int(pair["mod_revision"]))
         )

@@ -157,6 +157,7 @@ class SqliteStore:
                 "error remains and a backup has that record, run `secagg backup` on it, and then "
                 "restore it. Otherwise stop the replica and run `secagg coordinator recover`",
                 key,
+                value or b"",
             )
         return Record(key, value, revision)
 

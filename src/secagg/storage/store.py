@@ -28,9 +28,9 @@ class ConflictError(SecaggError):
 class ChecksumError(UnavailableError):
     """The record of `key` is corrupt. In a range, it is the first such record."""
 
-    def __init__(self, message: str, key: str) -> None:
+    def __init__(self, message: str, key: str, unverified_value: bytes = b"") -> None:
         super().__init__(message)
-        self.key = key
+        self.key, self.unverified_value = key, unverified_value
 
 
 class Store(Protocol):

@@ -7,13 +7,17 @@ from secagg.concurrency import repeat_forever, retry_until_available
 from secagg.coordinator.leader.links import LinkHub
 from secagg.coordinator.services import NodeServices
 from secagg.protocol.wire import decode, encode
-from secagg.storage.store import Store
+from secagg.storage.store import Store, list_intact_records
 
 logger = logging.getLogger(__name__)
 
 _KEY_PREFIX = "secagg/aggregators/"
 _MAX_AGGREGATOR_COUNT = 10_000
 _INTERVAL_SECONDS = 0.5
+
+
+def create_aggregator_record(name: str, certificate: bytes) -> dict[str, bytes]:
+    return {_KEY_PREFIX + name: encode((name, certificate))}
 
 
 class AggregatorRegistry:
@@ -31,9 +35,10 @@ class AggregatorRegistry:
         return self._services.credentials.revocations.describe_refusal(certificate) is not None
 
     async def load_records(self) -> None:
-        records = await retry_until_available(
-            lambda: self._store.list_range(
-                _KEY_PREFIX, _KEY_PREFIX + "\x7f", limit=_MAX_AGGREGATOR_COUNT
+        """Skip corrupt records. Each is written again when its aggregator links."""
+        records, _ = await retry_until_available(
+            lambda: list_intact_records(
+                self._store, _KEY_PREFIX, _KEY_PREFIX + "\x7f", limit=_MAX_AGGREGATOR_COUNT
             ),
             _INTERVAL_SECONDS,
         )
@@ -46,6 +51,6 @@ class AggregatorRegistry:
         known_names = self.list_names() | {item.name for item in self._services.config.replicas}
         for name, certificate in list(self._hub.certificates.items()):
             if name not in known_names and not self._is_revoked(certificate):
-                await self._store.commit({}, {_KEY_PREFIX + name: encode((name, certificate))})
+                await self._store.commit({}, create_aggregator_record(name, certificate))
                 self._certificates[name] = certificate
                 logger.info("registered %s", name)
