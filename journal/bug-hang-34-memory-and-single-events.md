@@ -13,4 +13,8 @@
 - **`tracemalloc` in the deterministic simulation,** over 100 versions without faults: none of the 25 lines that grew most is in `coordinator`.
   The checker and the sites share that heap, and retain decoded messages, so this neither shows nor excludes a leak.
 - **At 467d6fd:** One soak with seed 1 and 206 faults passed. Its memory still rose: 244.9, 249.2, 254.0 and 255.6 MiB.
+- **`tracemalloc` and `mallinfo2` in a replica's real processes,** at 059bbd2 with seed 7, sampled each minute after a collection and a trim. From version 275
+  to 706, the core's allocated heap varied between 22.5 and 24.2 MiB, while its resident memory rose by 2.2 MiB and the allocator's free space by 3.2.
+  The lines that grew steadily, decoded records and the repairer's index of versions, added 0.6 KiB for each version. The rise is therefore probably
+  fragmentation. The run ended at version 755 with [HANG-91](bug-hang-91-slow-log-scan.md), so it shows no plateau.
 - **Fix and test:** None. No cause was found, and no test can show these events. The single events got no further investigation.

@@ -77,7 +77,7 @@ Another model read these, including the changes of tests that were added in the 
 ## From 6529021 to e3df128
 
 The changes of the modified test files, the soak, the fault matrix and both checkers show no weakening beyond TEST-1 to TEST-5 and
-the changes that the earlier review found justified. The twelve deleted files were not compared with their successors again.
+the changes that the earlier review found justified. The tests of the twelve deleted files were matched with successors by subject, not assertion by assertion.
 
 | Change | Verdict |
 | --- | --- |
