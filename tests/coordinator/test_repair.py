@@ -11,11 +11,14 @@ from unittest import mock
 
 import pytest
 
+from secagg.administration.remaining_copies import list_unconfirmed_files
 from secagg.concurrency import run_until_first_returns, wait_until_cancelled
 from secagg.coordinator.core import repair, scrub
 from secagg.coordinator.core.compaction import ModelCompactor
 from secagg.coordinator.worker.main import list_blob_routes
 from secagg.errors import UnavailableError
+from secagg.protocol.storage_status import RepairStatus
+from secagg.protocol.wire import decode
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import read_intact_blob
 from secagg.transport.errors import RequestError
@@ -52,10 +55,15 @@ class Replica:
     def get_path(self, blob):
         return self.store.get_path(blob.attempt, blob.digest)
 
+    async def list_unconfirmed_files(self):
+        """Return what `coordinator replace` would refuse to give up."""
+        status = decode((await self._send_status(None)).body, RepairStatus)
+        return list_unconfirmed_files(3, [status])
+
     def run_script(self, script):
         async def run():
             repairer = repair.BlobRepairer(self.services)
-            self.get_status = repairer.get_repair_status
+            self.get_status, self._send_status = repairer.get_repair_status, repairer.send_status
             await run_until_first_returns(script(), repairer.run())
 
         asyncio.run(run())
@@ -179,6 +187,50 @@ def test_loss_that_another_process_detects_is_reported_before_the_scrub(
 
     replica.run_script(script)
     assert read_intact_blob(replica.store, blob) == data
+
+
+@pytest.mark.parametrize("part", ["delta", "roster"])
+def test_status_request_does_not_confirm_a_deleted_file(replica, monkeypatch, part):
+    monkeypatch.setattr(scrub, "_MIN_VERSION_SECONDS", 3600)
+    monkeypatch.setattr(repair, "_RETRY_INTERVAL_SECONDS", 3600)
+    monkeypatch.setattr(repair, "_REQUESTED_SCAN_CPU_FRACTION", 1e12, raising=False)
+    monkeypatch.setattr(repair, "_SCAN_TIMEOUT_SECONDS", 3600, raising=False)
+    blob = replica.manifests[2].delta if part == "delta" else replica.state_blobs[0]
+
+    async def script():
+        await wait_until(lambda: replica.get_status().checked_version_count)
+        assert not await replica.list_unconfirmed_files()
+        replica.stalled_blobs.add(blob)
+        replica.store.delete_blob(blob)
+        assert await replica.list_unconfirmed_files()
+        assert replica.get_status().pending_version_count == 1
+
+    replica.run_script(script)
+
+
+def test_status_request_confirms_nothing_before_its_scan_ends(replica, monkeypatch):
+    monkeypatch.setattr(repair, "_SCAN_TIMEOUT_SECONDS", 0.01)
+    monkeypatch.setattr(repair.PresenceScanner, "scan_files", lambda *_: wait_until_cancelled())
+
+    async def script():
+        await wait_until(lambda: replica.get_status().checked_version_count)
+        assert await replica.list_unconfirmed_files() == ["version(s) 0 to 3"]
+
+    replica.run_script(script)
+
+
+def test_deleted_directory_is_repaired_before_the_scrub(replica, monkeypatch, tmp_path):
+    monkeypatch.setattr(scrub, "_MIN_VERSION_SECONDS", 3600)
+    monkeypatch.setattr(repair, "_PERIODIC_SCAN_CPU_FRACTION", 1.0, raising=False)
+    blobs = [blob for manifest in replica.manifests for blob in manifest.blobs]
+
+    async def script():
+        await wait_until(lambda: replica.get_status().checked_version_count)
+        replica.store.directory.rename(tmp_path / "deleted")
+        await wait_until(lambda: all(map(replica.store.has_blob, blobs + replica.state_blobs)))
+        await wait_until(lambda: replica.get_status() == RepairStatus(checked_version_count=4))
+
+    replica.run_script(script)
 
 
 def test_intact_file_returns_from_quarantine(replica):

@@ -7,9 +7,11 @@ from collections.abc import Iterator
 from typing import NoReturn
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from secagg.concurrency import get_monotonic_time, repeat_forever, run_until_first_raises
 from secagg.coordinator.core.compaction import ModelCompactor
+from secagg.coordinator.core.file_presence import PresenceScanner
 from secagg.coordinator.core.scrub import BlobScrubber
 from secagg.coordinator.http import create_response
 from secagg.coordinator.models import ModelReader
@@ -27,6 +29,10 @@ _NEW_VERSION_GRACE_SECONDS = 60.0
 """How long a complete replica may take for the newest versions before it reports them."""
 _PREFETCH_INTERVAL_SECONDS = 0.2
 _RETRY_INTERVAL_SECONDS = 5.0
+_PERIODIC_SCAN_CPU_FRACTION = 0.002
+_REQUESTED_SCAN_CPU_FRACTION = 0.05
+_SCAN_TIMEOUT_SECONDS = 1.0
+"""Of a status request's wait. A long history on a slow disk can exceed every client's timeout."""
 _REPAIR_CONCURRENCY = 8
 _BATCH_SIZE = 100
 _MAX_BATCHED_BLOB_BYTES = 128 * 1024
@@ -74,6 +80,7 @@ class BlobRepairer:
         self._local = services.blobs.local
         self._models = ModelReader(services)
         self._compactor = ModelCompactor(services, self._models)
+        self._scanner = PresenceScanner(self._local, self._list_expected_blobs)
         self._next_version = 0
         self._versions_by_attempt: dict[int, list[int]] = {}
         """The versions that have a blob in the directory of each attempt."""
@@ -81,6 +88,7 @@ class BlobRepairer:
         self._failed_blobs: dict[BlobRef, str | None] = {}
         """Neither readable nor fetched, whatever their size; with the local disk's error."""
         self._rosters: list[BlobRef] = []
+        self._stored_state_blobs: list[BlobRef] = []
         self._missing_files: tuple[str, ...] = ()
         self._record_error: str | None = None
         self._has_caught_up = False
@@ -96,6 +104,11 @@ class BlobRepairer:
             self._repair_forever(),
             *([self._compactor.run()] if len(self._services.config.replicas) > 1 else []),
             repeat_forever(self._retry_incomplete_versions, _RETRY_INTERVAL_SECONDS),
+            repeat_forever(
+                lambda: self._scanner.scan_files(_PERIODIC_SCAN_CPU_FRACTION),
+                _RETRY_INTERVAL_SECONDS,
+            ),
+            repeat_forever(self._repair_absent_versions, _RETRY_INTERVAL_SECONDS),
             repeat_forever(self._handle_repair_requests, _RETRY_INTERVAL_SECONDS),
             BlobScrubber(
                 self._services, self._list_state_blobs, self._list_blobs, self._scrub_blob
@@ -131,6 +144,8 @@ class BlobRepairer:
                 for attempt in {blob.attempt for blob in manifest.blobs}:
                     self._versions_by_attempt.setdefault(attempt, []).append(manifest.version)
             await self._repair_versions(page)
+            for manifest in page:
+                self._scanner.add_version(manifest)
             self._next_version = page[-1].version + 1
         self._pass_started_at = None
         self._has_caught_up |= self._next_version >= self._get_head_version()
@@ -142,6 +157,13 @@ class BlobRepairer:
             manifests[state.head_manifest.version] = state.head_manifest
         await self._repair_versions([manifests[version] for version in sorted(manifests)])
         await self._repair_state_blobs()
+
+    async def _repair_absent_versions(self) -> None:
+        if versions := set(self._scanner.absent_versions):
+            await self._repair_state_blobs()
+            pages = self._services.catalog.iterate_manifest_pages(min(versions), max(versions))
+            async for page in pages:
+                await self._repair_versions([item for item in page if item.version in versions])
 
     async def _handle_repair_requests(self) -> None:
         """Verify the blobs that any process of this node has quarantined or failed to load."""
@@ -159,10 +181,11 @@ class BlobRepairer:
         now = get_monotonic_time()
         is_late = now > (self._pass_started_at or now) + _NEW_VERSION_GRACE_SECONDS
         is_behind = not self._has_caught_up or is_late or pending_count > RECENT_VERSION_COUNT
+        absent_versions = self._scanner.absent_versions
         return RepairStatus(
             incomplete_versions=tuple(sorted(self._incomplete_versions)),
-            pending_version_count=pending_count if is_behind else 0,
-            checked_version_count=self._next_version,
+            pending_version_count=len(absent_versions) + (pending_count if is_behind else 0),
+            checked_version_count=min(absent_versions, default=self._next_version),
             missing_files=self._missing_files,
             record_error=self._record_error,
             write_error=next(filter(None, self._failed_blobs.values()), None),
@@ -171,6 +194,11 @@ class BlobRepairer:
     async def send_status(self, request: web.Request) -> web.Response:
         if self._follower.state is None:
             raise UnavailableError("this node has no state yet")
+        try:
+            async with asyncio.timeout(_SCAN_TIMEOUT_SECONDS):
+                await self._scanner.scan_files(_REQUESTED_SCAN_CPU_FRACTION)
+        except TimeoutError:  # `coordinator replace` must not rely on an earlier scan.
+            return create_response(replace(self.get_repair_status(), checked_version_count=0))
         return create_response(self.get_repair_status())
 
     async def _list_state_blobs(self) -> dict[BlobRef, str]:
@@ -190,6 +218,12 @@ class BlobRepairer:
         blobs = await self._list_state_blobs()
         missing = await self._fetch_missing(list(blobs))
         self._missing_files = tuple(sorted(blobs[blob] for blob in missing))
+        self._stored_state_blobs = [blob for blob in blobs if blob not in missing]
+
+    def _list_expected_blobs(self, manifest: Manifest) -> list[BlobRef]:
+        """Return the files that the status counts as stored. Version 0 includes the state's."""
+        blobs = [] if manifest.version in self._incomplete_versions else self._list_blobs(manifest)
+        return blobs if manifest.version else blobs + self._stored_state_blobs
 
     def _list_blobs(self, manifest: Manifest) -> list[BlobRef]:
         return list_stored_blobs(manifest, is_whole=self._compactor.is_kept_whole(manifest))
@@ -209,6 +243,7 @@ class BlobRepairer:
             elif manifest.version not in self._incomplete_versions:
                 logger.warning("no reachable replica has all files of version %d", manifest.version)
                 self._incomplete_versions[manifest.version] = manifest
+            self._scanner.absent_versions.discard(manifest.version)
 
     async def _rebuild_model(self, manifest: Manifest) -> bool:
         with contextlib.suppress(SecaggError, OSError):
