@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import mmap
 import os
 import signal
 import threading
@@ -109,6 +110,25 @@ def test_sealed_file_refuses_every_change():
             os.pwrite(descriptor, b"x", 0)
         with pytest.raises(PermissionError):
             os.ftruncate(descriptor, 0)
+        assert shared_memory.map_file(descriptor) == b"b123"
+
+
+@pytest.mark.parametrize("reference", ["page", "mapping"])
+def test_file_is_sealed_although_it_has_another_reference(reference):
+    with shared_memory.create_file(b"base") as descriptor, contextlib.ExitStack() as stack:
+        if reference == "page":
+            for pipe_descriptor in (pipe := os.pipe()):
+                stack.callback(os.close, pipe_descriptor)
+            os.sendfile(pipe[1], descriptor, 0, 4)  # The pipe refers to the page until it is read.
+        else:
+            stack.enter_context(mmap.mmap(descriptor, 0))
+
+        assert shared_memory.overwrite_and_seal(descriptor, 1, [b"123"])
+
+        with pytest.raises(PermissionError):
+            os.pwrite(descriptor, b"x", 0)
+        with pytest.raises(PermissionError):
+            mmap.mmap(descriptor, 0)
         assert shared_memory.map_file(descriptor) == b"b123"
 
 

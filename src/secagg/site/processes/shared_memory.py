@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import fcntl
 import itertools
 import mmap
@@ -19,6 +20,7 @@ _F_ADD_SEALS = 1033
 _F_SEAL_SHRINK = 2
 _F_SEAL_GROW = 4
 _F_SEAL_WRITE = 8
+_F_SEAL_FUTURE_WRITE = 16
 _MADV_POPULATE_READ = 22
 _libc = ctypes.CDLL(None, use_errno=True)
 _memcmp = ctypes.PyDLL(None).memcmp  # Unlike CDLL, PyDLL holds the GIL.
@@ -48,15 +50,30 @@ def overwrite_and_seal(descriptor: int, offset: int, buffers: Sequence[BytesLike
     sizes = [memoryview(buffer).nbytes for buffer in buffers]
     sources = [_get_address(buffer) for buffer in buffers]
     with mmap.mmap(descriptor, 0) as mapping:
-        mapping.madvise(mmap.MADV_DONTFORK)  # A child's writable mapping would prevent the seal.
+        mapping.madvise(mmap.MADV_DONTFORK)  # A child must not keep a writable mapping.
         with contextlib.suppress(OSError):  # Since Linux 5.14; it halves the time of the copy.
             mapping.madvise(_MADV_POPULATE_READ)
         mapping.seek(offset)
         targets = itertools.accumulate(sizes, initial=_get_address(mapping) + offset)
         steps = itertools.chain(map(mapping.write, buffers), map(_memcmp, targets, sources, sizes))
         results = list(steps)  # A `for` loop would yield the GIL between buffers.
-    fcntl.fcntl(descriptor, _F_ADD_SEALS, _F_SEAL_WRITE)
+    _seal_content(descriptor)
     return not any(results[len(buffers) :])
+
+
+def _seal_content(descriptor: int) -> None:
+    """`F_SEAL_WRITE` fails with EBUSY while a page or a writable mapping has another reference.
+
+    The kernel holds one while it migrates or reclaims a page, and so does a child that another
+    thread forked before `MADV_DONTFORK`. Neither writes, so it suffices to refuse new writers.
+    """
+    try:
+        fcntl.fcntl(descriptor, _F_ADD_SEALS, _F_SEAL_WRITE)
+    except OSError as error:
+        if error.errno != errno.EBUSY:
+            raise
+        with contextlib.suppress(OSError):  # Since Linux 5.1.
+            fcntl.fcntl(descriptor, _F_ADD_SEALS, _F_SEAL_FUTURE_WRITE)
 
 
 def _get_address(buffer: BytesLike | mmap.mmap) -> int:
