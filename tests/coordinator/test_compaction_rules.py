@@ -149,3 +149,21 @@ def test_disk_error_of_a_slow_rebuild_reaches_later_requests_until_it_expires(hi
             await models.open_model(manifests[1])
 
     asyncio.run(send_requests())
+
+
+@pytest.mark.parametrize("failing_method", ["lock_blob", "write_known_blob"])
+def test_compacted_models_are_served_from_memory_on_a_full_disk(
+    history, monkeypatch, failing_method
+):
+    store, manifests = history
+    compact_history(store, manifests)
+    monkeypatch.setattr("secagg.coordinator.models._REBUILD_WAIT_SECONDS", 3600)
+
+    async def read_models():
+        models = ModelReader(create_services(store, manifests))
+        setattr(models._cache, failing_method, mock.Mock(side_effect=OSError("No space")))
+        for manifest in manifests[1:5]:
+            assert compute_digest(await models.open_model(manifest)) == manifest.model.digest
+        assert len(models._in_memory_models) == 2
+
+    asyncio.run(read_models())

@@ -14,6 +14,8 @@ from secagg.storage.history import is_kept_whole, is_snapshot, rebuild_model
 from secagg.transport.errors import ErrorCode, RequestError
 
 _CACHED_MODEL_COUNT = 4
+_IN_MEMORY_MODEL_COUNT = 2
+_IN_MEMORY_SECONDS = 60.0
 _REBUILD_WAIT_SECONDS = 0.1
 """Below a client's hedge delay, so that one request does not make every replica rebuild."""
 _DISK_ERROR_SECONDS = 30.0
@@ -27,6 +29,8 @@ class ModelReader:
         self._follower, self._replica_count = services.follower, len(services.config.replicas)
         self._cache = BlobStore(services.directory.data_directory / "rebuilt")
         """Rebuilt models that clients are downloading, all under attempt 0."""
+        self._in_memory_models: dict[BlobRef, memoryview] = {}
+        """Rebuilt models that `_cache` could not store, oldest first."""
         self._rebuild: tuple[Manifest, asyncio.Task[None]] | None = None
         self._disk_error, self._disk_failed_at = "", -math.inf
 
@@ -83,13 +87,15 @@ class ModelReader:
             return await self._blobs.load_blob(blob)
         return None
 
-    async def open_model(self, manifest: Manifest) -> BlobReader:
+    async def open_model(self, manifest: Manifest) -> BlobReader | memoryview:
         """Raise BUSY during a rebuild. Clients can start only one at a time on a node."""
         blob = manifest.model
         if self.is_kept_whole(manifest):
             with contextlib.suppress(UnavailableError):
                 return await self._blobs.open_blob(blob)
         while not (reader := await asyncio.to_thread(self._open_file, blob)):
+            if (data := self._in_memory_models.get(blob)) is not None:
+                return data
             if get_monotonic_time() < self._disk_failed_at + _DISK_ERROR_SECONDS:
                 raise UnavailableError(f"disk error: {self._disk_error}")
             if self._rebuild is None or (self._rebuild[1].done() and self._rebuild[0] != manifest):
@@ -114,14 +120,31 @@ class ModelReader:
 
     async def _cache_model(self, manifest: Manifest) -> None:
         try:
-            async with self._cache.lock_blob(_REBUILD_LOCK):
-                if not await asyncio.to_thread(self._open_file, manifest.model):
-                    data = await self.load_model(manifest)
-                    await asyncio.to_thread(self._write_to_cache, manifest.model, data)
+            await self._rebuild_to_disk_or_memory(manifest)
         except OSError as error:
             self._disk_error = error.strerror or str(error)
             self._disk_failed_at, self._rebuild = get_monotonic_time(), None
             raise
+
+    async def _rebuild_to_disk_or_memory(self, manifest: Manifest) -> None:
+        data, has_started = None, False
+        try:
+            async with self._cache.lock_blob(_REBUILD_LOCK):
+                if has_started := not await asyncio.to_thread(self._open_file, manifest.model):
+                    data = await self.load_model(manifest)
+                    await asyncio.to_thread(self._write_to_cache, manifest.model, data)
+        except OSError:
+            # Peers serve a model that is kept whole, and the error makes sites move to them.
+            if self.is_kept_whole(manifest) or (has_started and data is None):
+                raise
+            self._keep_in_memory(manifest.model, data or await self.load_model(manifest))
+
+    def _keep_in_memory(self, blob: BlobRef, data: memoryview) -> None:
+        models = self._in_memory_models
+        models[blob] = data
+        if len(models) > _IN_MEMORY_MODEL_COUNT:
+            del models[next(iter(models))]
+        asyncio.get_running_loop().call_later(_IN_MEMORY_SECONDS, models.pop, blob, None)
 
     def _write_to_cache(self, blob: BlobRef, data: memoryview) -> None:
         directory = self._cache.get_path(0, blob.digest).parent

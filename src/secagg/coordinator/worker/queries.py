@@ -129,7 +129,7 @@ class QueryHandlers:
         await self._services.blobs.receive_blob(0, parse_digest(request, "digest"), request.content)
         return web.Response()
 
-    async def _open_part(self, manifest: Manifest, part: str) -> BlobReader:
+    async def _open_part(self, manifest: Manifest, part: str) -> BlobReader | memoryview:
         with _report_missing_file(manifest, part):
             if part == "model":
                 return await self._models.open_model(manifest)
@@ -146,8 +146,10 @@ class QueryHandlers:
         return await self._send_blob(request, reader, await self._catalog.get_manifest(version))
 
     async def _send_blob(
-        self, request: web.Request, reader: BlobReader, manifest: Manifest
+        self, request: web.Request, reader: BlobReader | memoryview, manifest: Manifest
     ) -> web.StreamResponse:
+        if isinstance(reader, memoryview):
+            return await send_bytes(request, reader)
         if "rate" not in request.query:  # Only a client that states its rate is prepared to wait.
             return await send_blob(request, reader)
         rate = parse_integer(request, "rate")
