@@ -82,3 +82,15 @@ def test_attempt_that_does_not_open_for_a_round_is_stalled():
     [problem] = list_problems(601.0)
     assert problem.severity is Verdict.STALLED
     assert "cannot fill sample_size=7" in problem.description
+
+
+def test_opening_stays_overdue_until_it_is_committed():
+    leader = create_leader("abcdefg", range(7), range(7), 2)
+    for now in (0.0, 601.0):
+        proposal = leader.plan_step(now)
+        assert proposal.state.attempt is not None  # The driver refuses an oversized state.
+    assert leader.scheduler.get_overdue_seconds(leader.view, 601.0) == 601.0
+
+    view = StateView(proposal.state, leader.view.blobs, leader.view.authority_key, None)
+
+    assert leader.scheduler.get_overdue_seconds(view, 601.0) == 0.0

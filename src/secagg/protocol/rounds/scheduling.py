@@ -138,18 +138,23 @@ class Scheduler:
         self.waiting_reason: str | None = None
         self._presence, self._generator = presence, generator
         self._due_since: float | None = None
+        self._attempt_count = 0
+        """Of the state that `_due_since` refers to. The driver may refuse a proposed opening."""
         self._has_announced = False
         """Whether the next sample was announced after the last attempt, instead of during it."""
 
     def get_overdue_seconds(self, view: StateView, now: float) -> float:
         """Return how long an attempt has been due, or 0 while the bounded waits explain that."""
-        settings = view.state.settings
-        due_seconds = 0.0 if self._due_since is None else now - self._due_since
+        if self._due_since is None or view.state.attempt_count != self._attempt_count:
+            return 0.0
+        settings, due_seconds = view.state.settings, now - self._due_since
         arrival_seconds = _MAX_ARRIVAL_GRACE_COUNT * _get_arrival_grace_seconds(settings)
         return due_seconds if due_seconds > max(settings.round_seconds, arrival_seconds) else 0.0
 
     def plan_step(self, view: StateView, now: float) -> Proposal | None:
         """Announce a sample, open an attempt, or set `waiting_reason`."""
+        if view.state.attempt_count != self._attempt_count:
+            self._attempt_count, self._due_since = view.state.attempt_count, None
         outcome = self._find_waiting_reason(view, now)
         if outcome is not None:
             self.waiting_reason, self._due_since = outcome, None
@@ -163,9 +168,9 @@ class Scheduler:
         if isinstance(result, str):
             self.waiting_reason = result
             return None
-        self.waiting_reason = self._due_since = None
+        self.waiting_reason = None
         if view.pacing.is_measurable and not view.next_sample:
-            self._has_announced = True
+            self._has_announced, self._due_since = True, None
             return transitions.announce_sample(view.state, result)
         self._has_announced = False
         return transitions.open_attempt(
