@@ -3,6 +3,7 @@ import pytest
 from secagg.coordinator.storage_status import (
     estimate_seconds_until_full,
     estimate_version_bytes,
+    estimate_version_capacity,
     list_storage_problems,
 )
 from secagg.protocol.manifest import Manifest
@@ -53,6 +54,23 @@ def test_warnings(days, repair, expected_texts):
     warnings = [problem.description for problem in list_storage_problems("a", storage)]
     for warning, text in zip(warnings, expected_texts, strict=True):
         assert text in warning
+
+
+@pytest.mark.parametrize(
+    ("head_version", "replica_count", "free_bytes", "expected_count"),
+    [
+        pytest.param(2, 3, 10_000, 5, id="full_before_the_first_compaction"),
+        pytest.param(2, 3, 40_000, 56, id="eleven_more_whole_models"),
+        pytest.param(50, 3, 40_000, 96, id="one_more_whole_model"),
+        pytest.param(50, 3, 0, 0, id="full"),
+        pytest.param(2, 1, 19_000, 10, id="single_replica"),
+    ],
+)
+def test_capacity_includes_the_recent_whole_models(
+    head_version, replica_count, free_bytes, expected_count
+):
+    head = Manifest(version=head_version, model=MODEL, delta=DELTA, evidence=EVIDENCE)
+    assert estimate_version_capacity([head], replica_count, free_bytes) == expected_count
 
 
 def test_long_list_of_versions_is_shortened():

@@ -15,7 +15,7 @@ from secagg.protocol.settings import Settings
 from secagg.protocol.storage_status import RepairStatus, StorageStatus
 from secagg.protocol.verdict import Problem, ProblemCode
 from secagg.protocol.wire import decode
-from secagg.storage.history import SNAPSHOT_INTERVAL, format_versions
+from secagg.storage.history import RECENT_VERSION_COUNT, SNAPSHOT_INTERVAL, format_versions
 
 REPAIR_STATUS_PATH = "/v1/repair"
 DISK_WARNING_SECONDS = 14 * 86_400
@@ -30,6 +30,19 @@ def estimate_version_bytes(recent: Sequence[Manifest], replica_count: int) -> in
     ]
     whole_size = model_size if replica_count == 1 else model_size / SNAPSHOT_INTERVAL
     return round(whole_size + statistics.fmean(sizes or [model_size / 2]))
+
+
+def estimate_version_capacity(
+    recent: Sequence[Manifest], replica_count: int, free_bytes: int
+) -> int:
+    """Until the first model is compacted, each version also adds its whole model."""
+    version_bytes = estimate_version_bytes(recent, replica_count)
+    model_size = recent[-1].model.size if replica_count > 1 else 0
+    # The oldest recent model is deleted only after one more has been stored.
+    reserved_bytes = model_size * (1 + max(0, RECENT_VERSION_COUNT - recent[-1].version))
+    return max(
+        free_bytes // (version_bytes + model_size), (free_bytes - reserved_bytes) // version_bytes
+    )
 
 
 def estimate_seconds_until_full(
@@ -72,12 +85,12 @@ async def build_storage_status(services: NodeServices) -> StorageStatus:
     except UnavailableError:  # The repair status names the cause.
         recent = [state.head_manifest]
     usage = await asyncio.to_thread(shutil.disk_usage, directory.data_directory)
-    version_bytes = estimate_version_bytes(recent, len(services.config.replicas))
+    replica_count = len(services.config.replicas)
     status = StorageStatus(
         free_bytes=usage.free,
-        bytes_per_version=version_bytes,
+        bytes_per_version=estimate_version_bytes(recent, replica_count),
         seconds_until_full=estimate_seconds_until_full(
-            recent, state.settings, usage.free // version_bytes
+            recent, state.settings, estimate_version_capacity(recent, replica_count, usage.free)
         ),
         repair=await _fetch_repair_status(services),
     )

@@ -71,11 +71,14 @@ class BlobPruner:
         ended_attempt, is_replica = state.ended_attempt, self._services.config.is_replica
         start = max(0, first_version - _RECENT_VERSION_COUNT)
         kept: dict[int, list[bytes]] = {}
+        used_blobs = [state.roster, state.renewals, state.base_manifest.model]
         async for page in self._services.catalog.iterate_manifest_pages(
             start, state.head_manifest.version
         ):
             for manifest in page:
                 kept[manifest.model.attempt] = [blob.digest for blob in manifest.blobs]
+                if not is_replica:
+                    used_blobs += manifest.blobs
         first_attempt = max(state.first_prunable_attempt, min(kept) if is_replica else 1)
 
         def prune() -> None:
@@ -91,6 +94,7 @@ class BlobPruner:
             else:  # An aggregator repairs nothing: it fetches a file when it needs it.
                 for attempt, digest in self._local.list_repair_requests():
                     self._local.delete_repair_request(attempt, digest)
+                self._local.prune_attempt(0, [blob.digest for blob in used_blobs if blob])
             if is_recovered:
                 self._prune_abandoned_attempts(state.first_prunable_attempt, kept)
             for attempt in attempts:
