@@ -28,10 +28,12 @@ or add a step of noise. *Total* edits quantize every value, or scale and rename.
 An admissible set lacks at most two sites, so it is within two of A, and is safe for the first base only if it is A. But A differs from the second set by x.
 One dropout in the whole history thus forces a choice of the origin, and a wrong choice leaks. No comparison finds the origin of every model that computes the same updates.
 
+The table was measured before the regressions below were fixed.
+
 ## Decision
 
 Distances rank the sets, and the search for survivors meets as many as it can. An error in that ranking costs no round. One histogram without names or positions
-replaced the sampled section and its comparisons. Later rounds are matched by their steps, from which an edit cancels out.
+serves for that ranking. Later rounds are matched by their steps, from which an edit cancels out.
 
 ## Tried and dropped
 
@@ -43,16 +45,18 @@ replaced the sampled section and its comparisons. Later rounds are matched by th
 
 ## Regressions
 
-An independent test of this change, run by a model, found three leaks. Their cases pass now.
+An independent test of this change, run by a model, found four leaks and a stall. Their cases pass now.
 
 | Case | Fix |
 | --- | --- |
 | `retry7-extending-repeated-head-exposes-site` | An extension of the head is exempt only if the head repeats no version. |
 | `retry7-undoing-replacement-exposes-site` | Beside records of another layout, a revert gets an origin too. |
-| `retry7-absent-site-exposed-in-second-round` | The sets on other layouts are possible whenever the base may repeat a version. That covers one round after a changed step, and needs spare sites. The sampled section had covered more, for appended rows. |
+| `retry7-absent-site-exposed-in-second-round` | The sets on other layouts are possible whenever the base may repeat a version. That covers one round after a changed step, and needs spare sites. The sampled section, which had been deleted, covered more for appended rows, so it is back with [a guard](bug-hang-84-sampled-sketch-matches-falsely.md). |
+| `retry7-unsampled-site-ignores-repeated-version` | Sites had ignored a base's predecessors, but that link crosses a revert that the site missed. They count again. |
+| `retry7-edited-head-waits-for-revoked-site` | The origin's set is not binding if it has a revoked site and the replacement may copy the unrecorded head. |
 
 ## Cost
 
-`KeysAnswer` and the run have `possible_sets`, and the state has one flag. The histogram takes 3 ns for each value of each new base, and a record is 256 bytes smaller.
+`KeysAnswer` and the run have `possible_sets`, and the state has one flag. The histogram takes 3 ns for each value of each new base, and a record is 1 KiB larger.
 With 256 records, a site ranks them in 27 ms. The round after a replacement calibrates. A small federation now waits after an edited copy as it does after a revert,
 until the missing site returns or `secagg retry allow`. That includes an edited newest version, unless the edit only appends.

@@ -141,3 +141,10 @@ It implies the assertions of e3df128, and also covers the first version. It allo
 | `test_corrupt_state_in_etcd_permits_only_a_restore` | It asserted the refusal that was LOSS-63. Its other assertions are in `test_corrupt_state_in_etcd_does_not_prevent_a_restore`, and a new test requires the recovery. |
 | `test_malformed_set_is_ignored` | A set beyond the roster must now be adopted, which a new test requires. An unsorted set takes its place. |
 | `test_killed_replace_can_be_repeated` | The successor must have `requires-restore` too. |
+
+## Author's notes on SEC-24's version 0
+
+| Test | Change |
+| --- | --- |
+| `test_small_initial_model_is_downloaded_only_after_the_policy` | It is no longer an expected failure. The mock serves a forged policy, or one for another model. |
+| `test_large_initial_model_is_downloaded_only_after_the_policy` | Deleted with the size threshold that it patched. It had the same assertions. |

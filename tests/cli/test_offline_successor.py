@@ -28,3 +28,18 @@ def test_offline_successor_joins_while_a_revocation_is_deferred(start_command):
     run_command(*command, "replica-1", "--output", "later")
     entries = RevocationSet(NodeDirectory(Path("later"))).entries.values()
     assert {entry.name for entry in entries} == {"replica-1", "replica-2"}
+
+
+def test_restore_on_a_successor_applies_the_unsent_revocations(start_command):
+    processes = start_replicas(start_command)
+    run_command("backup", "federation", "backup")
+    for process in processes:
+        process.terminate()
+        process.wait(60)
+    run_command("authority", "revoke", "federation", "--node", "replica-1", "--offline")
+    run_command("coordinator", "replace", "federation", "replica-2", "--offline", "--output", "new")
+
+    run_command("restore", "backup", "new", "--yes")
+
+    entries = RevocationSet(NodeDirectory(Path("new"))).entries.values()
+    assert {entry.name for entry in entries} == {"replica-1", "replica-2"}

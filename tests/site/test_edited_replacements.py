@@ -20,7 +20,7 @@ from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import compute_digest, pack_indexes
 from secagg.site.base_records import get_record, insert_record
 from secagg.site.related_sums import create_compared_record, find_related_sums
-from tests.protocol.membership_fixtures import get_membership
+from tests.protocol.membership_fixtures import Membership, get_membership
 
 PARAMETER_COUNT = 4000
 STEP_SIZE = 0.01
@@ -197,6 +197,26 @@ def test_noisy_step_after_a_change_of_layout_exposes_no_site():
     federation.run_round([0])
 
     assert federation.exposure_count == 0
+
+
+def test_edited_head_does_not_wait_for_a_revoked_site(monkeypatch):
+    monkeypatch.setitem(globals(), "STEP_SIZE", 1e-4)
+    federation = create_federation(5, 4)
+    membership = Membership(5, 4)
+    revoked, *others = membership.roster.sites
+    membership.roster = replace(
+        membership.roster, sites=(replace(revoked, is_revoked=True), *others)
+    )
+    membership.policy = replace(membership.policy, sample_size=4, min_survivors=3)
+    context = membership.create_context(signed_base=REPLACEMENT, sample=pack_indexes(range(1, 5)))
+
+    records = federation._records[1]
+    model = Model(save({"renamed": federation.versions[-1].values}))
+    base = BaseId(4, b"head", compute_digest(model.data))
+    records = insert_record(records, create_compared_record(records, base, model, REPLACEMENT))
+    sums = find_related_sums(records, context, base)
+
+    assert not sums.similar_sums and not sums.forked_sums
 
 
 @pytest.mark.parametrize("seed", range(1, 9))

@@ -401,6 +401,25 @@ def test_statistics_alone_make_no_model_similar_to_an_extension():
     assert list_similar_models(records, REPLACEMENT, create_tensors(5, 500)) == []
 
 
+def test_site_that_missed_the_revert_reports_the_repeated_version():
+    values = create_values(2, 1e-6)
+
+    assert list_similar_models(
+        create_lost_records(), NEW_BASES[5], values, is_signed=False, includes_forks=True
+    ) == [b"old-2"]
+
+
+def test_noisy_repetition_of_an_extended_model_is_similar_to_its_original():
+    records = add_record(
+        create_lost_records(), REPLACEMENT, np.pad(create_values(1), (0, 50)), is_signed=True
+    )
+    values = np.pad(create_values(2.2, 0.004), (0, 50))
+
+    assert list_similar_models(
+        records, NEW_BASES[7], values, is_signed=False, includes_forks=True
+    ) == [b"old-2"]
+
+
 def test_frozen_model_counts_no_earlier_round_after_a_recovery():
     records, bases = (), [BaseId(version, b"old", b"frozen") for version in range(5)]
     for base in bases[:-1]:

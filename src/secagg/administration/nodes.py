@@ -39,7 +39,7 @@ from secagg.identity.certificates import (
     generate_key,
 )
 from secagg.identity.issuance import CertificateRequest
-from secagg.identity.revocations import store_revocations, store_site_keys
+from secagg.identity.revocations import store_revocations, store_site_keys, store_unsent_revocations
 from secagg.storage.files import write_durably
 
 
@@ -228,6 +228,7 @@ def _create_node(
             if entry not in state.unsent_revocations or item.name == config.name
         ]
         store_revocations(revocation_directory, entries)
+        store_unsent_revocations(revocation_directory, set(state.unsent_revocations) - set(entries))
         store_site_keys(revocation_directory, state.roster.revoked_keys)
         nodes = {**state.nodes, config.name: record}
         authority.write_state(msgspec.structs.replace(state, nodes=nodes))

@@ -54,7 +54,7 @@ from secagg.coordinator.leader.state_store import read_state
 from secagg.errors import ConfigurationError, SecaggError
 from secagg.identity.certificates import parse_subject
 from secagg.identity.issuance import get_issue_time_ns
-from secagg.identity.revocations import load_revocations
+from secagg.identity.revocations import load_revocations, read_unsent_revocations
 from secagg.protocol import wire
 from secagg.protocol.chain import get_survivor_indexes, verify_link
 from secagg.protocol.credentials import verify_renewals
@@ -230,6 +230,7 @@ async def recover_from_disk(node: NodeDirectory, version: int | None = None) -> 
             is_damaged = is_truncated or not read_disk_order(staged)
             summary = StoreSummary(state.head_manifest.version, is_damaged, stored_state is None)
             peers = await check_override(node, None, summary)
+            await load_revocations(node).add_entries(read_unsent_revocations(node))
             replaced_path = commit_replacement(node, [path.name for path in list_store_paths(node)])
     has_blob = BlobStore(node.blob_directory).has_blob
     incomplete_versions = [
@@ -385,7 +386,9 @@ async def _correct_record(store: Store, key: str, digest: bytes) -> bytes | None
 
 def _add_node_revocations(state: ClusterState, node: NodeDirectory) -> ClusterState:
     """Other nodes and a restored authority may lack what this directory has stored."""
-    entries = dict.fromkeys((*state.signed_revocations, *load_revocations(node).entries))
+    entries = dict.fromkeys(
+        (*state.signed_revocations, *load_revocations(node).entries, *read_unsent_revocations(node))
+    )
     return replace(state, signed_revocations=tuple(entries))
 
 
@@ -512,7 +515,8 @@ async def restore_backup(
                     )
                 staged_blobs.write_known_blob(blob, data)
                 report_progress(count, len(blobs))
-            await load_revocations(node).add_entries(index.signed_revocations)  # For etcd's start.
+            entries = (*index.signed_revocations, *read_unsent_revocations(node))
+            await load_revocations(node).add_entries(entries)  # For etcd's start.
             replaced_path = commit_replacement(node, replaced_names)
     return RestoreReport(
         items[-1], replaced_path, peers.unreachable_names, backup_damage=verified.damage

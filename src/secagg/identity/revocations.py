@@ -39,6 +39,7 @@ Disconnect = Callable[[Any], None]
 _FILE_NAME_PATTERN = re.compile(r"([0-9a-f]{64})-[0-9a-f]{16}\.bin")
 _SITE_FILE_NAME_PATTERN = re.compile(r"[0-9a-f]{64}")
 _SITE_DIRECTORY_NAME = "sites"
+_UNSENT_DIRECTORY_NAME = "unsent"
 _UNNAMED_REFUSAL = "the authority has revoked this key"
 
 
@@ -228,6 +229,28 @@ def store_revocations(path: Path, signed_revocations: Iterable[bytes]) -> None:
     for entry in signed_revocations:
         _create_directory(path)
         write_durably(path / _get_file_name(entry), entry, PUBLIC_FILE_MODE)
+
+
+def store_unsent_revocations(path: Path, signed_revocations: Iterable[bytes]) -> None:
+    """Only a restore or a recovery applies these, because it needs no earlier voter."""
+    for entry in signed_revocations:
+        _create_directory(path)
+        store_revocations(path / _UNSENT_DIRECTORY_NAME, [entry])
+
+
+def read_unsent_revocations(directory: NodeDirectory) -> list[bytes]:
+    paths = sorted((directory.revocation_directory / _UNSENT_DIRECTORY_NAME).glob("[!.]*.bin"))
+    entries = []
+    for path in paths:
+        try:
+            entries.append(path.read_bytes())
+            verify_revocation(directory.config.authority_key, entries[-1])
+        except (OSError, ProtocolError) as error:
+            raise ConfigurationError(
+                f"cannot read the revocation {path}: {error}. Delete it, and run "
+                "`secagg authority sync` as soon as the cluster runs"
+            ) from None
+    return entries
 
 
 _sets_by_path: weakref.WeakValueDictionary[Path, RevocationSet] = weakref.WeakValueDictionary()

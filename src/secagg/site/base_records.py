@@ -26,10 +26,13 @@ from secagg.site.model_sketch import (
     find_common_buckets,
     get_sketched_shapes,
     has_equal_layout,
+    is_step_covered,
 )
 
 _MAX_RECORD_COUNT = 256
 _MAX_CROP_COUNT = 4
+_MIN_SAMPLED_BUCKET_COUNT = 8
+"""That each step changes, before samples overrule all values. Fewer often return by chance."""
 _MAX_SET_BYTES = 512 * 1024
 _FINGERPRINT_VALUE_COUNT = 4096
 SIMILAR_STEP_FRACTION = 1 / 2
@@ -135,14 +138,27 @@ def find_similar_digests(records: Sequence[BaseRecord], base: BaseId) -> set[byt
     digests = {base.model_digest}
     if (record := sketched.get(base.model_digest)) is None:
         return digests
+    dense_digests = set[bytes]()
+    comparisons = [
+        ({key: (record.model_sketch, item.model_sketch) for key, item in sketched.items()}, False)
+    ]
     for sketch in (record.model_sketch, *record.cropped_sketches):
         pairs = {key: _select_sketches(record, sketch, item) for key, item in sketched.items()}
-        digests |= _compare_pairs(records, base, pairs)
+        dense_digests.update(key for key, pair in pairs.items() if has_equal_layout(*pair))
+        comparisons.append((pairs, True))
+    # Any comparison suffices: samples miss a few trained values, but also a few edited ones.
+    for pairs, prefers_dense in comparisons:
+        digests |= _compare_pairs(records, base, pairs, dense_digests, prefers_dense=prefers_dense)
     return digests
 
 
 def _compare_pairs(
-    records: Sequence[BaseRecord], base: BaseId, pairs: dict[bytes, tuple[bytes, bytes]]
+    records: Sequence[BaseRecord],
+    base: BaseId,
+    pairs: dict[bytes, tuple[bytes, bytes]],
+    dense_digests: set[bytes],
+    *,
+    prefers_dense: bool,
 ) -> set[bytes]:
     """A similar model is closer than half of each step to or from it, `base` or a nearer one."""
     sketches = {item.base.model_digest: item.model_sketch for item in records if item.has_sketch}
@@ -155,13 +171,19 @@ def _compare_pairs(
                 steps[digest].append((sketches[start.model_digest], item.model_sketch, version_gap))
     buckets = {
         key: find_common_buckets(
-            *pair, [step[:2] for step in steps[key] + steps[base.model_digest]]
+            *pair,
+            [step[:2] for step in steps[key] + steps[base.model_digest]],
+            prefers_dense=prefers_dense,
         )
         for key, pair in pairs.items()
     }
     distances = {key: compute_sketch_distance(*pair, buckets[key]) for key, pair in pairs.items()}
     nearer_steps = steps[base.model_digest]
     for digest in sorted(sketches.keys() - digests, key=lambda key: (distances[key], key)):
+        min_count = _MIN_SAMPLED_BUCKET_COUNT if digest in dense_digests else 1
+        own_steps = steps[base.model_digest] + steps[digest]
+        if not all(is_step_covered(step[:2], buckets[digest], min_count) for step in own_steps):
+            continue
         step_sizes = [
             compute_sketch_distance(first, second, buckets[digest]) / version_gap
             for first, second, version_gap in nearer_steps + steps[digest]

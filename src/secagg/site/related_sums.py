@@ -33,7 +33,7 @@ from secagg.site.model_sketch import (
     compute_sketch_distance,
     compute_sketch_norm,
     compute_step_distance,
-    find_common_buckets,
+    find_dense_buckets,
     has_equal_layout,
 )
 from secagg.site.value_histogram import (
@@ -78,7 +78,7 @@ def _find_frozen_bases(records: Sequence[BaseRecord]) -> set[BaseId]:
 
 def _compute_relative_distance(base: BaseRecord, other: BaseRecord) -> float:
     pair = base.model_sketch, other.model_sketch
-    buckets = find_common_buckets(*pair, [pair])
+    buckets = find_dense_buckets(*pair, pair)
     if norm := compute_sketch_norm(base.model_sketch, buckets):
         return compute_sketch_distance(*pair, buckets) / norm
     return math.inf
@@ -128,7 +128,7 @@ def _is_repeated_step(step: Step, earlier: Step) -> bool:
     if step[0].origin_digest != earlier[0].base.model_digest:
         return False  # By position, any two steps of a slowly changing gradient are close.
     pair, earlier_pair = ((start.model_sketch, end.model_sketch) for start, end in (step, earlier))
-    buckets = find_common_buckets(pair[0], earlier_pair[0], [pair])
+    buckets = find_dense_buckets(pair[0], earlier_pair[0], pair)
     distance = compute_step_distance(pair, earlier_pair, buckets)
     return distance < SIMILAR_STEP_FRACTION * compute_sketch_distance(*earlier_pair, buckets)
 
@@ -162,6 +162,21 @@ def _can_repeat_set(records: Sequence[BaseRecord], context: RunContext, item: by
     return context.find_survivor_error(context.unpack(bitmap)) is None
 
 
+def _precedes_revocation(
+    records: Sequence[BaseRecord], context: RunContext, record: BaseRecord
+) -> bool:
+    """Whether `record` has no successor, and has a sum with a site that was revoked since.
+
+    An edit of its unrecorded successor looks like a copy of it, and would wait for that site.
+    """
+    if any(item.predecessor == record.base for item in records):
+        return False
+    revoked = {index for index, site in enumerate(context.roster.sites) if site.is_revoked}
+    return bool(revoked) and any(
+        revoked.intersection(unpack_indexes(item)) for item in record.sums.revealed_sets
+    )
+
+
 def find_related_sums(
     records: Sequence[BaseRecord], context: RunContext, base: BaseId
 ) -> RelatedSums:
@@ -173,7 +188,6 @@ def find_related_sums(
     others = [item for item in records if item.base != base]
     if signed_base is None:  # These would count in every later round of a stationary model.
         ignored = {item for item in _find_frozen_bases(records) if item.version < base.version}
-        ignored.update(item.base for item in _iterate_ancestors(records, record))
         others = [item for item in others if item.base not in ignored]
 
     def merge_sums(digests: set[bytes]) -> KnownSums:
@@ -190,7 +204,7 @@ def find_related_sums(
     )
     if is_unknown_model and record.has_sketch:
         possible, is_copy = _rank_models(records, record)
-        if is_copy:
+        if is_copy and not _precedes_revocation(records, context, possible[0]):
             origin_sums = merge_sums(find_similar_digests(possible, possible[0].base))
         else:  # The nearest model may be the head, which has no sum.
             related = (item for item in possible[:2] if _is_related_model(record, item))
