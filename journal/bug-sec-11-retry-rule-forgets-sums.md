@@ -38,7 +38,7 @@ model is sketched. It was not added.
 **Test.** `test_no_set_is_forgotten_when_the_state_is_full`, `test_leader_learns_a_forgotten_sum_from_the_sites`,
 `test_waiver_needs_the_authority_and_clears_only_its_own_sets_and_base` and `tests/protocol/test_reported_sums.py`.
 Both cases of `test_nearly_equal_replacement_counts_the_sums_on_its_original` fail on the code before the sketches.
-`test_model_with_moved_values_is_similar_to_its_original` was an expected failure. `tests/site/test_edited_replacements.py` covers the edits. Its three marked tests, a case of `test_leader_learns_a_forgotten_sum_from_the_sites`, and
+`test_model_with_moved_values_is_similar_to_its_original` was an expected failure. `tests/site/test_edited_replacements.py` covers the edits. Its four marked tests, a case of `test_leader_learns_a_forgotten_sum_from_the_sites`, and
 `test_rule_follows_a_repeated_version_beyond_the_records_of_the_sites`, are the expected failures of the open parts.
 
 **Cost.** After a restore, a federation with fewer than `min_survivors` + 2 live sites waits for each survivor of the lost version. Sites

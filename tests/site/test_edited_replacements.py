@@ -219,6 +219,48 @@ def test_edited_head_does_not_wait_for_a_revoked_site(monkeypatch):
     assert not sums.similar_sums and not sums.forked_sums
 
 
+def test_new_initialization_with_close_steps_repeats_no_version():
+    federation, generator = Federation(5, 4), np.random.default_rng(9)
+    drift = generator.normal(0, 10 * STEP_SIZE, PARAMETER_COUNT)
+    initialization = dataclasses.replace(Federation(5, 4, 1).versions[0], lineage=(1,))
+    for replacement in (*[None] * 8, initialization):
+        federation.run_round((), replacement)
+        federation.versions[-1].values[:] += drift
+
+    assert federation.run_round([0])
+
+
+@pytest.mark.parametrize(
+    ("site_count", "min_survivors"),
+    [
+        (9, 6),
+        pytest.param(
+            5,
+            4,
+            marks=pytest.mark.xfail(strict=True, reason="SEC-11: a restored head has no origin"),
+        ),
+    ],
+)
+def test_restore_to_before_a_renaming_exposes_no_site(site_count, min_survivors):
+    federation = create_federation(site_count, min_survivors)
+    federation.run_round((), rename_tensor(federation.versions[-1]))
+    federation.versions.pop()
+
+    federation.run_round([0])
+
+    assert federation.exposure_count == 0
+
+
+@pytest.mark.parametrize("edit", ["renamed", "reset_rows", "noise"])
+def test_revert_to_a_descendant_of_an_edit_keeps_its_origin(edit):
+    federation = create_federation(5, 4, [()] * 6)
+    for replacement in (EDITS[edit](federation.versions[2]), None):
+        federation.run_round((), replacement)
+    federation.run_round((), federation.versions[7], replace(REPLACEMENT, source_version=7))
+
+    assert federation.run_round([0]) is None
+
+
 @pytest.mark.parametrize("seed", range(1, 9))
 def test_unrelated_model_does_not_wait_for_a_dropout(seed):
     federation = create_federation(5, 4, [[], [1], [], [2], []])

@@ -193,7 +193,7 @@ def _compare_pairs(
             if step_sizes
             else _ROUNDING_TOLERANCE * compute_sketch_norm(pairs[digest][0], buckets[digest])
         )
-        is_equal = not step_sizes and buckets[digest].any() and not distances[digest]
+        is_equal = not step_sizes and pairs[digest][0] == pairs[digest][1]
         if distances[digest] < tolerance or is_equal:
             digests.add(digest)
             nearer_steps = nearer_steps + steps[digest]

@@ -125,7 +125,8 @@ def _is_repeated_step(step: Step, earlier: Step) -> bool:
         is_significantly_smaller(change - earlier_change, item) for item in (change, earlier_change)
     ):
         return True
-    if step[0].origin_digest != earlier[0].base.model_digest:
+    is_origin = step[0].origin_digest == earlier[0].base.model_digest
+    if not (is_origin and _is_related_model(step[0], earlier[0])):
         return False  # By position, any two steps of a slowly changing gradient are close.
     pair, earlier_pair = ((start.model_sketch, end.model_sketch) for start, end in (step, earlier))
     buckets = find_dense_buckets(pair[0], earlier_pair[0], pair)
@@ -140,6 +141,9 @@ def create_compared_record(
     if (record := get_record(records, base)).has_sketch:
         return record
     record = create_sketched_record(records, base, model, is_signed=signed_base is not None)
+    for item in records if signed_base else ():
+        if item.base.model_digest == base.model_digest and item.origin_digest:
+            return replace(record, origin_digest=item.origin_digest)
     origins: list[BaseRecord] = []
     if signed_base and (signed_base.source_version is None or _list_other_layouts(records, record)):
         origins, _ = _rank_models(records, record)
