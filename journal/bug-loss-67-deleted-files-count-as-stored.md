@@ -8,4 +8,5 @@
   and its repair starts within 5 s. A reply whose scan takes over 1 s confirms no version, and `replace` asks again. The scan also runs without requests.
 - **Limits:** A request reuses a scan that ended less than 20 times its CPU time ago. Only a read or the scrub finds damage that keeps a file's size.
 - **Tests:** `test_status_request_does_not_confirm_a_deleted_file`, `test_status_request_confirms_nothing_before_its_scan_ends`, `test_deleted_directory_is_repaired_before_the_scrub`.
-- **Cost:** Up to 0.2% of a core, or 5% while the status is polled. The core process keeps the file names of every version in memory.
+- **Cost:** Up to 0.2% of a core, or 5% while the status is polled. The core process keeps the file names of every version in memory:
+  0.7 MiB for 1,000 versions. A scan of 5,000 versions took 0.12 s of CPU time.
