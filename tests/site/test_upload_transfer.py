@@ -99,7 +99,7 @@ def test_new_node_gets_only_an_uncommitted_upload(is_committed):
     cluster = Cluster()
 
     async def script():
-        await wait_until(lambda: cluster.staged)
+        await wait_until(lambda: cluster.transfer.bytes_left == 0)
         cluster.node, cluster.is_committed = "node-2", is_committed
         await wait_until(lambda: cluster.polled_nodes.count("node-2") > 2)
 
