@@ -58,6 +58,9 @@ An independent test of this change, run by a model, found six leaks and two stal
 | `retry7-revert-to-descendant-loses-origin` | A signed base inherits the origin of a record with its digest. |
 | `retry7-edited-head-waits-for-revoked-site` | The origin's set is not binding if it has a revoked site and the replacement may copy the unrecorded head. |
 
+The same test found that a possible set was ignored if no difference from it could have enough organizations (`retry7-possible-difference-is-all-or-nothing`).
+The search now meets the count of sites first.
+
 ## Cost
 
 `KeysAnswer` and the run have `possible_sets`, and the state has one flag. The histogram takes 3 ns for each value of each new base, and a record is 1 KiB larger.

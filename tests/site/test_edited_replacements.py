@@ -261,6 +261,37 @@ def test_revert_to_a_descendant_of_an_edit_keeps_its_origin(edit):
     assert federation.run_round([0]) is None
 
 
+def test_possible_set_is_avoided_with_too_few_organizations():
+    membership = Membership(13, 9, max_sites_per_organization=6)
+    sites = (
+        replace(site, organization=str(index // 6))
+        for index, site in enumerate(membership.roster.sites)
+    )
+    membership.roster = replace(membership.roster, sites=tuple(sites))
+    rule = RetryRule(membership.create_context(), KnownSums(), [pack_indexes(range(13))])
+    live = set(range(1, 13))
+    deferred = select_deferred_sites(rule, live, random.Random(0))
+
+    survivors = select_survivors(
+        rule, live - deferred, deferred, lambda item: len(item) >= 9 and 12 in item
+    )
+
+    assert len(survivors) == 10
+    assert len(rule.get_organizations(set(range(13)) - survivors)) == 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="SEC-11: only sites report possible sets"
+)
+def test_edit_of_a_version_without_records_exposes_no_site():
+    federation = create_federation(9, 6)
+    federation._records = dict.fromkeys(range(9), ())  # As after an upgrade.
+
+    federation.run_round([0], rename_tensor(federation.versions[1]))
+
+    assert federation.exposure_count == 0
+
+
 @pytest.mark.parametrize("seed", range(1, 9))
 def test_unrelated_model_does_not_wait_for_a_dropout(seed):
     federation = create_federation(5, 4, [[], [1], [], [2], []])

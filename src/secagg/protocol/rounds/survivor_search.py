@@ -68,8 +68,14 @@ def select_survivors(
     def compute_cost(survivors: Set[int]) -> tuple[int, ...]:
         minimums = [] if survivors in rule.revealed_sets else rule.preferred_differences
         shortfall = max((rule.compute_shortfall(item, survivors) for item in minimums), default=0)
-        misses = (rule.compute_shortfall(item, survivors) > 0 for item in rule.possible_differences)
-        return shortfall, *misses, len(available) - len(survivors)
+        possible = rule.possible_differences
+        # Enough sites come first, because a roster may lack the organizations for any difference.
+        is_close = [0 < len(item.known_set ^ survivors) < item.site_count for item in possible]
+        shortfalls = (rule.compute_shortfall(item, survivors) for item in possible)
+        remaining = (
+            0 if close else count for close, count in zip(is_close, shortfalls, strict=True)
+        )
+        return shortfall, *is_close, *remaining, len(available) - len(survivors)
 
     if not any(compute_cost(available)) and rule.is_permitted(available):
         return available
