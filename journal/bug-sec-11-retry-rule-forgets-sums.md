@@ -21,8 +21,8 @@ got updates in the second round after an appended column (`sites6-appended-colum
 **Open.** With fewer than `min_survivors` + 3 sites, an edit of nearly every value can still expose a site; the decision has the attempts and a proof.
 A restore also loses the sums that no site has recorded, of which no copy exists. [Repeated versions beyond those records](bug-sec-41-diverged-set-demotes-true-one.md)
 count as new: the leader's inference from equal survivors covered them, but caused SEC-41 and HANG-66, and was deleted.
-An edited copy of such a version, or of one from before 0.3.0, has no possible sets (`retry7-edit-of-version-before-upgrade-exposes-site`). The leader could
-supply them from the published evidence; that was not tried.
+An edited copy of such a version, or of one from before 0.3.0, had no possible sets (`retry7-edit-of-version-before-upgrade-exposes-site`). The leader now
+supplies those of the last 64 versions, which covers the first round if sites can be spared.
 
 **Removed rows.** An independent test (`record4-removed-row-exposes-site`) removed row 4,000 of 5,000, which shifts every later value,
 and got a site's update. [Cropping](bug-sec-47-sketch-misses-trained-values.md) would need the earlier model, which a site does not keep. A sketch

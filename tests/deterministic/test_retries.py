@@ -480,7 +480,12 @@ def replace_by_edited_version(world, version, edit_values):
     set_base(world, path)
 
 
-def test_survivors_on_an_unrecognized_replacement_differ_from_every_earlier_set():
+@pytest.mark.parametrize("has_records", [True, False])
+def test_survivors_on_an_unrecognized_replacement_differ_from_every_earlier_set(
+    monkeypatch, has_records
+):
+    if not has_records:  # As after an upgrade.
+        monkeypatch.setattr("secagg.site.base_records._MAX_RECORD_COUNT", 1)
     with open_world(0, LAYOUT) as world:
         world.wait_for_version(2, 200)
         world.checker.is_exclusion_allowed = True

@@ -280,18 +280,6 @@ def test_possible_set_is_avoided_with_too_few_organizations():
     assert len(rule.get_organizations(set(range(13)) - survivors)) == 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="SEC-11: only sites report possible sets"
-)
-def test_edit_of_a_version_without_records_exposes_no_site():
-    federation = create_federation(9, 6)
-    federation._records = dict.fromkeys(range(9), ())  # As after an upgrade.
-
-    federation.run_round([0], rename_tensor(federation.versions[1]))
-
-    assert federation.exposure_count == 0
-
-
 @pytest.mark.parametrize("seed", range(1, 9))
 def test_unrelated_model_does_not_wait_for_a_dropout(seed):
     federation = create_federation(5, 4, [[], [1], [], [2], []])

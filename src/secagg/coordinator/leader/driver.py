@@ -72,7 +72,9 @@ class Driver:
         self._changes: deque[tuple[Change, asyncio.Future[None]]] = deque()
         self._publication: Publication | None = None
         self._history = SumHistory(services, store)
-        self._sum_lookup: tuple[ClusterState, asyncio.Task[KnownSums]] | None = None
+        self._sum_lookup: (
+            tuple[ClusterState, asyncio.Task[tuple[KnownSums, tuple[bytes, ...]]]] | None
+        ) = None
         self._has_stopped = False
         self.failing_organizations = FailingOrganizations()
         self.command_token = secrets.token_bytes(_COMMAND_TOKEN_BYTES)
@@ -237,7 +239,7 @@ class Driver:
         if self._sum_lookup is not None and self._sum_lookup[1].done():
             (read_state, task), self._sum_lookup = self._sum_lookup, None
             if read_state is state:
-                return complete_known_sums(self.leader.view, task.result())
+                return complete_known_sums(self.leader.view, *task.result())
         if self._sum_lookup is None and state.needs_known_sums:
             task = asyncio.create_task(
                 retry_until_available(lambda: self._find_needed_sums(state), 1.0)
@@ -246,16 +248,17 @@ class Driver:
             self._sum_lookup = (state, task)
         return None
 
-    async def _find_needed_sums(self, state: ClusterState) -> KnownSums:
+    async def _find_needed_sums(self, state: ClusterState) -> tuple[KnownSums, tuple[bytes, ...]]:
         """The result for an outdated `state` is discarded, so its retries end."""
         if state is not (view := self.leader.view).state:
-            return KnownSums()
+            return KnownSums(), ()
         try:
-            return await self._history.find_known_sums(view)
+            sums = await self._history.find_known_sums(view)
         except UnavailableError:
             if not state.signed_waivers:
                 raise
-            return KnownSums()  # A waiver also ends the wait for a history whose evidence is lost.
+            sums = KnownSums()  # A waiver also ends the wait for a history whose evidence is lost.
+        return sums, await self._history.list_recent_sets(view)
 
     async def _run_planner(self) -> Proposal | UnmaskJob | None:
         """Building a large share table on the event loop would stop the leader's heartbeats."""

@@ -1,6 +1,8 @@
 """Finds every published or aborted sum on a model's digest. The sites report similar models."""
 
-from collections import defaultdict
+import asyncio
+import contextlib
+from collections import defaultdict, deque
 
 from secagg.coordinator.catalog import MAX_PAGE_SIZE
 from secagg.coordinator.services import NodeServices
@@ -8,7 +10,7 @@ from secagg.errors import UnavailableError
 from secagg.protocol.chain import get_survivor_indexes
 from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.manifest import Evidence, Manifest
-from secagg.protocol.rounds.known_sums import KnownSums
+from secagg.protocol.rounds.known_sums import KnownSums, truncate_possible_sets
 from secagg.protocol.rounds.state import (
     get_revealed_set_key,
     get_revealed_set_range,
@@ -18,9 +20,12 @@ from secagg.protocol.rounds.view import StateView
 from secagg.protocol.wire import BlobRef, decode, pack_indexes
 from secagg.storage.store import Record, Store
 
+_RECENT_VERSION_COUNT = 64
+_RECENT_TIMEOUT_SECONDS = 5.0
+
 
 class SumHistory:
-    """Reads each manifest once, and evidence only where a base has been used twice."""
+    """Reads each manifest once, and evidence only where a base may have been used twice."""
 
     def __init__(self, services: NodeServices, store: Store) -> None:
         self._services, self._store = services, store
@@ -29,6 +34,7 @@ class SumHistory:
         self._changed_digests: set[bytes] = set()
         """Of the bases from which another model was trained."""
         self._survivors_by_version: dict[int, bytes] = {}
+        self._recent_evidence: deque[tuple[int, BlobRef]] = deque(maxlen=_RECENT_VERSION_COUNT)
         self._last_manifest: Manifest | None = None
 
     async def find_known_sums(self, view: StateView) -> KnownSums:
@@ -41,6 +47,7 @@ class SumHistory:
                 if self._last_manifest is not None and manifest.evidence is not None:
                     base = self._last_manifest.apply_base(manifest.signed_base)
                     self._evidence[base.model.digest][manifest.version] = manifest.evidence
+                    self._recent_evidence.appendleft((manifest.version, manifest.evidence))
                     if manifest.model.digest != base.model.digest:
                         self._changed_digests.add(base.model.digest)
                 self._last_manifest = manifest
@@ -54,6 +61,16 @@ class SumHistory:
         records = await self._list_records(start_key, end_key)
         recorded_sums = parse_known_sum_records((item.key, item.value) for item in records)
         return KnownSums(tuple(published_sets)).merge_sums(recorded_sums)
+
+    async def list_recent_sets(self, view: StateView) -> tuple[bytes, ...]:
+        """Return `ClusterState.recent_sets`, after `find_known_sums`. Lost evidence ends them."""
+        base, items = view.state.signed_base, list[bytes]()
+        if base and base.source_version is None:
+            with contextlib.suppress(UnavailableError, TimeoutError):
+                async with asyncio.timeout(_RECENT_TIMEOUT_SECONDS):
+                    for version, blob in list(self._recent_evidence):
+                        items.append(await self._load_survivors(version, blob))
+        return truncate_possible_sets(dict.fromkeys(items))
 
     async def _load_survivors(self, version: int, blob: BlobRef) -> bytes:
         if version not in self._survivors_by_version:

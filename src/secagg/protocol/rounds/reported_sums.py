@@ -38,16 +38,17 @@ def select_reported_sums(
 
 
 def select_possible_sets(
-    context: RunContext, answers: Mapping[int, KeysAnswer]
+    context: RunContext, answers: Mapping[int, KeysAnswer], recent_sets: tuple[bytes, ...] = ()
 ) -> tuple[bytes, ...]:
-    """Return the credible `possible_sets`, by their median rank among their reporters."""
+    """Return the credible `possible_sets` by their median rank, then the leader's `recent_sets`."""
     ranks: dict[bytes, list[int]] = defaultdict(list)
     for answer in answers.values():
         for rank, item in enumerate(answer.possible_sets):
             ranks[item].append(rank)
     reports = {key: KnownSums((), item.possible_sets) for key, item in answers.items()}
     items = _select_credible_sums(context, reports).trailer_sets
-    return truncate_possible_sets(sorted(items, key=lambda item: statistics.median(ranks[item])))
+    ranked = sorted(items, key=lambda item: statistics.median(ranks[item]))
+    return truncate_possible_sets(dict.fromkeys((*ranked, *recent_sets)))
 
 
 def select_enforced_sums(context: RunContext, answers: Mapping[int, KeysAnswer]) -> KnownSums:

@@ -129,6 +129,8 @@ class ClusterState(Document, frozen=True, kw_only=True):
     revealed_sets: tuple[bytes, ...] = ()
     trailer_sets: tuple[bytes, ...] = ()
     """These two are the fields of `known_sums`."""
+    recent_sets: tuple[bytes, ...] = ()
+    """Under a replacement, those of the newest versions, of which sites may have no record."""
     needs_known_sums: bool = False
     """The history may hold further sums on this base. No attempt opens until they are added."""
     opened_base: BaseId | None = None

@@ -95,9 +95,11 @@ def stamp_state(state: ClusterState, now: float) -> ClusterState:
     )
 
 
-def complete_known_sums(view: StateView, stored_sums: KnownSums) -> Proposal:
+def complete_known_sums(
+    view: StateView, stored_sums: KnownSums, recent_sets: tuple[bytes, ...] = ()
+) -> Proposal:
     """`stored_sums` are those of the history. An upgraded or restored state may hold others."""
-    state = view.state
+    state = replace(view.state, recent_sets=recent_sets)
     records = create_known_sum_records(state, state.known_sums.subtract_sums(stored_sums))
     sums = remove_waived_sums(stored_sums, state.signed_waivers, view.authority_key, state.base_id)
     return Proposal(state.replace_known_sums(state.known_sums.merge_sums(sums)), records=records)
@@ -376,6 +378,7 @@ def publish_version(
         head=head,
         signed_base=None,
         base_extends_head=False,
+        recent_sets=(),
         signed_waivers=(),
         is_head_repeated=is_repeated,
         # During a calibration the sites get the model, which they compare with earlier ones.

@@ -67,7 +67,9 @@ class SetupPlanner(PhasePlanner):
             state = self._adopt_reported_sums(view, answers)
             reported_sums = state.known_sums.subtract_sums(view.state.known_sums)
             possible_sets = (
-                select_possible_sets(run.context, answers) if state.may_copy_earlier_model else ()
+                select_possible_sets(run.context, answers, state.recent_sets)
+                if state.may_copy_earlier_model
+                else ()
             )
             return dataclasses.replace(
                 transitions.close_keys(
