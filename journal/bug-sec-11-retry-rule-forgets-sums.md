@@ -23,6 +23,9 @@ A restore also loses the sums that no site has recorded, of which no copy exists
 count as new: the leader's inference from equal survivors covered them, but caused SEC-41 and HANG-66, and was deleted.
 An edited copy of such a version, or of one from before 0.3.0, had no possible sets (`retry7-edit-of-version-before-upgrade-exposes-site`). The leader now
 supplies those of the last 64 versions, which covers the first round if sites can be spared.
+That test's own case still fails. One of its 9 sites also missed the newest version, so only a set of 5 would be safe for both sums, and `min_survivors` is 6.
+Only recognizing the original helps there. The leader could compare the stored models; that was not tried.
+`test_edit_without_records_exposes_no_site_that_also_missed_the_newest_version` is its expected failure.
 
 **Removed rows.** An independent test (`record4-removed-row-exposes-site`) removed row 4,000 of 5,000, which shifts every later value,
 and got a site's update. [Cropping](bug-sec-47-sketch-misses-trained-values.md) would need the earlier model, which a site does not keep. A sketch
@@ -40,7 +43,7 @@ model is sketched. It was not added.
 **Test.** `test_no_set_is_forgotten_when_the_state_is_full`, `test_leader_learns_a_forgotten_sum_from_the_sites`,
 `test_waiver_needs_the_authority_and_clears_only_its_own_sets_and_base` and `tests/protocol/test_reported_sums.py`.
 Both cases of `test_nearly_equal_replacement_counts_the_sums_on_its_original` fail on the code before the sketches.
-`test_model_with_moved_values_is_similar_to_its_original` was an expected failure. `tests/site/test_edited_replacements.py` covers the edits. Its five marked tests, a case of `test_leader_learns_a_forgotten_sum_from_the_sites`, and
+`test_model_with_moved_values_is_similar_to_its_original` was an expected failure. `tests/site/test_edited_replacements.py` covers the edits. Its four marked tests, a case of `test_leader_learns_a_forgotten_sum_from_the_sites`, and
 `test_rule_follows_a_repeated_version_beyond_the_records_of_the_sites`, are the expected failures of the open parts.
 
 **Cost.** After a restore, a federation with fewer than `min_survivors` + 2 live sites waits for each survivor of the lost version. Sites

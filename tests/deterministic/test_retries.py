@@ -536,6 +536,23 @@ def test_extension_of_the_head_does_not_wait_for_a_dropout(appended_count):
         assert AbortReason.RETRY_RULE not in list_abort_reasons(world)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="SEC-11: no site can rank a model without a record"
+)
+def test_edit_without_records_exposes_no_site_that_also_missed_the_newest_version(monkeypatch):
+    monkeypatch.setattr("secagg.site.base_records._MAX_RECORD_COUNT", 1)
+    with open_world(0, LAYOUT) as world:
+        world.wait_for_version(2, 200)
+        world.checker.is_exclusion_allowed = True
+        world.sites[0].crash()
+        world.wait_for_version(3, 200)
+        replace_by_edited_version(world, 1, lambda values: np.pad(values, (0, 1)))
+
+        world.wait_for_version(4, 200)
+
+        assert world.checker.survivor_sets[-1] != ALL_SITES - {0}
+
+
 def test_leader_avoids_an_equal_set_that_the_members_refuse(monkeypatch):
     """The leader's history holds all sites as revealed. Only the sites know a close trailer."""
     monkeypatch.setattr(
