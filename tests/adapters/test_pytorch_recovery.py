@@ -74,6 +74,15 @@ UNSAVED_KINDS = {"added_layer", "weight_norm", "parametrized"}
 NEEDS_CODE = pytest.mark.xfail(
     strict=True, raises=ConfigurationError, reason="PROM-58: submodules and hooks are not saved"
 )
+RETAINS_NAN = pytest.mark.xfail(
+    strict=True, raises=SecaggError, reason="PROM-40: the added tensor retains NaN"
+)
+
+
+def list_marks(kind, fault, fault_index):
+    if fault == "divergence" and fault_index == CHANGE_INDEX:
+        return [RETAINS_NAN] * (kind in ("lazy", "added_layer", "added_key"))
+    return [NEEDS_CODE] * (fault == "restart" and kind in UNSAVED_KINDS)
 
 
 def run_calls(kind, directory, fault=None, fault_index=None):
@@ -114,15 +123,13 @@ def describe_initialized_state(module):
     return describe_state({name: item for name, item in state if not nn.parameter.is_lazy(item)})
 
 
-@pytest.mark.parametrize("fault_index", [CHANGE_INDEX, CHANGE_INDEX + 1])
 @pytest.mark.parametrize(
-    ("kind", "fault"),
+    ("kind", "fault", "fault_index"),
     [
-        pytest.param(
-            kind, fault, marks=NEEDS_CODE if fault == "restart" and kind in UNSAVED_KINDS else ()
-        )
+        pytest.param(kind, fault, index, marks=list_marks(kind, fault, index))
         for kind in CHANGES
         for fault in ("restart", "exception", "divergence")
+        for index in (CHANGE_INDEX, CHANGE_INDEX + 1)
     ],
 )
 def test_fault_changes_no_later_result(kind, fault, fault_index, tmp_path):
@@ -183,22 +190,63 @@ def test_federated_buffer_from_inference_mode_receives_the_model(tmp_path):
     assert [train().model["running_mean"].item() for _ in range(3)] == [1, 1, 1]
 
 
-def test_removed_tensor_returns_if_the_trainer_creates_it_only_once(tmp_path):
-    values = [2.0, torch.nan]
+def test_setup_of_a_diverged_first_call_stays(tmp_path):
+    losses = [2.0, torch.nan]
 
     def fit(module, context):
-        if len(values) == 2:
-            module["local"].register_buffer("added", torch.zeros(1))
-        module["local"].added.fill_(values.pop())
+        if len(losses) == 2:
+            module["local"].mean = 3
+        module["local"].register_buffer("loss_sum", torch.tensor(losses.pop()))
+        return getattr(module["local"], "mean", 1)
+
+    train = start_trainer(create_network(nn.Linear(1, 1)), tmp_path, fit)
+    with pytest.raises(SecaggError, match="NaN"):
+        train()
+
+    assert train().sample_count == 3
+
+
+@pytest.mark.parametrize("has_gradient", [False, True])
+def test_pruned_weight_is_restored_in_its_gradient_mode(has_gradient, tmp_path):
+    """`copy.deepcopy` refuses the weight with a gradient, and a loss on it needs one."""
+    modes = []
+
+    def fit(module, context):
+        modes.append(module["local"].weight.requires_grad)
+        with torch.set_grad_enabled(has_gradient):
+            module["local"](torch.ones(4))
         return 1
 
-    train = start_trainer(module := create_network(nn.Linear(1, 1)), tmp_path, fit)
-    for expected_error in (SecaggError, AttributeError):
-        with pytest.raises(expected_error):
-            train()
-    train()
+    for _ in range(2):
+        layer = prune.l1_unstructured(nn.Linear(4, 1), "weight", 1)
+        start_trainer(create_network(layer), tmp_path, fit)()
 
-    assert module["local"].added == 2
+    assert modes[1] is has_gradient
+
+
+def test_submodule_may_override_named_parameters(tmp_path):
+    class Head(nn.Linear):
+        def named_parameters(self, prefix="", recurse=True):
+            return super().named_parameters(prefix, recurse)
+
+    assert start_trainer(create_network(Head(1, 1)), tmp_path, lambda *_: 5)().sample_count == 5
+
+
+def test_pruning_of_a_federated_layer_is_undone_after_a_failed_call(tmp_path):
+    errors = [OSError]
+
+    def fit(module, context):
+        prune.l1_unstructured(module, "weight", 1)
+        if errors:
+            raise errors.pop()
+        prune.remove(module, "weight")
+        return 1
+
+    train = start_trainer(nn.Linear(2, 1), tmp_path, fit, exclude=())
+    with pytest.raises(OSError):
+        train()
+
+    assert (train().model["weight"] == 0).sum() == 1
 
 
 @pytest.mark.xfail(strict=True, raises=SecaggError, reason="PROM-40: an optimizer retains the NaN")

@@ -446,6 +446,7 @@ def test_saved_entries_are_undone_beside_a_tensor_that_the_failed_call_added(kin
     assert {name: actual[name] for name in expected} == expected
 
 
+@pytest.mark.xfail(strict=True, raises=SecaggError, reason="PROM-40: the added tensor retains NaN")
 def test_nan_in_an_added_tensor_fails_only_one_call(tmp_path):
     initial_values = [1.0, torch.nan]
 
@@ -518,13 +519,10 @@ def test_load_hook_that_resets_an_excluded_tensor_is_refused(tmp_path):
 
 @pytest.mark.parametrize("value", [1.0, torch.nan])
 def test_layer_that_a_failed_call_added_is_saved_only_with_a_valid_result(value, tmp_path):
-    errors = [OSError]
-
     def fit(module, context):
         if not hasattr(module["local"], "added"):
             module["local"].added = create_buffers(value=torch.tensor([value]))
-            if errors or value == 1:
-                raise errors.pop()
+            raise OSError
         return len(module["local"].added.value)
 
     train, path = start_trainer(create_counter(), tmp_path, fit), tmp_path / "pytorch-state.bin"

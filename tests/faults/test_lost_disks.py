@@ -71,11 +71,14 @@ def test_replica_without_its_disk_forms_no_quorum_with_a_stale_one(tmp_path, act
                 cluster.wipe_node(damaged)
             else:
                 cluster.roll_back_node(damaged, "version-1")
+            offsets = {name: cluster.get_log_path(name).stat().st_size for name in control.names}
             cluster.start_nodes(damaged, stale)
             for name in (damaged, stale):
                 await control.wait_until(
                     f"a warning of {name}",
-                    lambda name=name: "not serving" in cluster.get_log_path(name).read_text(),
+                    lambda name=name: (
+                        b"not serving" in cluster.get_log_path(name).read_bytes()[offsets[name] :]
+                    ),
                 )
                 assert read_supervisor_status(cluster.nodes[name]).state is SupervisorState.WAITING
                 with pytest.raises(UnavailableError):

@@ -3,22 +3,16 @@
 NaN in a part of an array, or any non-finite value in a new or resized one, may be a diverged layer
 or cached records with missing values. So the file also retains the state before such a call, until
 a later call has succeeded.
-
-An app may read a diverged row only many calls later. So the values that NaN replaced are retained
-for as long as that NaN is. They return only if calls fail without them, succeed with them, and
-then do both again, because the end of an unrelated outage also looks like a success.
 """
 
 import logging
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from pathlib import Path
-from typing import Any, cast
+from typing import cast
 
-import numpy as np
-from flwr.app import Array, ArrayRecord, ConfigRecord, RecordDict
+from flwr.app import ConfigRecord, RecordDict
 from flwr.common import serde
 from flwr.proto import recorddict_pb2
-from numpy.typing import NDArray
 
 from secagg.adapters.flower_values import Arrays
 from secagg.adapters.local_state import (
@@ -28,13 +22,12 @@ from secagg.adapters.local_state import (
     require_finite_model,
     require_no_divergence,
 )
-from secagg.site.training import InvalidResultError
 
 logger = logging.getLogger(__name__)
 
 _FALLBACK_KEY = "secagg.fallback"
 _FALLBACK_PERIOD = 3
-"""While calls fail, each third one starts from the earlier state or the replaced values."""
+"""While calls fail, each third one starts from the earlier state."""
 _UNDONE_FILE_NAME = "flower-state.undone.bin"
 
 
@@ -46,22 +39,15 @@ class CallState:
         self._saved_data = self._initial_data = file.read_state(directory) or b""
         self._undone_data: bytes | None = None
         self.records = _parse_state(self._saved_data)
-        self._replaced_data, self._uses_replaced_values = b"", False
-        self._fallback = self.records.config_records.get(_FALLBACK_KEY, ConfigRecord())
-        if fallback := self._fallback:
+        if (fallback := self.records.config_records.get(_FALLBACK_KEY)) is not None:
             fallback["call_count"] = call_count = cast(int, fallback["call_count"]) + 1
             file.write_state(directory, _serialize_state(self.records))
             del self.records[_FALLBACK_KEY]
             self._initial_data = _serialize_state(self.records)
-            self._replaced_data = cast(bytes, fallback.get("replaced_values", b""))
             if call_count % _FALLBACK_PERIOD == 0:
                 self._undone_data = self._initial_data
-                if "state" in fallback and (call_count % 2 or not self._replaced_data):
-                    self.records = _parse_state(cast(bytes, fallback["state"]))
-                else:
-                    self._uses_replaced_values = True
-                    _fill_nan_values(self.records, _parse_state(self._replaced_data))
-                self._initial_data = _serialize_state(self.records)
+                self._initial_data = cast(bytes, fallback["state"])
+                self.records = _parse_state(self._initial_data)
         self._value_counts = _count_values(self.records)
 
     def save_result(self, records: RecordDict, trained: Arrays) -> None:
@@ -75,55 +61,16 @@ class CallState:
                 if new.nan_count == new.size or new.infinity_count > old.infinity_count:
                     require_no_divergence(before, {name: new})
                 needs_fallback |= new.nan_count > old.nan_count
-        if self._uses_replaced_values and "has_succeeded" not in self._fallback:
-            self._schedule_confirmation()
-            raise InvalidResultError(
-                "the call succeeded with the values that NaN replaced in Context.state; "
-                "they are restored if the next call fails without them"
-            )
-        fallback = ConfigRecord()
-        if any(item.nan_count for item in after.values()):
-            earlier = _parse_state(self._initial_data)
-            _fill_nan_values(earlier, _parse_state(self._replaced_data))
-            if replaced := _fill_nan_values(_parse_state(data), earlier):
-                fallback["replaced_values"] = _serialize_state(replaced)
-        # Otherwise an older NaN could make the site undo and repeat one call indefinitely.
-        if needs_fallback and not (self._undone_data and self._replaced_data and fallback):
-            fallback["state"] = self._initial_data
-        if fallback:
-            fallback["call_count"] = 0
+        if needs_fallback:
+            fallback = ConfigRecord({"state": self._initial_data, "call_count": 0})
             data = _serialize_state(RecordDict({**records, _FALLBACK_KEY: fallback}))
         if self._undone_data is not None:
             StateFile(_UNDONE_FILE_NAME).write_state(self._directory, self._undone_data)
             logger.warning(
-                "undid NaN or infinity in Context.state; the state with those values is in %s",
+                "undid the call that put NaN or infinity into Context.state; its state is in %s",
                 _UNDONE_FILE_NAME,
             )
         self._file.write_state(self._directory, data)
-
-    def _schedule_confirmation(self) -> None:
-        """The next call gets the saved state, and the one after it the replaced values."""
-        assert self._undone_data is not None
-        self._fallback["call_count"] = cast(int, self._fallback["call_count"]) - 2
-        self._fallback["has_succeeded"] = True
-        records = _parse_state(self._undone_data)
-        records[_FALLBACK_KEY] = self._fallback
-        self._file.write_state(self._directory, _serialize_state(records))
-
-
-def _fill_nan_values(state: RecordDict, source: RecordDict) -> RecordDict:
-    """Replace NaN in `state` from arrays of equal name and shape. Return the changed arrays."""
-    changed = RecordDict()
-    sources = {(record_key, key): item for record_key, key, item in _iterate_float_arrays(source)}
-    for record_key, key, values in list(_iterate_float_arrays(state)):
-        earlier = sources.get((record_key, key))
-        if earlier is None or earlier.shape != values.shape:
-            continue
-        if (is_filled := np.isnan(values) & ~np.isnan(earlier)).any():
-            array = Array(np.where(is_filled, earlier, values).astype(values.dtype))
-            state.array_records[record_key][key] = array
-            cast(ArrayRecord, changed.setdefault(record_key, ArrayRecord()))[key] = array
-    return changed
 
 
 def _parse_state(data: bytes) -> RecordDict:
@@ -139,14 +86,9 @@ def _list_non_finite_names(value_counts: Mapping[str, ValueCounts]) -> set[str]:
 
 
 def _count_values(state: RecordDict) -> dict[str, ValueCounts]:
-    return {
-        f"{record_key}.{key}": count_array_values(values)
-        for record_key, key, values in _iterate_float_arrays(state)
-    }
-
-
-def _iterate_float_arrays(state: RecordDict) -> Iterator[tuple[str, str, NDArray[Any]]]:
+    counts = {}
     for record_key, record in state.array_records.items():
         for key, array in record.items():
             if array.stype == "numpy.ndarray" and (values := array.numpy()).dtype.kind in "fc":
-                yield record_key, key, values
+                counts[f"{record_key}.{key}"] = count_array_values(values)
+    return counts

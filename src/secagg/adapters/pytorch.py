@@ -64,6 +64,7 @@ def create_trainer(
         if entries.excluded:
             require_finite_model(model)
             state.save_result(directory, entries.excluded)
+        state.accept_structure_changes()
         last_completed = context
         return TrainResult(model, sample_count, metrics)
 

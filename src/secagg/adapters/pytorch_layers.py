@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Container, Mapping
+from operator import attrgetter
 from typing import Any
 
 import torch
@@ -36,7 +37,16 @@ def set_pruning(module: torch.nn.Module, name: str, *, is_pruned: bool) -> None:
         parameter.data = values
 
 
-def update_pruned_tensors(module: torch.nn.Module, restored_names: Container[str]) -> None:
+def list_detached_names(module: torch.nn.Module) -> set[str]:
+    """Return the pruned tensors without a gradient. `copy.deepcopy` refuses the others."""
+    return {
+        name for name in list_pruned_names(module) if not attrgetter(name)(module).requires_grad
+    }
+
+
+def update_pruned_tensors(
+    module: torch.nn.Module, restored_names: Container[str], detached_names: Container[str]
+) -> None:
     """The hook runs only in `forward`, before which a trainer may read the tensor."""
     for name in list_pruned_names(module):
         if f"{name}_mask" not in restored_names:
@@ -44,7 +54,8 @@ def update_pruned_tensors(module: torch.nn.Module, restored_names: Container[str
         owner_name, _, attribute = name.rpartition(".")
         owner = module.get_submodule(owner_name)
         original = getattr(owner, f"{attribute}_orig")
-        setattr(owner, attribute, original * getattr(owner, f"{attribute}_mask").to(original))
+        with torch.set_grad_enabled(name not in detached_names):
+            setattr(owner, attribute, original * getattr(owner, f"{attribute}_mask").to(original))
 
 
 def get_layer_sizes(owner: torch.nn.Module) -> dict[str, Any]:

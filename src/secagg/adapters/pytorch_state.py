@@ -30,6 +30,7 @@ from secagg.adapters.pytorch_layers import (
     get_layer_sizes,
     is_expanded,
     list_aliased_names,
+    list_detached_names,
     list_pruned_names,
     separate_memory,
     set_pruning,
@@ -123,6 +124,9 @@ class ExcludedState:
         if self._rollback is not None:
             self._rollback.undo_failed_call()
 
+    def accept_structure_changes(self) -> None:
+        self._rollback = None
+
     def _select_tensors(self, names: Iterable[str]) -> dict[str, torch.Tensor]:
         tensors = _get_named_tensors(self._module)
         return {name: tensors[name] for name in names if name in tensors}
@@ -141,7 +145,7 @@ class ExcludedState:
         self._before_call = _summarize_entries(entries)
         self._registrations_before_call = self._list_registrations(entries.keys(), ())
         self._tensors_before_call = self._select_tensors(entries)
-        if self._exclude and self._rollback is None:
+        if self._rollback is None:
             self._rollback = StructureRollback(self._module, self._exclude)
 
     def save_result(self, directory: Path | None, entries: Mapping[str, Any]) -> None:
@@ -164,7 +168,7 @@ class ExcludedState:
             sorted(self._dynamic_tensors.items(), key=lambda item: item[0] in replaced_names)
         )
         self.save_entries(directory, entries)
-        self._before_call, self._tensors_before_call, self._rollback = None, {}, None
+        self._before_call, self._tensors_before_call = None, {}
 
     def _restore_ties(self) -> None:
         """Give retied names their tensors from before the call, to which an optimizer refers."""
@@ -240,6 +244,7 @@ class ExcludedState:
         aliased_names = list_aliased_names(self._select_tensors(names))
         return {
             "pruned_names": sorted(list_pruned_names(self._module) & self._dynamic_tensors.keys()),
+            "detached_names": sorted(list_detached_names(self._module)),
             "separated_names": sorted(self._aliased_names - aliased_names),
             "sizes": {name: get_layer_sizes(item) for name, item in owners if name in owner_names},
         }
@@ -329,7 +334,7 @@ class ExcludedState:
                 raise self._file.create_mismatch_error(
                     directory, f"the module changes the dtype, shape or values of {name!r}"
                 )
-        update_pruned_tensors(self._module, saved.keys())
+        update_pruned_tensors(self._module, saved.keys(), layers.get("detached_names", ()))
         logger.info("restored %d excluded entries of the module", len(saved))
         return set(saved)
 
