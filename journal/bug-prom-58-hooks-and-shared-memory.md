@@ -12,3 +12,6 @@
   the file run code. The restore refuses the file by the tensor's name and leaves it intact.
 - **Test:** `test_pruned_layer_survives_a_restart`, `test_buffer_that_no_longer_shares_a_parameters_memory_survives_a_restart`, and
   `tests/adapters/test_pytorch_recovery.py`, which has the expected failures.
+
+A later independent test, run by a model, found two more cases: a restart after `fit` deleted an excluded submodule, and a failed call after
+`target.data = source.data`. No fix was tried. Both are expected failures in `tests/adapters/test_pytorch_recovery.py`.

@@ -10,6 +10,8 @@
 | A layer replaced with a larger one | After a restore, `num_embeddings` or `normalized_shape` did not match the weight, without an error. | A resized layer gets its saved integer `__constants__`. |
 | A layer that the code prunes | After a restart, `weight` had its initial values until `forward`, and further pruning used them. | The restore computes it. |
 | A parametrization that `fit` adds | After any failed call, the restore assigned None to its property. | The property is left as it is. |
+| A pruned layer and `copy.deepcopy`, found by a later independent test | The restore gave `weight` a gradient, so every copy failed. | It gets its saved gradient mode. |
+| A failed call that leaves a federated layer pruned, likewise | Every later call was refused. | Its hooks are undone too. |
 
 - **Cost:** The state file has an attribute with sizes and names.
 - **Test:** `tests/adapters/test_pytorch_recovery.py` compares a site that restarts, fails or diverges with an uninterrupted one.

@@ -122,7 +122,7 @@ It implies the assertions of e3df128, and also covers the first version. It allo
 
 | Test | Change |
 | --- | --- |
-| `test_layer_that_a_failed_call_added_is_saved_only_with_a_valid_result` | A layer with NaN is now removed and created again, so that case raises only at the first creation. Its assertions are unchanged. |
+| `test_replica_without_its_disk_forms_no_quorum_with_a_stale_one` | It waits for a warning written after the restart. It failed once at a load average of 140, with the state `stopped`. The inferred cause is a warning from the first boot; the logs were lost. |
 | `test_pruned_layer_is_refused_by_name_until_the_code_adds_its_hook` | Pruning is now restored. As `test_normalized_layer_is_refused_by_name_until_the_code_adds_its_hook`, it has the same assertions for `weight_norm`. |
 | `tests/test_documented_promises.py` | It read only the documents. `test_promise_limits.py` replaces it, and runs the product. |
 

@@ -269,3 +269,35 @@ def test_added_parameter_of_a_persistent_optimizer_is_trained_after_divergence(t
     train()
 
     assert module["local"].added == -1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PROM-58: submodules are not saved")
+def test_deleted_submodule_stays_deleted_after_a_restart(tmp_path):
+    def fit(module, context):
+        del module["local"]["south"]
+        return 1
+
+    heads = [nn.ModuleDict({"north": nn.Linear(1, 1), "south": nn.Linear(1, 1)}) for _ in range(2)]
+    start_trainer(create_network(heads[0]), tmp_path, fit)()
+    start_trainer(create_network(heads[1]), tmp_path, lambda *_: 1)()
+
+    assert list(heads[1]) == ["north"]
+
+
+@pytest.mark.xfail(strict=True, raises=SecaggError, reason="PROM-58: the memory stays shared")
+def test_memory_that_a_failed_call_shared_is_separated(tmp_path):
+    layers, errors = nn.ModuleList(nn.Linear(2, 2) for _ in range(2)), [OSError]
+    expected = describe_state(layers.state_dict())
+
+    def fit(module, context):
+        if errors:
+            layers[0].weight.data = layers[1].weight.data
+            raise errors.pop()
+        return 1
+
+    train = start_trainer(create_network(layers), tmp_path, fit)
+    with pytest.raises(OSError):
+        train()
+    train()
+
+    assert describe_state(layers.state_dict()) == expected
