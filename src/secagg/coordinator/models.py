@@ -83,8 +83,12 @@ class ModelReader:
         return delta and await asyncio.to_thread(rebuild_model, base, delta, manifest)
 
     async def _load_if_available(self, blob: BlobRef) -> memoryview | None:
-        with contextlib.suppress(UnavailableError):
+        """Raise `OSError` if this disk cannot store a peer's copy, because that is no loss."""
+        try:
             return await self._blobs.load_blob(blob)
+        except UnavailableError as error:
+            if isinstance(error.__cause__, OSError):
+                raise error.__cause__ from None
         return None
 
     async def open_model(self, manifest: Manifest) -> BlobReader | memoryview:
@@ -97,7 +101,7 @@ class ModelReader:
             if (data := self._in_memory_models.get(blob)) is not None:
                 return data
             if get_monotonic_time() < self._disk_failed_at + _DISK_ERROR_SECONDS:
-                raise UnavailableError(f"disk error: {self._disk_error}")
+                raise OSError(None, self._disk_error)
             if self._rebuild is None or (self._rebuild[1].done() and self._rebuild[0] != manifest):
                 task = asyncio.create_task(self._cache_model(manifest))
                 task.add_done_callback(lambda task: task.cancelled() or task.exception())

@@ -276,7 +276,9 @@ def _require_operator(request: web.Request) -> None:
 def _report_missing_file(manifest: Manifest, part: str) -> Iterator[None]:
     try:
         yield
-    except UnavailableError:
+    except UnavailableError as error:
+        if isinstance(error.__cause__, OSError):  # A peer has the file; this disk cannot store it.
+            raise error.__cause__ from None
         message = f"no reachable replica has the {part} of version {manifest.version}"
         raise RequestError(ErrorCode.NOT_FOUND, message) from None
 
