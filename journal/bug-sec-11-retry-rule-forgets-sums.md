@@ -23,7 +23,7 @@ A restore also loses the sums that no site has recorded, of which no copy exists
 count as new: the leader's inference from equal survivors covered them, but caused SEC-41 and HANG-66, and was deleted.
 An edited copy of such a version, or of one from before 0.3.0, had no possible sets (`retry7-edit-of-version-before-upgrade-exposes-site`). The leader now
 supplies those of the last 64 versions, which covers the first round if sites can be spared.
-That test's own case still fails. One of its 9 sites also missed the newest version, so only a set of 5 would be safe for both sums, and `min_survivors` is 6.
+That test's own case still failed in one of two runs. If one of its 9 sites also misses the newest version, only a set of 5 would be safe for both sums, and `min_survivors` is 6.
 Only recognizing the original helps there. The leader could compare the stored models; that was not tried.
 `test_edit_without_records_exposes_no_site_that_also_missed_the_newest_version` is its expected failure.
 
