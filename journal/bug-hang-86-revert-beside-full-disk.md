@@ -7,3 +7,6 @@
   Other commands write nothing to the disk of the replica that forwards them.
 - **Tests:** `test_base_goes_to_the_next_replica_after_a_disk_fault` and the two after it. The original case passes with a full and a stalled disk.
 - **Cost:** If every disk is stalled, the error takes one timeout for each replica.
+
+An independent test of this fix, run by a model, found that the command also failed if only the leader lacked space for the new model. The leader
+now keeps it in memory in that case (`test_leader_without_space_for_a_larger_base_accepts_it`). Both variants of that case pass.

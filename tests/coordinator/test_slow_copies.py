@@ -65,7 +65,8 @@ def test_only_the_newest_background_copies_wait_for_a_paused_replica(tmp_path):
 
 def test_copy_of_a_base_outlives_the_requests_that_wait_for_it(tmp_path):
     store, may_finish, copies = BlobStore(tmp_path), asyncio.Event(), []
-    blob, replicator = store.write_blob(0, b"base"), replication.BlobReplicator(store, None)
+    peers = SimpleNamespace(config=SimpleNamespace(name="a"), list_replicas=list)
+    blob, replicator = store.write_blob(0, b"base"), replication.BlobReplicator(store, peers)
 
     async def store_slowly(blob, data, copy_to_all):
         copies.append(blob)

@@ -278,7 +278,8 @@ class BlobReplicator:
         """
 
         async def replicate() -> None:
-            await self.store_on_majority(blob, await self.load_blob(blob), copy_to_all=True)
+            data = await self.load_despite_disk_errors(blob)
+            await self.store_on_majority(blob, data, copy_to_all=True)
 
         def forget_task(task: asyncio.Task[None]) -> None:
             if self._replications.get(blob) is task:

@@ -40,7 +40,7 @@ async def prepare_base(
     verify_base(services.config.authority_key, base, state.head_digest)
     if not await services.blobs.replicate_blob(base.model, _COPY_WAIT_SECONDS):
         raise RequestError(ErrorCode.BUSY, "the replicas are still copying the base")
-    data = await services.blobs.load_blob(base.model)
+    data = await services.blobs.load_despite_disk_errors(base.model)
     model = Model(data, base.model_size)  # No node could load a state that names an invalid file.
     if (version := base.source_version) is not None:
         record = await store.get(get_version_key(version))
@@ -49,7 +49,9 @@ async def prepare_base(
         return False
     head = state.head_manifest.model
     try:
-        head_data = await asyncio.wait_for(services.blobs.load_blob(head), _HEAD_TIMEOUT_SECONDS)
+        head_data = await asyncio.wait_for(
+            services.blobs.load_despite_disk_errors(head), _HEAD_TIMEOUT_SECONDS
+        )
     except (SecaggError, OSError):  # A replacement is also the remedy for a lost model.
         return False
     return await asyncio.to_thread(_contains_model, model, Model(head_data, head.size))
