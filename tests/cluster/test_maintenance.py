@@ -9,6 +9,8 @@ import threading
 import pytest
 
 from secagg.administration.ports import allocate_loopback_address
+from secagg.cluster.data_replacement import stage_replacement
+from secagg.cluster.offline_store import copy_store, open_staged_store
 from secagg.storage.etcd_gateway import EtcdError
 from tests.support.replica_group import (
     create_replicas,
@@ -57,7 +59,7 @@ def test_writes_resume_after_the_quota_is_exceeded(tmp_path):
             replica.write_value(replica.path.name, os.urandom(200_000))
 
 
-def test_replicas_serve_after_a_restart_under_the_quota_alarm(tmp_path):
+def kill_under_quota_alarm(replicas):
     async def raise_alarm(gateway):
         member_id = (await gateway.get_status()).member_id
         alarm = {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": str(member_id)}
@@ -67,12 +69,28 @@ def test_replicas_serve_after_a_restart_under_the_quota_alarm(tmp_path):
         "import asyncio, secagg.cluster.maintenance as module\n"
         "module.Maintenance._recover_space = lambda *_: asyncio.sleep(0)"
     )
+    start_replicas(*replicas, preamble=preamble)
+    assert replicas[0].call_gateway(raise_alarm)["alarms"]
+    kill_replicas(*replicas)
+
+
+def test_replicas_serve_after_a_restart_under_the_quota_alarm(tmp_path):
     with create_replicas(tmp_path) as replicas:
-        start_replicas(*replicas, preamble=preamble)
-        assert replicas[0].call_gateway(raise_alarm)["alarms"]
-        kill_replicas(*replicas)
+        kill_under_quota_alarm(replicas)
         start_replicas(*replicas)
         replicas[0].write_value("key", b"1")
+
+
+def test_staged_store_accepts_writes_after_the_quota_alarm(tmp_path):
+    async def write_staged_value(node, staged):
+        async with open_staged_store(node, staged) as store:
+            return await store.commit({}, {"key": b"1"})
+
+    with create_replicas(tmp_path) as replicas:
+        kill_under_quota_alarm(replicas)
+        with stage_replacement(node := replicas[0].directory) as staged:
+            copy_store(node, staged)
+            assert asyncio.run(write_staged_value(node, staged))
 
 
 def test_restarted_majority_serves_although_a_log_scan_outlasts_its_request(tmp_path):

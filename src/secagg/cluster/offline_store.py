@@ -28,6 +28,7 @@ from secagg.cluster.etcd_wal import (
 )
 from secagg.cluster.guarded_disk import GuardedDisk, accept_local_state
 from secagg.cluster.local_store import open_local_store
+from secagg.cluster.maintenance import Maintenance
 from secagg.cluster.membership import delete_removal_claim, format_join_flags, update_own_peer_url
 from secagg.cluster.override import read_disk_order
 from secagg.cluster.receipts import invalidate_receipts
@@ -165,6 +166,7 @@ async def _run_etcd(
             raise UnavailableError(f"etcd did not start; its output ends with: {output[-1500:]}")
         gateway = EtcdGateway(get_local_gateway_url(config), create_local_gateway_context(staged))
         try:
+            await Maintenance(gateway).disarm_space_alarm()
             await update_own_peer_url(gateway, config)
             await delete_removal_claim(gateway)
             yield gateway
