@@ -223,6 +223,30 @@ def test_override_keeps_a_database_without_a_usable_log(tmp_path, damage):
             kill_replicas(*replicas)
 
 
+def test_override_keeps_a_database_whose_log_lost_the_promotion_of_its_member(tmp_path):
+    with create_replicas(tmp_path) as replicas:
+        founder, chosen, wiped = replicas
+        start_replicas(*replicas)
+        kill_replicas(*replicas)
+        founder.override_cluster()  # The others join as learners, from a snapshot.
+        start_replicas(*replicas)
+        chosen.write_value("key", b"acknowledged")
+        flush_database(chosen)
+        kill_replicas(*replicas)
+        (path,) = GuardedDisk(chosen.directory).etcd_directory.glob("member/wal/*.wal")
+        with path.open("r+b") as file:
+            os.pwrite(file.fileno(), bytes(512), 512)
+        founder.wipe_disk()
+        wiped.wipe_disk()
+
+        chosen.override_cluster()
+
+        for _ in range(2):
+            start_replicas(*replicas)
+            assert_all_are_voters(replicas, {"key": b"acknowledged"})
+            kill_replicas(*replicas)
+
+
 def test_override_starts_etcd_on_a_log_that_reaches_its_database(tmp_path, monkeypatch):
     """etcd 3.5.30 panics otherwise. Earlier releases do not, so the test checks the log itself."""
     start_etcd, start_indexes = offline_store.start_etcd, []

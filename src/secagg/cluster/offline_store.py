@@ -25,6 +25,7 @@ from secagg.cluster.etcd_wal import (
     delete_obsolete_segments,
     has_log,
     has_snapshot,
+    read_log_position,
 )
 from secagg.cluster.guarded_disk import GuardedDisk, accept_local_state
 from secagg.cluster.local_store import open_local_store
@@ -82,11 +83,8 @@ async def open_staged_store(
         (staged.path / path.name).symlink_to(path.absolute())
     source_order = read_disk_order(staged)
     async with contextlib.AsyncExitStack() as stack:
+        gateway = await _start_member(node, staged, stack) if runs_etcd_member(config) else None
         store = open_local_store(staged)
-        gateway = None
-        if runs_etcd_member(config):
-            await _replace_unusable_log(node, staged)
-            gateway = await stack.enter_async_context(_run_etcd(node, staged, store))
         stack.push_async_callback(store.close)
         if (
             gateway
@@ -112,22 +110,38 @@ async def override_with_own_log(node: NodeDirectory) -> None:
         commit_replacement(node, [path.name for path in list_store_paths(node)])
 
 
+async def _start_member(
+    node: NodeDirectory, staged: NodeDirectory, stack: contextlib.AsyncExitStack
+) -> EtcdGateway:
+    """Run etcd until `stack` closes, on the database alone if the log is unusable."""
+    etcd_directory = GuardedDisk(staged).etcd_directory
+    applied_index = read_applied_index(etcd_directory)
+    if not applied_index or can_extend_log(etcd_directory):
+        _, last_index = read_log_position(etcd_directory) or (0, 0)
+        try:
+            return await stack.enter_async_context(_run_etcd(node, staged))
+        except UnavailableError:
+            if applied_index <= last_index:
+                raise
+        # etcd panics if the lost entries promoted this member. That run has edited the database.
+        source_path = get_database_path(GuardedDisk(node).etcd_directory)
+        shutil.copy2(source_path, get_database_path(etcd_directory))
+    await _replace_unusable_log(node, staged)
+    return await stack.enter_async_context(_run_etcd(node, staged))
+
+
 async def _replace_unusable_log(node: NodeDirectory, staged: NodeDirectory) -> None:
     """Give a database without a usable log that of a new cluster of one, which is then padded."""
     etcd_directory = GuardedDisk(staged).etcd_directory
-    if not read_applied_index(etcd_directory) or can_extend_log(etcd_directory):
-        return
     database_path = get_database_path(etcd_directory).rename(staged.path / "database")
     shutil.rmtree(etcd_directory)
-    async with _run_etcd(node, staged, store := open_local_store(staged)):
-        await store.close()
+    async with _run_etcd(node, staged):
+        pass
     database_path.replace(get_database_path(etcd_directory))
 
 
 @contextlib.asynccontextmanager
-async def _run_etcd(
-    node: NodeDirectory, staged: NodeDirectory, store: Store
-) -> AsyncIterator[EtcdGateway]:
+async def _run_etcd(node: NodeDirectory, staged: NodeDirectory) -> AsyncIterator[EtcdGateway]:
     disk, config = GuardedDisk(staged), staged.config
     disk.path.mkdir(exist_ok=True)
     flags = format_join_flags({config.name: get_peer_url(config.address)}, "new")
@@ -155,20 +169,19 @@ async def _run_etcd(
             await retry_until_available(require_snapshot, 0.05)
         return None
 
-    async with start_etcd(command, log_path) as process:
+    async with start_etcd(command, log_path) as process, contextlib.AsyncExitStack() as stack:
+        store = open_local_store(staged)
+        stack.push_async_callback(store.close)
         exit_code: int | None = -1
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_START_TIMEOUT_SECONDS):
                 exit_code = await run_until_first_returns(wait_for_store(), process.wait_for_exit())
         if exit_code is not None:
-            await store.close()
             output = log_path.read_text() if log_path.exists() else ""
             raise UnavailableError(f"etcd did not start; its output ends with: {output[-1500:]}")
         gateway = EtcdGateway(get_local_gateway_url(config), create_local_gateway_context(staged))
-        try:
-            await Maintenance(gateway).disarm_space_alarm()
-            await update_own_peer_url(gateway, config)
-            await delete_removal_claim(gateway)
-            yield gateway
-        finally:
-            await gateway.close()
+        stack.push_async_callback(gateway.close)
+        await Maintenance(gateway).disarm_space_alarm()
+        await update_own_peer_url(gateway, config)
+        await delete_removal_claim(gateway)
+        yield gateway
