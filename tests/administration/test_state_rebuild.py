@@ -242,6 +242,52 @@ def test_no_zeroed_page_after_the_schema_costs_a_version(tmp_path):
         assert read_chain_records(node) == expected_records
 
 
+@pytest.mark.parametrize(
+    ("marker", "offset"),
+    [
+        *((b"SQLite format", offset) for offset in (0, 16, 18, 20, 47, 60, 63, 100)),
+        (b"sqlite_autoindex_records_1", 8),
+        (b"CREATE TABLE records", 1),
+        (b"value BLOB NOT NULL", 0),
+        (b"store (revision", 8),
+    ],
+)
+def test_flipped_bit_in_the_schema_page_costs_no_record(tmp_path, marker, offset):
+    [node] = extract_archive(tmp_path, 1).node_directories
+    open_database(node.sqlite_path).close()
+    expected_keys, content = read_row_ids(node).keys(), bytearray(node.sqlite_path.read_bytes())
+    content[content.index(marker) + offset] ^= 1
+    node.sqlite_path.write_bytes(content)
+
+    report = asyncio.run(recover_from_disk(node))
+
+    assert report.head.manifest.version == HEAD_VERSION and not report.is_state_rebuilt
+    assert read_row_ids(node).keys() == expected_keys
+
+
+def test_only_recover_rebuilds_a_store_from_the_copies_alone(tmp_path):
+    [node] = extract_archive(tmp_path, 1).node_directories
+    open_database(node.sqlite_path).close()
+    expected_records, content = read_chain_records(node), node.sqlite_path.read_bytes()
+    node.sqlite_path.write_bytes(content[:4096] + bytes(8192) + content[12288:])
+
+    repair_damaged_store(node)
+    assert is_database_damaged(node.sqlite_path)
+
+    assert asyncio.run(recover_from_disk(node)).head.manifest.version == HEAD_VERSION
+    assert read_chain_records(node) == expected_records
+
+
+def test_rebuild_from_the_copies_does_not_hide_a_corrupt_newest_version(tmp_path):
+    [node] = extract_archive(tmp_path, 1).node_directories
+    corrupt_copy(node, key := get_version_key(HEAD_VERSION))
+    content = node.sqlite_path.read_bytes()
+    node.sqlite_path.write_bytes(content[:4096] + bytes(8192) + content[12288:])
+
+    with pytest.raises(ChecksumError, match=key):
+        asyncio.run(recover_from_disk(node))
+
+
 def test_recover_corrects_a_bit_that_flipped_before_the_upgrade(tmp_path):
     [node] = extract_archive(tmp_path, 1).node_directories
     expected_records = read_chain_records(node)

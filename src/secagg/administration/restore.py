@@ -220,7 +220,7 @@ async def recover_from_disk(node: NodeDirectory, version: int | None = None) -> 
             if conflict := find_version_conflict(guard_state.cluster_version, versions):
                 raise ConfigurationError(conflict)
         with stage_replacement(node) as staged:
-            copy_store(node, staged)
+            copy_store(node, staged, is_recovery=True)
             etcd_path = GuardedDisk(node).etcd_directory.relative_to(node.path)
             is_truncated = truncate_at_invalid_record(staged.path / etcd_path)
             async with open_staged_store(node, staged, await fetch_peer_generation(node)) as store:

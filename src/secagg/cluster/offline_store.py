@@ -54,7 +54,7 @@ def list_store_paths(node: NodeDirectory) -> list[Path]:
     return sorted(node.data_directory.glob(f"{node.sqlite_path.name}*"))
 
 
-def copy_store(node: NodeDirectory, staged: NodeDirectory) -> None:
+def copy_store(node: NodeDirectory, staged: NodeDirectory, *, is_recovery: bool = False) -> None:
     """The copy of an SQLite store is rebuilt if its table or index is damaged."""
     ignore = shutil.ignore_patterns(
         f"*{TEMPORARY_SUFFIX}", "etcd.discarded", "etcd.log*", "lost+found"
@@ -64,7 +64,7 @@ def copy_store(node: NodeDirectory, staged: NodeDirectory) -> None:
             shutil.copytree(path, staged.data_directory / path.name, ignore=ignore)
         else:
             shutil.copy2(path, staged.data_directory)
-    repair_database(staged.sqlite_path)
+    repair_database(staged.sqlite_path, is_recovery=is_recovery)
 
 
 @contextlib.asynccontextmanager

@@ -5,19 +5,27 @@ hide the loss of the newest version.
 """
 
 import contextlib
+import logging
+import os
 import sqlite3
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 from secagg.errors import UnavailableError
 from secagg.storage.sqlite_store import (
     COPIED_KEY_CONDITION,
+    SCHEMA_VERSION,
     Row,
     compute_checksum,
     open_database,
     write_rows,
 )
 
+logger = logging.getLogger(__name__)
+
+_PAGE_SIZE_FIELD, _PAGE_COUNT_FIELD, _USER_VERSION_OFFSET = slice(16, 18), slice(28, 32), 60
+"""In SQLite's file header."""
 _TABLE_QUERY = """
 SELECT rowid, CAST(key AS BLOB), CAST(value AS BLOB), CAST(revision AS INT), CAST(checksum AS INT)
 FROM {table} NOT INDEXED
@@ -50,21 +58,69 @@ def is_database_damaged(path: Path) -> bool:
     return False
 
 
-def repair_database(path: Path) -> None:
-    """Replace `path` if it is damaged. It must be a private copy."""
-    if not is_database_damaged(path):
+def _is_schema_usable(path: Path) -> bool:
+    """SQLite's integrity check accepts a wrong column name, schema version or read-only flag."""
+    with _suppress_damage_errors(), contextlib.closing(open_database(path)) as connection:
+        connection.execute(_MISMATCH_QUERY).close()
+        connection.execute("UPDATE store SET revision = revision")
+        return True
+    return False
+
+
+@contextlib.contextmanager
+def _suppress_damage_errors() -> Iterator[None]:
+    """An I/O error or a full disk still raises."""
+    try:
+        yield
+    except sqlite3.OperationalError as error:
+        code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR)
+        if code not in (sqlite3.SQLITE_ERROR, sqlite3.SQLITE_READONLY):
+            raise
+    except (sqlite3.DatabaseError, UnicodeDecodeError):
+        pass
+
+
+def _correct_schema_version(path: Path) -> None:
+    """Undo one flipped bit, which `open_database` would attribute to another release."""
+    with path.open("r+b") as file:
+        data = os.pread(file.fileno(), 4, _USER_VERSION_OFFSET)
+        version = int.from_bytes(data)
+        if version > SCHEMA_VERSION and (version ^ SCHEMA_VERSION).bit_count() == 1:
+            os.pwrite(file.fileno(), SCHEMA_VERSION.to_bytes(4), _USER_VERSION_OFFSET)
+
+
+def _replace_schema_page(path: Path, template_path: Path) -> None:
+    """`records` and its index have the same root pages in every store. `record_copies` does not."""
+    template = template_path.read_bytes()
+    page = bytearray(template[: int.from_bytes(template[_PAGE_SIZE_FIELD])])
+    page[_PAGE_COUNT_FIELD] = bytes(4)  # SQLite then derives it from the file size.
+    with path.open("r+b") as file:
+        file.write(page)
+
+
+def repair_database(path: Path, *, is_recovery: bool = False) -> None:
+    """Replace `path` if it is damaged. It must be a private copy.
+
+    Only with `is_recovery` may the result omit keys, and only those that have no second copy.
+    """
+    if not path.exists():
         return
     new_path = path.with_name(f"repaired-{path.name}")
     try:
-        with contextlib.closing(open_database(path)) as source:
-            rows = _collect_records(source)
+        if is_recovery:
+            _correct_schema_version(path)
+        if not is_database_damaged(path) and (not is_recovery or _is_schema_usable(path)):
+            return
+        open_database(new_path).close()
+        rows = _collect_records(path, new_path, is_recovery)
         with contextlib.closing(open_database(new_path)) as target, target:
             target.execute("BEGIN")
             write_rows(target, rows)
             target.execute("UPDATE store SET revision = ?", (max([1, *(row[2] for row in rows)]),))
     except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+        command = "restore" if is_recovery else "coordinator recover"
         raise UnavailableError(
-            f"cannot read {path.name}, and nothing was changed: {error}; run `secagg restore`"
+            f"cannot read {path.name}, and nothing was changed: {error}; run `secagg {command}`"
         ) from error
     new_path.with_suffix(".lock").unlink()
     new_path.replace(path)
@@ -84,11 +140,21 @@ def _read_rows(
     return rows, True
 
 
-def _collect_records(connection: sqlite3.Connection) -> list[Row]:
-    records, has_all_keys = _collect_table(connection, "records")
+def _collect_records(path: Path, template_path: Path, is_recovery: bool) -> list[Row]:
+    copies: dict[str, Row] = {}
+    has_all_copies = False
+    with _suppress_damage_errors(), contextlib.closing(open_database(path)) as connection:
+        copies, has_all_copies = _collect_table(connection, "record_copies")
+    _replace_schema_page(path, template_path)
+    with contextlib.closing(open_database(path)) as connection:
+        records, has_all_keys = _collect_table(connection, "records")
     if not has_all_keys:
-        raise sqlite3.DatabaseError("both the table and its index are damaged")
-    copies, _ = _collect_table(connection, "record_copies")
+        if not (is_recovery and has_all_copies):
+            raise sqlite3.DatabaseError("both the table and its index are damaged")
+        logger.warning("the attempt and command logs in %s are damaged and lose records", path.name)
+        records = copies | records
+    if not has_all_copies and all(row[3] is None for row in records.values()):
+        raise sqlite3.DatabaseError("no record has a valid checksum")  # As in schema version 1.
     for key, row in copies.items():
         # The placeholder of a corrupt row has no checksum, and a revision below that of any commit.
         if row[3] is not None and (key not in records or row[2] > records[key][2]):
