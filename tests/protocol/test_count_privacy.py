@@ -185,3 +185,15 @@ def test_integer_tensor_of_one_site_does_not_give_the_coordinator_its_count():
     aggregation.remove_masks(upload_format, total, range(5))
 
     assert np.gcd.reduce(total.words) != 1237
+
+
+@pytest.mark.xfail(strict=True, reason="SEC-46: the sum of the roots has one term")
+def test_calibration_hides_the_count_of_the_only_site_within_the_limit():
+    results = [TrainResult({"weight": np.ones(2)}, count) for count in (1237, *[10**8] * 4)]
+    aggregation = Aggregation(
+        {"weight": np.zeros(2)}, results, typical_sizes=TypicalSizes(limits=(1e7,))
+    )
+
+    total = aggregation.compute_totals(aggregation.create_calibration_format()).sizes[0]
+
+    assert total.get_untrimmed_limit(1.0, is_included=False) != pytest.approx(1237, rel=0.3)

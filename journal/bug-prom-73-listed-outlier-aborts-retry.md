@@ -1,0 +1,8 @@
+# PROM-73: a listed outlier aborts the retry of a failed attempt (open)
+
+- **Found by:** an independent test of the outlier rule, run by a model. The fix of HANG-81 to HANG-83 caused it.
+- **How it shows:** One of six sites has 1e8 times the others' norm and is listed. Three other trainers fail for one attempt.
+  The retry has all five healthy sites and aborts with `update_scale_changed`. The next attempt publishes.
+- **Cause:** That retry [calibrates](decision-calibration-under-limits.md). The outlier's root is omitted, but its weighted magnitude and count still set the steps.
+- **Why that fix stays:** Without the calibration, stale limits stopped training for good.
+- **Test:** `test_listed_outlier_does_not_abort_the_retry` in `tests/deterministic/test_outlier_retries.py` is an expected failure.

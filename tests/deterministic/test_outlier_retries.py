@@ -1,0 +1,60 @@
+"""A listed outlier does not affect the retry of an attempt that other sites made fail."""
+
+import dataclasses
+
+import pytest
+
+from secagg.protocol.operations import AbortReason
+from tests.deterministic.test_base_changes import list_abort_reasons
+from tests.deterministic.test_common_jumps import open_world_with_norms, raise_error
+
+
+def set_sample_counts(world, ratios_by_version):
+    """Each row has all sites' multiples of 2,000 on one base version. The last row repeats."""
+    create_result = world.workload.create_result
+
+    def create_weighted_result(site_index, version, base_values):
+        ratio = ratios_by_version[min(version, len(ratios_by_version) - 1)][site_index]
+        result = create_result(site_index, version, base_values)
+        return dataclasses.replace(result, sample_count=2000 * ratio)
+
+    world.workload.create_result = create_weighted_result
+
+
+def fail_one_attempt(world):
+    world.workload.bugs_by_site = dict.fromkeys(range(3), raise_error)
+    assert world.run_for(600, lambda: world.checker.state.abort_count == 1)
+    world.workload.bugs_by_site.clear()
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-48: large sites raise the calibrated limit")
+@pytest.mark.parametrize(
+    ("healthy_ratios", "outlier_ratios"),
+    [
+        ([1] * 4 + [500] * 2, [20_000] * 3),
+        ([1] * 5 + [500] * 3, [20_000] * 2),
+        ([1] * 4 + [3000] * 2, [20_000] * 3),
+        ([1] * 3 + [3000] * 2, [12_000]),
+    ],
+)
+def test_retry_excludes_listed_outliers_beside_large_sites(healthy_ratios, outlier_ratios):
+    ratios = [healthy_ratios + [1] * len(outlier_ratios)] * 2 + [healthy_ratios + outlier_ratios]
+    with open_world_with_norms([[1] * len(ratios[0])], seed=2) as world:
+        set_sample_counts(world, ratios)
+        world.wait_for_version(3, 900)
+        fail_one_attempt(world)
+
+        world.wait_for_version(5, 900)
+
+        assert set().union(*world.checker.survivor_sets[2:]) == set(range(len(healthy_ratios)))
+
+
+@pytest.mark.xfail(strict=True, reason="PROM-73: the outlier's magnitude sets the steps")
+def test_listed_outlier_does_not_abort_the_retry():
+    with open_world_with_norms([[1] * 6, [1] * 5 + [1e8]]) as world:
+        world.wait_for_version(2, 600)
+        fail_one_attempt(world)
+
+        world.wait_for_version(3, 600)
+
+        assert list_abort_reasons(world) == [AbortReason.TOO_FEW_SURVIVORS]
