@@ -323,3 +323,15 @@ def test_page_works_by_touch_and_by_keyboard(tmp_path, browser, start_dashboard)
         assert_page_is_clean(browser, url)
 
     call_with_replica(replica, use_page)
+
+
+def test_scrollbar_does_not_change_the_width_of_the_curves(tmp_path, browser, start_dashboard):
+    """A change of width replaces the curves at the next poll, even during a user's input."""
+    url, _ = start_dashboard(create_small_federation(tmp_path).path)
+    browser.get(url)
+    script = """
+    Object.assign(document.querySelector('main').style, {height: arguments[0], overflow: 'hidden'});
+    return document.getElementById('curves').clientWidth;
+    """
+
+    assert browser.execute_script(script, "100px") == browser.execute_script(script, "5000px")
