@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 
 from secagg.cluster import etcd_wal, offline_store
 from secagg.cluster.crc32c import update_crc32c
-from secagg.cluster.etcd_database import read_applied_index
+from secagg.cluster.etcd_database import get_database_path, read_applied_index
 from secagg.cluster.etcd_wal import read_log_position
 from secagg.cluster.guarded_disk import GuardedDisk
 from tests.support.corruption import flip_bit
@@ -311,6 +311,40 @@ def test_override_keeps_the_writes_of_several_snapshots_after_the_damage(tmp_pat
         kill_replicas(*replicas)
         start_replicas(*replicas)
         assert_all_are_voters(replicas, {"key": b"acknowledged"})
+
+
+@pytest.mark.parametrize("damaged_file", ["snapshot", "previous_segment"])
+def test_override_keeps_every_write_soon_after_a_segment_change(tmp_path, damaged_file):
+    async def write_entries(store):
+        for value in [b"s" * 1_000_000] * 70 + [b"1"] * (260 if damaged_file == "snapshot" else 0):
+            await store.commit({}, {"early": value})
+
+    with create_replicas(tmp_path) as replicas:
+        start_replicas(*replicas)
+        chosen, *wiped = sort_leader_first(replicas)
+        etcd_directory = GuardedDisk(chosen.directory).etcd_directory
+        chosen.call_store(write_entries)
+        chosen.write_value("applied", b"1")
+        flush_database(chosen)
+        kill_replicas(*replicas)
+        database = get_database_path(etcd_directory).read_bytes()
+        start_replicas(*replicas)  # Each member logs its attributes.
+        chosen.write_value("logged", b"2" * 1000)
+        kill_replicas(*replicas)
+        get_database_path(etcd_directory).write_bytes(database)  # etcd flushes it after the log.
+        if damaged_file == "snapshot":
+            flip_bit(max(etcd_directory.glob("member/snap/*.snap")), 600)
+        else:
+            zero_sector_in_value(min(etcd_directory.glob("member/wal/*.wal")), b"s" * 4000)
+        for replica in wiped:
+            replica.wipe_disk()
+
+        chosen.override_cluster()
+
+        for _ in range(2):
+            start_replicas(*replicas)
+            assert_all_are_voters(replicas, {"applied": b"1", "logged": b"2" * 1000})
+            kill_replicas(*replicas)
 
 
 @pytest.mark.parametrize(

@@ -15,7 +15,7 @@ import hashlib
 import itertools
 import os
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import BinaryIO
@@ -29,6 +29,8 @@ LogPosition = tuple[int, int]
 """The term and the index of the last entry. Raft orders logs by this pair."""
 
 _ENTRY_RECORD, _STATE_RECORD, _SNAPSHOT_RECORD = 2, 3, 5
+_STORE_REQUEST_FIELDS = range(4, 10)
+"""The fields of etcd's `InternalRaftRequest` from `put` to `lease_revoke`."""
 _HEADER_BYTES = 8
 _SECTOR_BYTES = 512
 _PREFIX_BYTES = 64
@@ -225,8 +227,41 @@ def truncate_at_invalid_record(etcd_directory: Path) -> bool:
     return False
 
 
+def read_unapplied_requests(etcd_directory: Path, applied_index: int) -> list[bytes] | None:
+    """Return the data of each entry after `applied_index`, or None if the last segment lacks one.
+
+    The data is empty unless it changes the store: another cluster would not know the members.
+    """
+    requests: list[bytes] = []
+    _, index = read_log_position(etcd_directory) or (0, 0)
+    end = _scan_segment(path := _list_segments(etcd_directory)[-1])
+    with path.open("rb") as file:
+        # Backwards, because an entry replaces any earlier one with its index.
+        for offset, previous_checksum in reversed(end.frames[1:]):
+            data = file.read(_read_frame_header(file, offset)[0])
+            if index <= applied_index or _is_record_invalid(data, previous_checksum):
+                break
+            record, payload = _decode_message(data)
+            fields, request = _decode_message(payload)
+            if record[1] == _ENTRY_RECORD and fields[3] == index:
+                if index == end.snapshot_position[1] and fields[2] != end.snapshot_position[0]:
+                    break  # The leader's snapshot has replaced this entry.
+                is_write = request and not fields[1] and request[0] >> 3 in _STORE_REQUEST_FIELDS
+                requests.append(request if is_write else b"")
+                index -= 1
+    return requests[::-1] if index <= applied_index else None
+
+
+def _is_snapshot_intact(path: Path) -> bool:
+    """The file is a protobuf `Snapshot{1: crc, 2: data}`. etcd skips a corrupt one."""
+    with contextlib.suppress(IndexError):
+        fields, data = _decode_message(path.read_bytes())
+        return bool(data) and fields.get(1) == update_crc32c(0, data)
+    return False
+
+
 def _list_snapshot_files(etcd_directory: Path) -> list[LogPosition]:
-    paths = (etcd_directory / "member" / "snap").glob("*.snap")
+    paths = filter(_is_snapshot_intact, (etcd_directory / "member" / "snap").glob("*.snap"))
     matches = (_SNAPSHOT_NAME.fullmatch(path.stem) for path in paths)
     return sorted((int(match[1], 16), int(match[2], 16)) for match in matches if match)
 
@@ -251,14 +286,20 @@ def delete_obsolete_segments(etcd_directory: Path) -> None:
             path.unlink()
 
 
+def _encode_byte_field(number: int, data: bytes) -> bytes:
+    return bytes([number << 3 | 2]) + _encode_varint(len(data)) + data if data else b""
+
+
 def _encode_frame(record_type: int, checksum: int, payload: bytes) -> bytes:
-    record = _encode_integers(record_type, checksum) + bytes([3 << 3 | 2, len(payload)]) + payload
+    record = _encode_integers(record_type, checksum) + _encode_byte_field(3, payload)
     padding_length = -len(record) % 8
     header = len(record) | ((0x80 | padding_length) << 56 if padding_length else 0)
     return header.to_bytes(_HEADER_BYTES, "little") + record + bytes(padding_length)
 
 
-def commit_whole_log(etcd_directory: Path, applied_index: int = 0) -> bool:
+def commit_whole_log(
+    etcd_directory: Path, applied_index: int = 0, requests: Sequence[bytes] = ()
+) -> bool:
     """Append a Raft state that marks every entry as committed. etcd must be stopped.
 
     `--force-new-cluster` discards the entries above the stored commit index. etcd does not flush
@@ -266,6 +307,7 @@ def commit_whole_log(etcd_directory: Path, applied_index: int = 0) -> bool:
 
     A log that ends before the database's `applied_index` first gets empty entries up to it, and the
     records of the snapshot files in that range. Return whether it did: no peer may replay those.
+    `requests` become the entries after `applied_index`.
     """
     position = read_log_position(etcd_directory)
     if position is None:
@@ -279,13 +321,20 @@ def commit_whole_log(etcd_directory: Path, applied_index: int = 0) -> bool:
             f"{_MAX_MISSING_ENTRY_COUNT} above its log's last_index={last_index}; "
             "choose another replica or restore a backup"
         )
+    if requests and last_index > applied_index:
+        raise UnavailableError(f"last_index={last_index} is above applied_index={applied_index}")
+    commit_index = max(last_index, applied_index + len(requests))
     missing_indexes = range(last_index + 1, applied_index + 1)
     snapshots = [s for s in _list_snapshot_files(etcd_directory) if s[1] in missing_indexes]
     term = max(term, end.term, *(snapshot[0] for snapshot in snapshots))
     records = itertools.chain(
         ((_ENTRY_RECORD, _encode_integers(0, term, index)) for index in missing_indexes),
+        (
+            (_ENTRY_RECORD, _encode_integers(0, term, index) + _encode_byte_field(4, request))
+            for index, request in enumerate(requests, applied_index + 1)
+        ),
         ((_SNAPSHOT_RECORD, _encode_integers(*reversed(snapshot))) for snapshot in snapshots),
-        [(_STATE_RECORD, _encode_integers(term, end.vote, max(last_index, applied_index)))],
+        [(_STATE_RECORD, _encode_integers(term, end.vote, commit_index))],
     )
     with path.open("r+b") as file:
         if end.is_torn:  # Zero the remainder, which etcd would read as the next frame.

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import shutil
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -25,7 +25,7 @@ from secagg.cluster.etcd_wal import (
     delete_obsolete_segments,
     has_log,
     has_snapshot,
-    read_log_position,
+    read_unapplied_requests,
 )
 from secagg.cluster.guarded_disk import GuardedDisk, accept_local_state
 from secagg.cluster.local_store import open_local_store
@@ -113,21 +113,24 @@ async def override_with_own_log(node: NodeDirectory) -> None:
 async def _start_member(
     node: NodeDirectory, staged: NodeDirectory, stack: contextlib.AsyncExitStack
 ) -> EtcdGateway:
-    """Run etcd until `stack` closes, on the database alone if the log is unusable."""
+    """Run etcd until `stack` closes, with a new log if it cannot use the existing one."""
     etcd_directory = GuardedDisk(staged).etcd_directory
     applied_index = read_applied_index(etcd_directory)
+    requests: list[bytes] | None = None
     if not applied_index or can_extend_log(etcd_directory):
-        _, last_index = read_log_position(etcd_directory) or (0, 0)
+        if applied_index:
+            requests = read_unapplied_requests(etcd_directory, applied_index)
         try:
             return await stack.enter_async_context(_run_etcd(node, staged))
         except UnavailableError:
-            if applied_index <= last_index:
+            if requests is None:
                 raise
-        # etcd panics if the lost entries promoted this member. That run has edited the database.
+        # etcd exits at a damaged earlier segment or snapshot, or if lost entries promoted this
+        # member. That run may have edited the database.
         source_path = get_database_path(GuardedDisk(node).etcd_directory)
         shutil.copy2(source_path, get_database_path(etcd_directory))
     await _replace_unusable_log(node, staged)
-    return await stack.enter_async_context(_run_etcd(node, staged))
+    return await stack.enter_async_context(_run_etcd(node, staged, requests or ()))
 
 
 async def _replace_unusable_log(node: NodeDirectory, staged: NodeDirectory) -> None:
@@ -141,13 +144,15 @@ async def _replace_unusable_log(node: NodeDirectory, staged: NodeDirectory) -> N
 
 
 @contextlib.asynccontextmanager
-async def _run_etcd(node: NodeDirectory, staged: NodeDirectory) -> AsyncIterator[EtcdGateway]:
+async def _run_etcd(
+    node: NodeDirectory, staged: NodeDirectory, requests: Sequence[bytes] = ()
+) -> AsyncIterator[EtcdGateway]:
     disk, config = GuardedDisk(staged), staged.config
     disk.path.mkdir(exist_ok=True)
     flags = format_join_flags({config.name: get_peer_url(config.address)}, "new")
     applied_index, is_log_padded = read_applied_index(disk.etcd_directory), False
     if has_log(disk.etcd_directory):
-        is_log_padded = commit_whole_log(disk.etcd_directory, applied_index)
+        is_log_padded = commit_whole_log(disk.etcd_directory, applied_index, requests)
         delete_obsolete_segments(disk.etcd_directory)
         # After a snapshot, peers copy the database, which a truncated log would not reproduce.
         flags = ["--force-new-cluster", "--snapshot-count=1"]
