@@ -148,3 +148,23 @@ It implies the assertions of e3df128, and also covers the first version. It allo
 | --- | --- |
 | `test_small_initial_model_is_downloaded_only_after_the_policy` | It is no longer an expected failure. The mock serves a forged policy, or one for another model. |
 | `test_large_initial_model_is_downloaded_only_after_the_policy` | Deleted with the size threshold that it patched. It had the same assertions. |
+
+## After 059bbd2
+
+A model that wrote none of these changes read them, and ran the earlier forms of the forecaster's accuracy test and of the retry rule's unit tests.
+
+| Change | Verdict |
+| --- | --- |
+| `test_federated_model_beats_seasonal_naive_and_small_sites_alone` | Weakened: it dropped the default call, which fails at seed 0. That call is restored, with a strict expected failure (PROM-74). The new personalization also lets an untrained model meet the first limit at seed 1, so a further assertion requires a gain from training. |
+| Four passing tests that moved to `list_counted_models` | Weakened without need: an origin's sums have no trailers, and the leader may skip them. They call `list_similar_models` again, and pass. |
+| The two expected failures that moved to it | Needed by the fix. They still fail in their earlier form; `test_edited_replacements.py` checks the resulting survivors. |
+| The helper of `test_forked_sums.py` turns `_can_repeat_set` off | Needed by the fix, and missing from the author's notes. An empty result for a replacement no longer shows that the round waits for nobody: in 47 cases a related model can now add one set, and in `test_common_frozen_tensor_makes_no_models_similar` the origin does. The threat model has that cost. |
+| `test_small_initial_model_is_downloaded_only_after_the_policy`, and the deleted test of a large model | They lost the node that serves no policy. That case is restored, and passes. |
+| `test_lost_replica_is_replaced_while_a_revocation_is_deferred` | Its first case waited through another operator. It uses the original one again, and passes. |
+| The forecaster's other tests, workload and benchmark | As strict: they share every row, as before. |
+| Four tests that corrupt a record and its copy; the corrupt state in etcd; the set beyond the roster; the pruned layer | Needed by fixes. Each earlier input has a test that requires the better result. |
+| `test_documented_promises.py` | Its successor is stricter. |
+| The waits in `test_new_node_gets_only_an_uncommitted_upload` and `test_replica_without_its_disk_forms_no_quorum_with_a_stale_one` | As strict: each now waits for the precondition of its unchanged assertions. |
+| `test_random_histories.py`, `test_retry_with_another_sample_compares_the_replacement`, `test_common_jumps.py`, `test_outliers.py` | As strict or stricter. The random histories also pass without the origin's sums. |
+| Deleted `xfail` marks, new mock fields and arguments (also in 993f758), extracted helpers, the schema version | As strict or stricter. |
+| Tests of the adapters' NaN repairs, added and withdrawn in this range | The fix was undone. PROM-40 and LOSS-64 have strict expected failures. |

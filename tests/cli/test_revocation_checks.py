@@ -210,7 +210,7 @@ def test_lost_replica_is_replaced_while_a_revocation_is_deferred(
     run_command(*command, "replica-2", "--output", "new")
 
     start_command("coordinator", "run", "new")
-    wait_for_all_votes(observer.path)
+    wait_for_all_votes(observer.path if has_new_operator_key else FEDERATION.path)
     run_command("authority", "sync", "federation", "--timeout", 60)
     assert sorted(list_sent_revocations()) == expected_names
 

@@ -103,17 +103,23 @@ def test_plaintext_round_is_the_sample_weighted_average():
         np.testing.assert_allclose(tensor, 0.25 * small[name] + 0.75 * large[name], atol=1e-6)
 
 
+@pytest.mark.parametrize("has_selection", [False, True])
 @pytest.mark.parametrize("seed", range(3))
-def test_federated_model_beats_seasonal_naive_and_small_sites_alone(seed):
+def test_federated_model_beats_seasonal_naive_and_small_sites_alone(request, seed, has_selection):
     config = ForecasterConfig.for_parameter_count(10_000, site_count=12, seed=seed)
     record_counts = generate_record_counts(config, 2000, 60_000)
     sites = [generate_site_data(config, *site) for site in enumerate(record_counts)]
     small_sites = [site for site in sites if site.record_count <= 5000]
-    shared_item_ids = select_shared_items([site.training.item_ids for site in sites], 8)
+    assortments = [site.training.item_ids for site in sites]
+    arguments = [select_shared_items(assortments, 8)] if has_selection else []
     model = create_model(config)
 
     for round_index in range(8):
-        model = run_plaintext_round(model, sites, round_index, shared_item_ids)
+        model = run_plaintext_round(model, sites, round_index, *arguments)
 
     assert evaluate_model(model, sites) < 0.7 * evaluate_seasonal_naive(sites)
+    # For seed 1, personalization alone satisfies the previous assertion.
+    assert evaluate_model(model, sites) < 0.9 * evaluate_model(create_model(config), sites)
+    if seed == 0 and not has_selection:
+        request.applymarker(pytest.mark.xfail(strict=True, reason="PROM-74: no item row is shared"))
     assert evaluate_model(model, small_sites) < evaluate_training_alone(config, small_sites, 8)

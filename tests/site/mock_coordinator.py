@@ -158,6 +158,8 @@ class MockCoordinator:
         match request.path.split("/")[2:]:
             case ["session"]:
                 return await self._handle_session(request)
+            case ["policy"] if self.served_policy is None:
+                return web.Response(status=404)
             case ["policy"]:
                 return web.Response(body=self.served_policy)
             case ["rosters", digest]:

@@ -180,16 +180,16 @@ def test_initial_model_is_prefetched_with_the_served_policy(scenario):
     scenario.run_script(lambda: wait_until(lambda: "model" in parts))
 
 
-@pytest.mark.parametrize("is_forged", [False, True])
-def test_small_initial_model_is_downloaded_only_after_the_policy(scenario, is_forged):
+@pytest.mark.parametrize("policy_kind", ["missing", "forged", "other_model"])
+def test_small_initial_model_is_downloaded_only_after_the_policy(scenario, policy_kind):
     membership = scenario.membership
-    scenario.served_policy = (
-        sign_document(derive_signing_key("other"), membership.policy)
-        if is_forged
-        else sign_document(
+    scenario.served_policy = {
+        "missing": None,
+        "forged": sign_document(derive_signing_key("other"), membership.policy),
+        "other_model": sign_document(
             membership.signing_key, replace(membership.policy, genesis_digest=bytes(32))
-        )
-    )
+        ),
+    }[policy_kind]
     parts = []
     scenario.transform_blob = lambda part, data: parts.append(part) or data
     scenario.heartbeat_seconds = 0.5

@@ -195,7 +195,7 @@ def test_diverged_version_makes_no_other_models_similar():
 def test_model_with_other_rows_is_similar_to_its_original(size):
     values = np.concatenate([create_values(2), np.ones(15_000, np.float32)])[:size]
 
-    assert list_counted_models(create_lost_records(), REPLACEMENT, values) == [b"old-2"]
+    assert list_similar_models(create_lost_records(), REPLACEMENT, values) == [b"old-2"]
 
 
 def test_model_with_a_further_tensor_is_similar_to_its_original():
@@ -331,7 +331,7 @@ def test_model_with_an_edited_unsampled_row_is_similar_to_its_original():
     values = create_table(2, range(300))
     values[4999] += 1
 
-    assert list_counted_models(create_table_records(range(300)), REPLACEMENT, values) == [b"old-2"]
+    assert list_similar_models(create_table_records(range(300)), REPLACEMENT, values) == [b"old-2"]
 
 
 @pytest.mark.parametrize(
@@ -345,14 +345,14 @@ def test_second_extension_is_similar_to_the_earlier_models(axis, length, version
     records = create_table_records(range(300))
     records = add_record(records, REPLACEMENT, extend_table(5, 1), is_signed=True)
 
-    assert list_counted_models(records, NEW_BASES[6], extend_table(version, 2)) == [expected]
+    assert list_similar_models(records, NEW_BASES[6], extend_table(version, 2)) == [expected]
 
 
 def test_sketch_of_another_size_counts_as_missing():
     records = tuple(replace(item, model_sketch=bytes(1280)) for item in create_lost_records())
     records = add_record(records, LOST_BASES[2], create_values(2))
 
-    assert list_counted_models(records, REPLACEMENT, create_values(2, 1e-6)) == [b"old-2"]
+    assert list_similar_models(records, REPLACEMENT, create_values(2, 1e-6)) == [b"old-2"]
 
 
 def test_unrelated_model_is_no_copy_of_a_zero_initialized_one():
