@@ -1,17 +1,24 @@
 """Overrides of a replica whose state record is corrupt or missing."""
 
 import asyncio
+import re
 
 import pytest
 
 from secagg.cluster.guarded_disk import GuardedDisk
 from secagg.cluster.offline_store import override_with_own_log
-from secagg.protocol.rounds.state import get_version_key
+from secagg.protocol.rounds.state import STATE_KEY, get_version_key
 from secagg.storage.store import ChecksumError
 from tests.administration.test_state_rebuild import CORRUPT_STATE, execute_query
 from tests.integration.base_case import ALL_SITES, assert_version
 from tests.support.commands import read_json_output, run_command
-from tests.support.replica_group import Replica
+from tests.support.replica_group import (
+    Replica,
+    assert_all_are_voters,
+    create_replicas,
+    kill_replicas,
+    start_replicas,
+)
 
 
 def test_training_continues_from_a_rebuilt_state(create_deployment):
@@ -80,6 +87,27 @@ def test_recover_keeps_every_version_of_an_etcd_disk_with_corrupt_records(create
     deployment.change_settings(max_versions=3, paused=False)
     assert_version(deployment, 3, ALL_SITES)
     assert read_json_output("model", "verify", deployment.path, "--timeout", 90)["model_count"] == 4
+
+
+@pytest.mark.parametrize("damaged_value", [b"earlier state", b"newest state"])
+def test_override_keeps_the_newest_state_after_a_bit_flips_in_its_key(tmp_path, damaged_value):
+    with create_replicas(tmp_path) as replicas:
+        chosen = replicas[0]
+        start_replicas(*replicas)
+        chosen.call_store(lambda store: store.commit({}, {STATE_KEY: b"earlier state"}))
+        chosen.call_store(lambda store: store.commit({}, {STATE_KEY: b"newest state"}))
+        chosen.call_gateway(lambda gateway: gateway.call_method("maintenance/hash", {}))  # Flushes.
+        kill_replicas(*replicas)
+        path = GuardedDisk(chosen.directory).etcd_directory / "member/snap/db"
+        pattern = rb"(?s)secagg/state(?=.{,24}%b)" % damaged_value
+        content, match_count = re.subn(pattern, b"secagg/statd", path.read_bytes())
+        assert match_count
+        path.write_bytes(content)
+
+        chosen.override_cluster()
+
+        start_replicas(*replicas)
+        assert_all_are_voters(replicas, {STATE_KEY: b"newest state", "secagg/statd": None})
 
 
 def test_successor_of_a_single_replica_waits_for_a_restore(create_deployment, tmp_path):

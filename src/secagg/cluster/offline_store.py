@@ -39,6 +39,7 @@ from secagg.configuration import NodeDirectory, encode_config
 from secagg.errors import UnavailableError
 from secagg.protocol.rounds.state import STATE_KEY
 from secagg.storage.etcd_gateway import EtcdGateway
+from secagg.storage.etcd_store import correct_key_bit
 from secagg.storage.files import TEMPORARY_SUFFIX
 from secagg.storage.sqlite_repair import repair_database
 from secagg.storage.store import ChecksumError, Store
@@ -189,4 +190,5 @@ async def _run_etcd(
         await Maintenance(gateway).disarm_space_alarm()
         await update_own_peer_url(gateway, config)
         await delete_removal_claim(gateway)
+        await correct_key_bit(gateway, STATE_KEY)
         yield gateway

@@ -59,6 +59,32 @@ def decode_records(reply: Reply) -> list[Record]:
     return records
 
 
+async def correct_key_bit(gateway: EtcdGateway, key: str) -> None:
+    """Undo one flipped bit in a stored revision's `key`, which the value's checksum identifies.
+
+    etcd indexes such a revision under another key, and returns the previous one for `key`.
+    There must be no concurrent writer.
+    """
+
+    async def read_pairs(stored_key: bytes) -> list[Reply]:
+        reply = await gateway.call_method("kv/range", {"key": stored_key, "serializable": True})
+        return list(reply.get("kvs", ()))
+
+    encoded_key = _encode_key(key)
+    for bit_index in range(8 * len(encoded_key)):
+        flipped_key = (int.from_bytes(encoded_key) ^ 1 << bit_index).to_bytes(len(encoded_key))
+        for pair in await read_pairs(flipped_key):
+            stored_value = base64.b64decode(pair.get("value", ""))
+            value = stored_value[_VALUE_HEADER_BYTES:]
+            if stored_value[:_VALUE_HEADER_BYTES] != _compute_value_header(encoded_key, value):
+                continue
+            operations = [{"request_delete_range": {"key": flipped_key}}]
+            revisions = [int(item["mod_revision"]) for item in await read_pairs(encoded_key)]
+            if int(pair["mod_revision"]) > max(revisions, default=0):
+                operations.append(_encode_put(key, value))
+            await gateway.call_method("kv/txn", {"success": operations})
+
+
 class EtcdStore:
     """Implements `Store`."""
 
