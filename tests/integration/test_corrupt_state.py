@@ -5,9 +5,10 @@ import re
 
 import pytest
 
+from secagg.cluster.data_replacement import stage_replacement
 from secagg.cluster.guarded_disk import GuardedDisk
-from secagg.cluster.offline_store import override_with_own_log
-from secagg.protocol.rounds.state import STATE_KEY, get_version_key
+from secagg.cluster.offline_store import copy_store, open_staged_store, override_with_own_log
+from secagg.protocol.rounds.state import STATE_KEY, get_audit_key, get_version_key
 from secagg.storage.store import ChecksumError
 from tests.administration.test_state_rebuild import CORRUPT_STATE, execute_query
 from tests.integration.base_case import ALL_SITES, assert_version
@@ -108,6 +109,40 @@ def test_override_keeps_the_newest_state_after_a_bit_flips_in_its_key(tmp_path, 
 
         start_replicas(*replicas)
         assert_all_are_voters(replicas, {STATE_KEY: b"newest state", "secagg/statd": None})
+
+
+@pytest.mark.parametrize(
+    "flipped_bits",
+    [
+        1,
+        pytest.param(
+            3, marks=pytest.mark.xfail(strict=True, raises=ChecksumError, reason="LOSS-74")
+        ),
+    ],
+)
+def test_recover_spreads_no_corrupt_record(create_deployment, flipped_bits):
+    async def read_staged_value(staged):
+        async with open_staged_store(damaged.directory, staged) as store:
+            return (await store.get(key)).value
+
+    deployment = create_deployment(replica_count=3)
+    cluster = deployment.cluster
+    damaged = Replica(cluster.nodes["replica-1"].path)
+    deployment.change_settings(max_versions=7)
+    command = read_json_output("audit", deployment.path, "--timeout", 90)[-1]
+    value = damaged.read_value(key := get_audit_key(command["sequence_number"]))
+    damaged.call_gateway(lambda gateway: gateway.call_method("maintenance/hash", {}))  # Flushes.
+    cluster.stop_nodes(*cluster.nodes)
+    path = GuardedDisk(damaged.directory).etcd_directory / "member/snap/db"
+    content = path.read_bytes()
+    assert value in content
+    path.write_bytes(content.replace(value, value[:-1] + bytes([value[-1] ^ flipped_bits])))
+
+    run_command("coordinator", "recover", damaged.path, "--yes")
+
+    with stage_replacement(damaged.directory) as staged:
+        copy_store(damaged.directory, staged)
+        assert asyncio.run(read_staged_value(staged)) == value
 
 
 def test_successor_of_a_single_replica_waits_for_a_restore(create_deployment, tmp_path):

@@ -77,6 +77,7 @@ from secagg.protocol.rounds.transitions import require_calibration
 from secagg.protocol.settings import Settings
 from secagg.protocol.signed_base import SignedBase
 from secagg.storage.blobs import BlobStore
+from secagg.storage.etcd_store import correct_value_bits
 from secagg.storage.history import is_snapshot, list_stored_blobs, read_intact_blob, read_model
 from secagg.storage.parity import correct_bit
 from secagg.storage.store import (
@@ -225,6 +226,8 @@ async def recover_from_disk(node: NodeDirectory, version: int | None = None) -> 
             is_truncated = truncate_at_invalid_record(staged.path / etcd_path)
             async with open_staged_store(node, staged, await fetch_peer_generation(node)) as store:
                 stored_state = await _read_intact_state(store)
+                if runs_etcd_member(node.config):
+                    await correct_value_bits(store)
                 state = stored_state or await _rebuild_state(node, store, genesis)
                 items = await _rewrite_state(node, store, state, version, created_at)
             is_damaged = is_truncated or not read_disk_order(staged)

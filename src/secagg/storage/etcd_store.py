@@ -1,13 +1,22 @@
 """The store of a replicated cluster, on the JSON gateway of the local etcd member."""
 
 import base64
+import logging
 import ssl
 import zlib
 from collections.abc import Mapping, Sequence
 from typing import Any
 
 from secagg.storage.etcd_gateway import EtcdError, EtcdGateway, Reply
-from secagg.storage.store import ChecksumError, Record, create_conflict_error, validate_transaction
+from secagg.storage.store import (
+    ChecksumError,
+    Record,
+    Store,
+    create_conflict_error,
+    validate_transaction,
+)
+
+logger = logging.getLogger(__name__)
 
 KEY_PREFIX = b"data/"
 """Separates the application's keys from the supervisors' keys."""
@@ -19,18 +28,22 @@ MAX_PAGE_SIZE = 1024
 _RESOURCE_EXHAUSTED = 8
 _VALUE_FORMAT = b"\x01"
 _VALUE_HEADER_BYTES = 5
+_MAX_CORRECTED_BYTES = 16 << 10
+"""The search takes quadratic time, and other damage matches with a probability of 2^-32 per bit."""
 
 
 class CorruptRecordError(ChecksumError):
     """A value does not match its checksum. etcd's database file has no checksums of its own."""
 
-    def __init__(self, encoded_key: bytes, unverified_value: bytes = b"") -> None:
+    def __init__(
+        self, encoded_key: bytes, unverified_value: bytes = b"", header: bytes = b""
+    ) -> None:
         super().__init__(
             f"the stored value of key={encoded_key!r} does not match its checksum",
             encoded_key.removeprefix(KEY_PREFIX).decode(errors="replace"),
             unverified_value,
         )
-        self.encoded_key = encoded_key
+        self.encoded_key, self.header = encoded_key, header
 
 
 def _encode_key(key: str) -> bytes:
@@ -52,7 +65,7 @@ def decode_records(reply: Reply) -> list[Record]:
         key, stored_value = base64.b64decode(pair["key"]), base64.b64decode(pair.get("value", ""))
         value = stored_value[_VALUE_HEADER_BYTES:]
         if stored_value[:_VALUE_HEADER_BYTES] != _compute_value_header(key, value):
-            raise CorruptRecordError(key, value)
+            raise CorruptRecordError(key, value, stored_value[:_VALUE_HEADER_BYTES])
         records.append(
             Record(key.removeprefix(KEY_PREFIX).decode(), value, int(pair["mod_revision"]))
         )
@@ -83,6 +96,39 @@ async def correct_key_bit(gateway: EtcdGateway, key: str) -> None:
             if int(pair["mod_revision"]) > max(revisions, default=0):
                 operations.append(_encode_put(key, value))
             await gateway.call_method("kv/txn", {"success": operations})
+
+
+def _find_original_value(error: CorruptRecordError) -> bytes | None:
+    """Return None unless one flipped bit explains `error`."""
+    data = bytearray(error.header + error.unverified_value)
+    if len(data) > _MAX_CORRECTED_BYTES:
+        return None
+    for bit_index in range(8 * len(data)):
+        data[bit_index // 8] ^= 1 << bit_index % 8
+        value = bytes(data[_VALUE_HEADER_BYTES:])
+        if data.startswith(_compute_value_header(error.encoded_key, value)):
+            return value
+        data[bit_index // 8] ^= 1 << bit_index % 8
+    return None
+
+
+async def correct_value_bits(store: Store) -> None:
+    """Rewrite each etcd record that has one flipped bit. There must be no concurrent writer."""
+    start = ""
+    while True:
+        try:
+            if not (page := await store.list_range(start, chr(0x10FFFF), limit=MAX_PAGE_SIZE)):
+                return
+            key = page[-1].key
+        except CorruptRecordError as error:
+            key = error.key
+            if (value := _find_original_value(error)) is None:
+                logger.warning("%s, and cannot be corrected", error)
+            else:
+                await store.commit({}, {key: value})
+            if key < start:  # The key itself is corrupt, so it gives no position.
+                return
+        start = key + "\0"
 
 
 class EtcdStore:
