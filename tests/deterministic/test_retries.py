@@ -595,3 +595,26 @@ def test_equal_set_after_a_revert_does_not_show_one_changed_site():
         world.wait_for_version(3, 200)
 
         assert world.checker.survivor_sets[-1] != ALL_SITES
+
+
+def test_retry_covers_a_failing_site_that_a_combination_of_sums_isolates():
+    async def fail_training(result):
+        raise RuntimeError("injected training failure")
+
+    layout = dataclasses.replace(LAYOUT, site_count=15, sample_size=15, min_survivors=8)
+    with open_reverted_world(layout=layout) as world:
+        for version, absent in enumerate(([2, 3, 6], [0, 1, 5]), 3):
+            for index in absent:
+                world.sites[index].crash()
+            world.wait_for_version(version, 200)
+            for index in absent:
+                world.sites[index].boot()
+            set_base(world, 1)
+        for index in (0, 2, 3, 4, 5):
+            world.sites[index].crash()
+        world.workload.bugs_by_site[1] = fail_training
+
+        world.wait_for_version(5, 300)
+
+        assert list_abort_reasons(world).count(AbortReason.RETRY_RULE) == 1
+        assert len(world.checker.survivor_sets[-1]) == 8

@@ -16,7 +16,7 @@ from secagg.simulation.records.retry_search import find_permitted_set
 MIN_ORGANIZATIONS = 3
 
 
-def create_rule(organizations, revealed_sets, trailer_sets=(), **policy_changes):
+def create_rule(organizations, revealed_sets, trailer_sets=(), possible_sets=(), **policy_changes):
     sites = [RosterEntry(f"site-{index}", name, b"") for index, name in enumerate(organizations)]
     policy = {"min_organizations": MIN_ORGANIZATIONS, "sample_size": len(sites), **policy_changes}
     context = SimpleNamespace(roster=SimpleNamespace(sites=sites), policy=SimpleNamespace(**policy))
@@ -26,7 +26,8 @@ def create_rule(organizations, revealed_sets, trailer_sets=(), **policy_changes)
             for items in (revealed_sets, trailer_sets)
         )
     )
-    return RetryRule(context, KnownSums().merge_sums(sums))
+    packed_sets = [pack_indexes(sorted(item)) for item in possible_sets]
+    return RetryRule(context, KnownSums().merge_sums(sums), packed_sets)
 
 
 def choose_survivors(rule, generator, participants, live, min_survivors):
@@ -34,7 +35,7 @@ def choose_survivors(rule, generator, participants, live, min_survivors):
         organization_count = len(rule.get_organizations(sites))
         return len(sites) >= min_survivors and organization_count >= rule.min_organizations
 
-    deferred = select_deferred_sites(rule, participants, generator)
+    deferred = select_deferred_sites(rule, participants, generator, is_admissible)
     return select_survivors(rule, live - deferred, live & deferred, is_admissible)
 
 
@@ -48,7 +49,9 @@ def run_retry(generator, organizations, revealed_sets, min_survivors):
     participants = {index for index in range(len(organizations)) if generator.random() < 0.93}
     live = {index for index in sorted(participants) if generator.random() < 0.93}
     rule = create_rule(organizations, revealed_sets)
-    deferred = select_deferred_sites(rule, participants, generator)
+    deferred = select_deferred_sites(
+        rule, participants, generator, lambda sites: len(sites) >= min_survivors
+    )
     survivors = select_survivors(
         rule, live - deferred, live & deferred, lambda sites: len(sites) >= min_survivors
     )
@@ -91,7 +94,7 @@ def test_each_of_many_retries_has_a_permitted_set(seed):
 def test_another_sample_defers_nobody():
     rule = create_rule([str(index) for index in range(20)], [range(10)], sample_size=10)
 
-    assert select_deferred_sites(rule, set(range(3, 13)), random.Random(0)) == set()
+    assert select_deferred_sites(rule, set(range(3, 13)), random.Random(0), bool) == set()
 
 
 def test_sums_that_combine_to_one_site_are_refused_although_each_pair_is_permitted():
@@ -258,3 +261,38 @@ def test_trailers_differ_by_every_organization_that_can_lose_a_site(
         assert rule.is_permitted(sites - set(absent)) == is_covered
     for absent in itertools.combinations(sites, expected_count - 1):
         assert not rule.is_permitted(sites - set(absent))
+
+
+@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize(
+    ("organizations", "absent_sets", "min_survivors"),
+    [
+        ("aaaabbbccd", [set(), {0, 4, 7}, {4, 8}], 7),
+        ("abcdefghijklmno", [{4}, {0, 1}, {2, 3}, {0, 1, 2, 3, 5}], 9),
+    ],
+    ids=["only_site", "combination"],
+)
+def test_search_extends_beyond_the_covering_sites(organizations, absent_sets, min_survivors, seed):
+    *revealed_sets, live = (set(range(len(organizations))) - item for item in absent_sets)
+    rule = create_rule(organizations, revealed_sets)
+
+    assert choose_survivors(rule, random.Random(seed), live, live, min_survivors)
+
+
+def test_possible_sets_defer_few_uploads_of_a_large_sample():
+    generator, sites = random.Random(0), set(range(600))
+    possible_sets = [set(generator.sample(range(600), 540)) for _ in range(15)]
+    rule = create_rule([str(index % 380) for index in sites], [], possible_sets=possible_sets)
+
+    assert len(select_deferred_sites(rule, sites, generator, lambda item: len(item) >= 400)) < 100
+    for item in possible_sets:
+        for live in (item | {min(sites - item)}, item - {min(item)}):
+            survivors = choose_survivors(rule, generator, sites, live, 400)
+            assert len(survivors ^ item) not in (1, 2)
+
+
+def test_possible_set_without_spare_sites_can_be_repeated():
+    sites, possible_set = set(range(600)), set(range(400))
+    rule = create_rule(list(map(str, sites)), [], possible_sets=[possible_set])
+
+    assert choose_survivors(rule, random.Random(0), sites, set(range(401)), 400) == possible_set

@@ -99,8 +99,10 @@ class Federation:
         model = Model(save({version.name: values}))
         base = BaseId(len(self.versions) - 1, b"head", compute_digest(model.data))
         rule = self._create_rule(live, base, model, replacement and signed_base)
-        deferred = select_deferred_sites(rule, live, random.Random(base.version))
         min_survivors = self._membership.policy.min_survivors
+        deferred = select_deferred_sites(
+            rule, live, random.Random(base.version), lambda item: len(item) >= min_survivors
+        )
         survivors = select_survivors(
             rule, live - deferred, deferred, lambda item: len(item) >= min_survivors
         )
@@ -171,10 +173,11 @@ def test_site_that_stays_absent_after_an_edit_is_not_exposed_in_the_second_round
 
 @pytest.mark.parametrize(("site_count", "min_survivors"), [(5, 4), (9, 6)])
 @pytest.mark.parametrize("repeated_count", range(3))
-def test_revert_to_a_replaced_head_exposes_no_site(repeated_count, site_count, min_survivors):
+@pytest.mark.parametrize("edit", ["renamed", "reset_rows", "pruned"])
+def test_revert_to_a_replaced_head_exposes_no_site(edit, repeated_count, site_count, min_survivors):
     federation = create_federation(site_count, min_survivors)
     head, revert = federation.versions[-1], replace(REPLACEMENT, source_version=4)
-    for replacement in (rename_tensor(head), None, None):
+    for replacement in (EDITS[edit](head), None, None):
         federation.run_round((), replacement)
 
     for index in range(repeated_count + 1):
@@ -197,6 +200,23 @@ def test_noisy_step_after_a_change_of_layout_exposes_no_site():
     federation.run_round([0])
 
     assert federation.exposure_count == 0
+
+
+def test_revert_after_an_earlier_change_of_layout_counts_every_site():
+    federation = create_federation(12, 8, [[], [1], [], []])
+    for replacement in (rename_tensor(federation.versions[-1]), *[None] * 6):
+        federation.run_round((), replacement)
+
+    revert = replace(REPLACEMENT, source_version=8)
+    for replacement in (federation.versions[8], None, None):
+        assert len(federation.run_round((), replacement, revert)) == 12
+
+
+def test_undoing_an_unrelated_replacement_does_not_wait_for_a_dropout():
+    federation = create_federation(5, 4)
+    federation.run_round((), Federation(5, 4, 1).versions[0])
+
+    assert federation.run_round([0], federation.versions[4], replace(REPLACEMENT, source_version=4))
 
 
 def test_edited_head_does_not_wait_for_a_revoked_site(monkeypatch):
@@ -270,7 +290,9 @@ def test_possible_set_is_avoided_with_too_few_organizations():
     membership.roster = replace(membership.roster, sites=tuple(sites))
     rule = RetryRule(membership.create_context(), KnownSums(), [pack_indexes(range(13))])
     live = set(range(1, 13))
-    deferred = select_deferred_sites(rule, live, random.Random(0))
+    deferred = select_deferred_sites(
+        rule, live, random.Random(0), lambda item: len(item) >= 9 and 12 in item
+    )
 
     survivors = select_survivors(
         rule, live - deferred, deferred, lambda item: len(item) >= 9 and 12 in item

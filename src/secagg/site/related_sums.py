@@ -18,6 +18,7 @@ from secagg.protocol.rounds.known_sums import (
     KnownSums,
     truncate_possible_sets,
 )
+from secagg.protocol.rounds.retry_rule import RetryRule
 from secagg.protocol.signed_base import SignedBase
 from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import pack_positions, unpack_indexes
@@ -95,6 +96,17 @@ def _is_related_model(base: BaseRecord, other: BaseRecord) -> bool:
     return is_near or has_common_values(base.histogram, other.histogram)
 
 
+def _may_undo_edit(records: Sequence[BaseRecord], base: BaseRecord, revert: SignedBase) -> bool:
+    """Whether a related model replaced the target of `revert`, or any record has another layout."""
+    return bool(_list_other_layouts(records, base)) or any(
+        item.base.version == revert.source_version
+        and item.base.model_digest != base.base.model_digest
+        and _is_related_model(base, item)
+        for item in records
+        if item.has_sketch and item.origin_digest
+    )
+
+
 def _rank_models(records: Sequence[BaseRecord], base: BaseRecord) -> tuple[list[BaseRecord], bool]:
     """Return the other records, the nearest first, and whether `base` copies that one.
 
@@ -145,7 +157,9 @@ def create_compared_record(
         if item.base.model_digest == base.model_digest and item.origin_digest:
             return replace(record, origin_digest=item.origin_digest)
     origins: list[BaseRecord] = []
-    if signed_base and (signed_base.source_version is None or _list_other_layouts(records, record)):
+    if signed_base and (
+        signed_base.source_version is None or _may_undo_edit(records, record, signed_base)
+    ):
         origins, _ = _rank_models(records, record)
     elif record.predecessor and (start := get_record(records, record.predecessor)).origin_digest:
         # Each earlier step is repeated once at most, so that an oscillation ends the sequence.
@@ -204,7 +218,8 @@ def find_related_sums(
     possible += _rank_models(other_layouts, record)[0]
     # No site has trained on a head that was replaced, so a revert to it has no similar record.
     is_unknown_model = signed_base and (
-        signed_base.source_version is None or (other_layouts and not similar_sums)
+        signed_base.source_version is None
+        or (record.has_sketch and not similar_sums and _may_undo_edit(records, record, signed_base))
     )
     if is_unknown_model and record.has_sketch:
         possible, is_copy = _rank_models(records, record)
@@ -227,8 +242,20 @@ def find_related_sums(
         for item in possible
         for entry in item.sums.revealed_sets + item.sums.trailer_sets or (item.base,)
     )
+    # A set that conflicts with a sum on this model is from an unrelated one, or exposed already.
+    # It would rule out the repetition of that sum, which reveals nothing.
+    rule = RetryRule(context, KnownSums(() if is_unknown_model else similar_sums.revealed_sets))
+
+    def has_conflict(item: bytes) -> bool:
+        indexes = set(unpack_indexes(item))
+        return any(
+            rule.compute_shortfall(minimum, indexes) for minimum in rule.required_differences
+        )
+
     possible_sets = truncate_possible_sets(
-        item for item in list(entries)[:MAX_POSSIBLE_SET_COUNT] if isinstance(item, bytes)
+        item
+        for item in list(entries)[:MAX_POSSIBLE_SET_COUNT]
+        if isinstance(item, bytes) and not has_conflict(item)
     )
     if signed_base:
         return RelatedSums(similar_sums, origin_sums, possible_sets)

@@ -68,7 +68,7 @@ def select_permitted_sample(
         )
 
     participants = {index for index in sample if index in connected}
-    deferred = select_deferred_sites(rule, participants, random.Random(0))
+    deferred = select_deferred_sites(rule, participants, random.Random(0), is_admissible)
     if select_survivors(rule, participants - deferred, deferred, is_admissible) is None:
         for known_set in filter(is_admissible, reversed(rule.known_sets)):
             candidate = draw_sample(view, generator, connected, known_set)

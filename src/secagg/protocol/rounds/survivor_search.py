@@ -15,10 +15,39 @@ from secagg.protocol.rounds.retry_rule import RetryRule
 _MAX_EXHAUSTIVE_SITE_COUNT = 10
 _GREEDY_PASS_BUDGET = 64
 """Divided by the number of known sets, to which the time of one pass is proportional."""
+_MAX_OPTIONAL_SITE_COUNT = 60
+"""Limits the uploads that are deferred only to give the search more sets. Each takes disk space."""
 
 
 def select_deferred_sites(
-    rule: RetryRule, participants: Set[int], generator: random.Random
+    rule: RetryRule,
+    participants: Set[int],
+    generator: random.Random,
+    is_admissible: Callable[[Set[int]], bool],
+    follows_refusal: bool = False,
+) -> set[int]:
+    """Return the sites that `select_survivors` may leave out.
+
+    The covering sites can leave too few survivors, and ignore combinations of sums. More are added
+    if they yield no set, or if `follows_refusal`, because a later dropout can have that effect too.
+    """
+    deferred = _select_covering_sites(rule, participants, generator, is_admissible)
+    committed = participants - deferred
+    if follows_refusal or not (
+        rule.is_permitted(participants)
+        or (is_admissible(committed) and rule.is_permitted(committed))
+        or select_survivors(rule, committed, deferred, is_admissible)
+    ):
+        count = min(len(committed), _MAX_OPTIONAL_SITE_COUNT)
+        deferred.update(generator.sample(sorted(committed), count))
+    return deferred
+
+
+def _select_covering_sites(
+    rule: RetryRule,
+    participants: Set[int],
+    generator: random.Random,
+    is_admissible: Callable[[Set[int]], bool],
 ) -> set[int]:
     """Return sites without which every subset of `participants` has the preferred differences."""
     candidates = sorted(participants)
@@ -33,7 +62,6 @@ def select_deferred_sites(
         missing = set(minimum.known_set - participants)
         if missing and not rule.compute_shortfall(minimum, minimum.known_set - missing):
             continue
-        deferred |= participants - minimum.known_set  # So that the equal set stays possible.
         missing |= minimum.known_set & deferred
         members = [index for index in candidates if index in minimum.known_set]
         organizations = rule.get_organizations(missing)
@@ -48,6 +76,13 @@ def select_deferred_sites(
                 break
             missing.add(index)
         deferred |= missing & participants
+        additional = participants - minimum.known_set
+        if (
+            minimum in rule.preferred_differences
+            or len(deferred | additional) <= _MAX_OPTIONAL_SITE_COUNT
+            or not is_admissible(minimum.known_set - missing)
+        ):
+            deferred |= additional  # So that the equal set stays possible.
     return deferred
 
 
@@ -82,6 +117,10 @@ def select_survivors(
     site_sets = [*rule.known_sets, *(item.known_set for item in rule.possible_differences)]
     removals = [available - item for item in site_sets if committed <= item <= available]
     removals += dict.fromkeys(_iterate_removals(rule, available, sorted(deferred)))
+    if not committed and len(deferred) > _MAX_EXHAUSTIVE_SITE_COUNT:
+        # A greedy search of all sites can miss what a search of only the covering sites finds.
+        covering = _select_covering_sites(rule, available, random.Random(0), is_admissible)
+        removals += dict.fromkeys(_iterate_removals(rule, available, sorted(covering)))
     removals.sort(key=lambda removed: compute_cost(available - removed))
     candidates = (available - removed for removed in removals)
     return next(filter(rule.is_permitted, filter(is_admissible, candidates)), None)

@@ -2,6 +2,7 @@
 
 import dataclasses
 import random
+from collections.abc import Set
 
 from msgspec.structs import replace
 
@@ -180,7 +181,18 @@ class SetupPlanner(PhasePlanner):
         if context.descriptor.kind is RunKind.CALIBRATION or not has_sets:
             return []
         participants = {context.sample[position] for position in self.collection.answers}
-        deferred = select_deferred_sites(rule, participants, self._generator)
+
+        def is_admissible(indexes: Set[int]) -> bool:
+            positions = (context.position_by_index[index] for index in indexes)
+            survivors = context.unpack(pack_positions(positions, context.size))
+            return context.find_survivor_error(survivors) is None
+
+        # The search is exhaustive only among few sites, so consecutive retries alternate.
+        record = view.state.last_attempt if view.state.abort_count % 2 else None
+        follows_refusal = record is not None and record.abort_reason is AbortReason.RETRY_RULE
+        deferred = select_deferred_sites(
+            rule, participants, self._generator, is_admissible, follows_refusal
+        )
         return [context.position_by_index[index] for index in deferred]
 
     def _plan_encoding(self, view: StateView) -> Encoding:
