@@ -343,3 +343,53 @@ def test_dropout_in_the_second_round_after_an_unrecognized_edit_exposes_no_site(
     federation.run_round([0])
 
     assert federation.exposure_count == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HANG-95: both sets are adopted")
+def test_two_reports_of_an_adjacent_version_permit_the_equal_set():
+    site_count, min_survivors = 7, 5
+    context = get_membership(site_count, min_survivors).create_context()
+    answers = {
+        index: KeysAnswer(
+            b"",
+            b"",
+            b"",
+            b"",
+            forked_sums=KnownSums((pack_indexes(range(site_count - (index < 2))),)),
+        )
+        for index in range(site_count)
+    }
+
+    sums = select_reported_sums(context, answers, KnownSums(), includes_forks=True)
+
+    assert RetryRule(context, sums).is_permitted(set(range(site_count)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HANG-96: the head has no record")
+def test_edited_head_does_not_wait_for_the_set_of_its_predecessor(monkeypatch):
+    monkeypatch.setitem(globals(), "STEP_SIZE", 1e-4)
+    federation = create_federation(5, 4)
+
+    assert federation.run_round([0], rename_tensor(federation.versions[-1]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SEC-52: a release is irreversible")
+def test_dropout_after_an_early_release_exposes_no_site():
+    sites, context = set(range(16)), get_membership(16, 11).create_context()
+    rule = RetryRule(context, KnownSums(), [pack_indexes(range(16))])
+    released = select_survivors(rule, set(), sites, lambda item: len(item) >= 11)
+
+    survivors = select_survivors(rule, released - {15}, set(), lambda item: len(item) >= 11)
+
+    assert survivors is None or len(sites - survivors) >= 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PROM-78: every equal set is kept")
+def test_possible_sets_defer_at_most_half_of_a_small_sample():
+    sites = set(range(12))
+    possible_sets = [pack_indexes(sorted(sites - {index})) for index in range(8)]
+    rule = RetryRule(get_membership(12, 8).create_context(), KnownSums(), possible_sets)
+
+    deferred = select_deferred_sites(rule, sites, random.Random(0), lambda item: len(item) >= 8)
+
+    assert len(deferred) <= 6

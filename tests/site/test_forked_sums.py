@@ -40,7 +40,10 @@ def find_similar_sums(records, base, *, is_signed):
     """Without the set of an unrecognized origin, which test_edited_replacements.py covers."""
     signed_base = create_signed_base(records, base, is_signed)
     context = get_membership(4, 3).create_context(signed_base=signed_base)
-    with mock.patch("secagg.site.related_sums._can_repeat_set", return_value=False):
+    with (
+        mock.patch("secagg.site.related_sums._can_repeat_set", return_value=False),
+        mock.patch("secagg.site.related_sums._has_conflict", return_value=False),
+    ):
         return find_related_sums(records, context, base)[:2]
 
 

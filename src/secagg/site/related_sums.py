@@ -195,6 +195,11 @@ def _precedes_revocation(
     )
 
 
+def _has_conflict(context: RunContext, revealed_sets: tuple[bytes, ...], item: bytes) -> bool:
+    rule, indexes = RetryRule(context, KnownSums(revealed_sets)), set(unpack_indexes(item))
+    return any(rule.compute_shortfall(minimum, indexes) for minimum in rule.required_differences)
+
+
 def find_related_sums(
     records: Sequence[BaseRecord], context: RunContext, base: BaseId
 ) -> RelatedSums:
@@ -244,18 +249,11 @@ def find_related_sums(
     )
     # A set that conflicts with a sum on this model is from an unrelated one, or exposed already.
     # It would rule out the repetition of that sum, which reveals nothing.
-    rule = RetryRule(context, KnownSums(() if is_unknown_model else similar_sums.revealed_sets))
-
-    def has_conflict(item: bytes) -> bool:
-        indexes = set(unpack_indexes(item))
-        return any(
-            rule.compute_shortfall(minimum, indexes) for minimum in rule.required_differences
-        )
-
+    repeated_sets = () if is_unknown_model else similar_sums.revealed_sets
     possible_sets = truncate_possible_sets(
         item
         for item in list(entries)[:MAX_POSSIBLE_SET_COUNT]
-        if isinstance(item, bytes) and not has_conflict(item)
+        if isinstance(item, bytes) and not _has_conflict(context, repeated_sets, item)
     )
     if signed_base:
         return RelatedSums(similar_sums, origin_sums, possible_sets)
