@@ -90,9 +90,10 @@ def create_operator(
 
 def _adopt_site_ports(config: ClientConfig, federation: FederationDirectory) -> ClientConfig:
     """A port change edits the `client.json` of the authority's operator, and not the record."""
-    if not federation.operator_directory.config_path.exists():
+    try:
+        current = {(e.name, e.host): e for e in federation.operator_directory.config.endpoints}
+    except (ConfigurationError, OSError):
         return config
-    current = {(e.name, e.host): e for e in federation.operator_directory.config.endpoints}
     return replace(
         config, endpoints=tuple(current.get((e.name, e.host), e) for e in config.endpoints)
     )
