@@ -168,3 +168,4 @@ A model that wrote none of these changes read them, and ran the earlier forms of
 | `test_random_histories.py`, `test_retry_with_another_sample_compares_the_replacement`, `test_common_jumps.py`, `test_outliers.py` | As strict or stricter. The random histories also pass without the origin's sums. |
 | Deleted `xfail` marks, new mock fields and arguments (also in 993f758), extracted helpers, the schema version | As strict or stricter. |
 | Tests of the adapters' NaN repairs, added and withdrawn in this range | The fix was undone. PROM-40 and LOSS-64 have strict expected failures. |
+| Up to df29954: the new argument of `select_deferred_sites`, and the patch of `_has_conflict` in `test_forked_sums.py` | As strict. The patch affects only the possible sets, which that file does not read. |
