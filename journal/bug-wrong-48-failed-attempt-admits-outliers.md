@@ -1,8 +1,25 @@
-# WRONG-48: a failed attempt admits listed outliers beside large sites (open)
+# WRONG-48: outliers are counted if they and healthy large sites are half of the sample (partly open)
 
-- **Found by:** an independent test of the outlier rule, run by a model.
-- **How it shows:** Four sites have 2,000 records and two have 1,000,000. Three buggy ones report 40,000,000 and are listed. After three other trainers
-  fail for one attempt, two versions count the buggy sites, with 98% of the weight.
+- **Found by:** an independent test of the outlier rule, run by a model. The case of norms appeared in a sweep during the fix.
+- **How it showed:** Four sites had 2,000 records and two had 1,000,000. Three buggy ones reported 40,000,000 and were listed. After three other trainers
+  failed for one attempt, two versions counted the buggy sites, with 98% of the weight. Norms with these ratios were counted from their second version on, without any fault.
 - **Cause:** In the retry's [calibration](decision-calibration-under-limits.md), a cluster and the omitted sites may together be half of the sample.
-  The two large sites exceed that, so they count toward the typical size and raise the limit. The main run's fit has the same bound.
-- **Test:** `test_retry_excludes_listed_outliers_beside_large_sites` in `tests/deterministic/test_outlier_retries.py` is an expected failure.
+  The two large sites exceeded that, so they raised the limit. For norms, the version without the outliers left room for a common jump, which admitted them.
+  The main run's fit has the same bound, and cleared them.
+- **Fix:** A calibration that omits sizes raises a limit only as far as the sites below a large minority justify. A run that lists 14% of its sites or more leaves no room for a jump.
+- **Options and cost:** The seeded sweep of that decision ran with 7,600 federations, and had 107 wrong versions under every option. A second one had 300 federations
+  with up to a third large, up to a third buggy, and a failed attempt after each listing. Its wrong versions are split by whether the bug's first version was right.
+
+  | Option | Healthy stalls | Buggy stalls | Wrong, first version right | Wrong, first version wrong |
+  | --- | --- | --- | --- | --- |
+  | Before | 33 | 983 | 137 | 162 |
+  | Raise a limit only as far as `get_min_typical_size` proves | 59 | 998 | 50 | 140 |
+  | Raise it only as far as the lower of two clusters justifies | 34 | 992 | 48 | 144 |
+  | That, and no room for a jump beside listed outliers (chosen) | 35 | 962 | 15 | 144 |
+
+  Versions without a healthy site rose from 799 to 841. The retry can abort once (PROM-73).
+- **Open:** The main run's fit is unchanged, so it still clears such outliers if they are within their limits. Norms often are, in the room for a jump.
+  Counts can be, mostly if the large sites have 300 to 500 times the others' size. A fit without the bound was not tried: it would take
+  a healthy majority beside tiny sites for outliers (HANG-81).
+- **Test:** In `tests/deterministic/test_outlier_retries.py`, `test_retry_excludes_listed_outliers_beside_large_sites` and
+  `test_outliers_are_excluded_if_they_and_large_sites_are_a_majority`, whose second case is an expected failure. The finder's case passes on real processes.

@@ -1,4 +1,4 @@
-"""A listed outlier does not affect the retry of an attempt that other sites made fail."""
+"""A listed outlier affects neither the retry of a failed attempt nor a later version."""
 
 import dataclasses
 
@@ -27,7 +27,6 @@ def fail_one_attempt(world):
     world.workload.bugs_by_site.clear()
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-48: large sites raise the calibrated limit")
 @pytest.mark.parametrize(
     ("healthy_ratios", "outlier_ratios"),
     [
@@ -58,3 +57,20 @@ def test_listed_outlier_does_not_abort_the_retry():
         world.wait_for_version(3, 600)
 
         assert list_abort_reasons(world) == [AbortReason.TOO_FEW_SURVIVORS]
+
+
+@pytest.mark.parametrize(
+    ("large_norm", "outlier_norm"),
+    [
+        (0.5, 20),
+        pytest.param(
+            2, 12, marks=pytest.mark.xfail(strict=True, reason="WRONG-48: within the jump limit")
+        ),
+    ],
+)
+def test_outliers_are_excluded_if_they_and_large_sites_are_a_majority(large_norm, outlier_norm):
+    norms = [[0.001] * 4 + [large_norm] * 2 + [norm] * 3 for norm in (0.001, 0.001, outlier_norm)]
+    with open_world_with_norms(norms) as world:
+        world.wait_for_version(4, 900)
+
+        assert set().union(*world.checker.survivor_sets[2:]) == set(range(6))

@@ -20,6 +20,7 @@ from secagg.errors import SecaggError
 from secagg.protocol.membership import Policy
 from secagg.protocol.vector.model import Model, Tensor
 from secagg.protocol.vector.size_totals import (
+    MAX_CLUSTER_FRACTION,
     MAX_HEALTHY_RATIO,
     ROOT_DEGREE,
     SizeTotal,
@@ -324,6 +325,9 @@ def _get_calibrated_limits(
     limit = total.get_limit(min(rule.ratio, _COUNT_RATIO), is_included=False)
     if not total.power_sums and limit < _MIN_COMMON_RISE * previous_limit:
         limit = min(limit, previous_limit)
+    elif total.omitted_count and (cluster := total.fit_included_cluster()):
+        # Large sites that are too many for `upper_cluster` must not admit the omitted sites.
+        limit = min(limit, max(previous_limit, rule.ratio * cluster.typical_other_size))
     return limit, min(limit, included_limit)
 
 
@@ -340,6 +344,10 @@ def derive_typical_sizes(
     rules = _list_rules(totals, previous.limits, base)
     count_flags = list_count_flags(base.tensors)
     is_calibration = not totals[0].linear_sum
+    listed_indexes = set(outlier_indexes)
+    # Room for a jump would admit the listed sites, and no fit separates half of the sample.
+    listed_fraction = len(listed_indexes) / max(1, len(listed_indexes) + totals[0].site_count)
+    may_jump = listed_fraction + MAX_CLUSTER_FRACTION < 0.5
     for total, rule, is_count, previous_limit, previous_trimmed_limit, calibration_limit in zip(
         totals,
         rules,
@@ -352,7 +360,7 @@ def derive_typical_sizes(
         limit = included_limit = previous_limit if previous_limit < math.inf else rule.default_limit
         trimmed_limit = math.inf
         if rule.has_typical_size:
-            limit, included_limit = total.get_limits(rule.ratio, may_jump=not is_count)
+            limit, included_limit = total.get_limits(rule.ratio, may_jump=may_jump and not is_count)
             if is_calibration:
                 limit, included_limit = _get_calibrated_limits(total, rule, calibration_limit)
             trimmed_limit = _get_trimmed_limit(total, rule, is_count=is_count)
@@ -368,7 +376,7 @@ def derive_typical_sizes(
         limits.append(max(limit, rule.min_limit))
         included_limits.append(max(included_limit, rule.min_limit))
     outliers, outlier_limits = set(unpack_indexes(previous.outlier_indexes)), NO_LIMITS
-    outliers |= set(outlier_indexes) & set(unpack_indexes(previous.site_indexes))
+    outliers |= listed_indexes & set(unpack_indexes(previous.site_indexes))
     has_count_skew = any(total.is_skewed for total in itertools.compress(totals, count_flags))
     if is_calibration:
         outliers.clear()

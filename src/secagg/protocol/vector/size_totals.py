@@ -173,16 +173,24 @@ class SizeTotal:
         """The result of the fit that gives the other sites the lower typical size."""
         if not (self.power_sums and self.root_sum):
             return None
-        clusters = self._fit_two_clusters(), self._fit_three_clusters()
+        clusters = self._fit_two_clusters(self._max_cluster_count), self._fit_three_clusters()
         return min(filter(None, clusters), key=lambda item: item.typical_other_size, default=None)
 
-    def _fit_two_clusters(self) -> UpperCluster | None:
+    def fit_included_cluster(self) -> UpperCluster | None:
+        """Return a calibration's `upper_cluster`, with no bound on its sum with `omitted_count`."""
+        if not self.power_sums:
+            return None
+        imputation_factor = self.site_count / (self.site_count - self.omitted_count)
+        max_count = self.max_cluster_fraction * self.site_count
+        return self._fit_two_clusters(imputation_factor * max_count)
+
+    def _fit_two_clusters(self, max_count: float) -> UpperCluster | None:
         """Each root is weighted by itself, so that tiny sizes do not take one of the nodes."""
         if not (nodes := _fit_two_nodes((self.root_sum, *self.power_sums))):
             return None
         low, high = nodes
         high_count = high.weight / high.root
-        if high.root < _MIN_CLUSTER_ROOT_RATIO * low.root or high_count > self._max_cluster_count:
+        if high.root < _MIN_CLUSTER_ROOT_RATIO * low.root or high_count > max_count:
             return None
         other_root = (self.root_sum - high.weight) / (self.site_count - high_count)
         return UpperCluster(compute_power(high.root), compute_power(other_root))
