@@ -191,7 +191,7 @@ class NodeDirectory(CredentialDirectory):
 
     @property
     def successor_marker_path(self) -> Path:
-        """With this file, a single replica without a store does not start from the genesis."""
+        """With this file, a single replica serves only after `restore` or `recover`."""
         return self.path / "requires-restore"
 
     @property

@@ -29,7 +29,6 @@ def test_operator_is_added_although_the_first_one_has_an_invalid_config(tmp_path
     assert create_operator(federation, "second").config.endpoints == expected_endpoints
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-75")
 def test_successor_with_earlier_data_waits_for_recover(tmp_path):
     federation = extract_archive(tmp_path, 1)
     [node] = federation.node_directories

@@ -32,7 +32,7 @@ from secagg.cluster.local_store import open_local_store
 from secagg.cluster.maintenance import Maintenance
 from secagg.cluster.membership import delete_removal_claim, format_join_flags, update_own_peer_url
 from secagg.cluster.override import read_disk_order
-from secagg.cluster.receipts import invalidate_receipts
+from secagg.cluster.receipts import invalidate_receipts, write_successor_tag
 from secagg.cluster.witness import count_versions
 from secagg.concurrency import retry_until_available, run_until_first_returns
 from secagg.configuration import NodeDirectory, encode_config
@@ -99,6 +99,8 @@ async def open_staged_store(
         accept_local_state(staged, generation, version_count, source_order)
     else:
         invalidate_receipts(staged)
+        if node.successor_marker_path.exists():
+            write_successor_tag(staged)
 
 
 async def override_with_own_log(node: NodeDirectory) -> None:

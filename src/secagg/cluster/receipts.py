@@ -42,6 +42,19 @@ def invalidate_receipts(directory: NodeDirectory) -> None:
     write_durably(_get_path(directory, "salt"), os.urandom(16))
 
 
+def _compute_successor_tag(directory: NodeDirectory) -> bytes:
+    return hmac.digest(directory.key_path.read_bytes(), b"successor", "sha256")
+
+
+def write_successor_tag(directory: NodeDirectory) -> None:
+    """Record that `recover` or `restore` has accepted this store under this key."""
+    write_durably(_get_path(directory, "successor"), _compute_successor_tag(directory))
+
+
+def _has_successor_tag(directory: NodeDirectory) -> bool:
+    return _read_file(_get_path(directory, "successor")) == _compute_successor_tag(directory)
+
+
 class HeadReceipts:
     def __init__(self, directory: NodeDirectory) -> None:
         self._directory, self._path = directory, _get_path(directory, "receipt")
@@ -68,13 +81,15 @@ class HeadReceipts:
     async def find_rollback(self) -> str | None:
         """Return why the replica must not serve, if the store lacks the receipt's version."""
         marker_path = self._directory.successor_marker_path
-        if marker_path.exists() and not self._directory.sqlite_path.exists():
-            return (  # Its new key verifies no receipt.
-                "this successor of the only replica has no versions. Stop it, and run `secagg "
-                "restore`, or move the previous `data` directory here. To start again from "
-                f"version 0, delete {marker_path}"
-            )
         with contextlib.suppress(OSError, UnavailableError):
+            if marker_path.exists() and not (
+                self._directory.sqlite_path.exists() and _has_successor_tag(self._directory)
+            ):
+                return (  # Its new key verifies no receipt.
+                    "this successor of the only replica may lack versions. Stop it, and run "
+                    "`secagg restore`, or move the previous `data` directory here and run `secagg "
+                    f"coordinator recover`. To serve without either, delete {marker_path}"
+                )
             version = self._decode_version(_read_file(self._path))
             if version <= self._stored_version:
                 return None
