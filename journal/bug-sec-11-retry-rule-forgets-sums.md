@@ -14,14 +14,14 @@ appending 1% of rows. Positions no longer depend on the size, and that case pass
 
 **Edits that the sketch missed.** A replacement that renames tensors had no bucket in common with its original. Neither was a rounded copy similar if an
 adjacent step was below twice the rounding error: an independent test (`retry/small_step_hides_rounded_copy`) got an update to 0.6% that way. Another, run by a model,
-got updates in the second round after an appended column (`sites6-appended-column-exposes-site`), and from an extended model of zeros (`sites6-zero-model-is-never-similar`).
+got updates in the second round after an appended column, and from an extended model of zeros.
 [Possible sets and origins](decision-edited-replacements.md) close these and the next case, on real processes too. The retry after a scale abort now
 [calibrates](bug-hang-89-retry-calibration-readmits-outlier.md).
 
 **Open.** With fewer than `min_survivors` + 3 sites, an edit of nearly every value can still expose a site; the decision has the attempts and a proof.
 A restore also loses the sums that no site has recorded, of which no copy exists. [Repeated versions beyond those records](bug-sec-41-diverged-set-demotes-true-one.md)
 count as new: the leader's inference from equal survivors covered them, but caused SEC-41 and HANG-66, and was deleted.
-An edited copy of such a version, or of one from before 0.3.0, had no possible sets (`retry7-edit-of-version-before-upgrade-exposes-site`). The leader now
+An edited copy of such a version, or of one from before 0.3.0, had no possible sets. The leader now
 supplies those of the last 64 versions, which covers the first round if sites can be spared.
 That test's own case still failed in one of two runs. If one of its 9 sites also misses the newest version, only a set of 5 would be safe for both sums, and `min_survivors` is 6.
 Only recognizing the original helps there. The leader could compare the stored models; that was not tried.

@@ -49,16 +49,16 @@ An independent test of this change, run by a model, found six leaks and two stal
 
 | Case | Fix |
 | --- | --- |
-| `retry7-extending-repeated-head-exposes-site` | An extension of the head is exempt only if the head repeats no version. |
-| `retry7-undoing-replacement-exposes-site` | Beside records of another layout, a revert gets an origin too. |
-| `retry7-absent-site-exposed-in-second-round` | The sets on other layouts are possible whenever the base may repeat a version. That covers one round after a changed step, and needs spare sites. The sampled section, which had been deleted, covered more for appended rows, so it is back with [a guard](bug-hang-84-sampled-sketch-matches-falsely.md). |
-| `retry7-unsampled-site-ignores-repeated-version` | Sites had ignored a base's predecessors, but that link crosses a revert that the site missed. They count again. |
-| `retry7-restore-before-replacement-exposes-site` | The sampled section, and the possible sets of other layouts. After a renaming, a sample without spare sites stays exposed. |
-| `retry7-fresh-initialization-stalls-second-round` | Steps are compared by position only if they start at related models. |
-| `retry7-revert-to-descendant-loses-origin` | A signed base inherits the origin of a record with its digest. |
-| `retry7-edited-head-waits-for-revoked-site` | The origin's set is not binding if it has a revoked site and the replacement may copy the unrecorded head. |
+| "Extending repeated head exposes site" | An extension of the head is exempt only if the head repeats no version. |
+| "Undoing replacement exposes site" | Beside records of another layout, a revert gets an origin too. |
+| "Absent site exposed in second round" | The sets on other layouts are possible whenever the base may repeat a version. That covers one round after a changed step, and needs spare sites. The sampled section, which had been deleted, covered more for appended rows, so it is back with [a guard](bug-hang-84-sampled-sketch-matches-falsely.md). |
+| "Unsampled site ignores repeated version" | Sites had ignored a base's predecessors, but that link crosses a revert that the site missed. They count again. |
+| "Restore before replacement exposes site" | The sampled section, and the possible sets of other layouts. After a renaming, a sample without spare sites stays exposed. |
+| "Fresh initialization stalls second round" | Steps are compared by position only if they start at related models. |
+| "Revert to descendant loses origin" | A signed base inherits the origin of a record with its digest. |
+| "Edited head waits for revoked site" | The origin's set is not binding if it has a revoked site and the replacement may copy the unrecorded head. |
 
-The same test found that a possible set was ignored if no difference from it could have enough organizations (`retry7-possible-difference-is-all-or-nothing`).
+The same test found that a possible set was ignored if no difference from it could have enough organizations.
 The search now meets the count of sites first.
 
 ## Cost
