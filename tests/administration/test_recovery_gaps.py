@@ -42,6 +42,19 @@ def test_successor_with_earlier_data_waits_for_recover(tmp_path):
     assert not asyncio.run(HeadReceipts(node).find_rollback())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HANG-97: the tag has no copy")
+def test_restored_successor_serves_despite_a_flipped_bit_in_its_tag(tmp_path):
+    [node] = extract_archive(tmp_path, 1).node_directories
+    node.successor_marker_path.touch()
+    asyncio.run(recover_from_disk(node))
+    path = node.data_directory / "store.sqlite.successor"
+    content = bytearray(path.read_bytes())
+    content[0] ^= 1
+    path.write_bytes(content)
+
+    assert not asyncio.run(HeadReceipts(node).find_rollback())
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="LOSS-76")
 def test_recover_refuses_beside_a_later_database_without_a_log(tmp_path):
     with create_replicas(tmp_path) as replicas:

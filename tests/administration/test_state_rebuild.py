@@ -278,6 +278,18 @@ def test_only_recover_rebuilds_a_store_from_the_copies_alone(tmp_path):
     assert read_chain_records(node) == expected_records
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-78: settings have no copy")
+def test_rebuild_from_the_copies_keeps_the_settings(tmp_path):
+    [node] = extract_archive(tmp_path, 1).node_directories
+    write_settings_command(node, 10**6, round_seconds=123.0)
+    content = node.sqlite_path.read_bytes()
+    node.sqlite_path.write_bytes(content[:4096] + bytes(8192) + content[12288:])
+
+    asyncio.run(recover_from_disk(node))
+
+    assert read_stored_state(node).settings.round_seconds == 123.0
+
+
 def test_rebuild_from_the_copies_does_not_hide_a_corrupt_newest_version(tmp_path):
     [node] = extract_archive(tmp_path, 1).node_directories
     corrupt_copy(node, key := get_version_key(HEAD_VERSION))
