@@ -1,11 +1,20 @@
-# HANG-31: The exit of a signal handler counted as a failed call
+# HANG-31: The exit of a signal handler was lost
 
 - **Found by:** an independent test of the sites, run by a model.
 - **Symptom:** After SIGTERM, the site trained on and ignored further signals (`sites/sigterm_exit_swallowed`).
-- **Cause:** Only handlers that were still installed were recognized in the traceback.
-- **Fix:** Also recognized are those that were installed when the call began, and any function that received its caller's
-  frame, as a handler does.
-- **Test:** `tests/site/test_trainer_channel.py`: `test_exit_of_a_handler_that_uninstalls_itself_ends_the_host`.
-- **Cost:** None.
-- **Corrections after an independent test:** The same now holds for any `BaseException` of a handler that is not an
-  `Exception`.
+- **First cause:** Only handlers that were still installed were recognized in the traceback, so the exit counted as a failed call.
+  The first fix recognized more of them, and the case still failed in about 4 of 21 runs.
+- **Second cause:** The signal arrived while the trainer imported a C extension of NumPy, which discarded the `SystemExit` or replaced it
+  with an `ImportError`. No traceback can show that.
+- **Fix:** During a call, `SignalExitGuard` wraps each Python signal handler, including those that the call installs, and records an exit where it is raised.
+  It raises the exit again when the call ends, and every 5 s before, unless the trainer is handling an exception. The search of the traceback is gone.
+- **The same mistake elsewhere:** Ctrl-C and the interruption by a stopped site could be lost in a call. Every `secagg` command imports NumPy late
+  and could lose Ctrl-C there, and `simulate` SIGTERM. All use the guard. A running node and `site run` stop through their event loop or
+  the signal's default action, which no exception carries.
+- **Not chosen:** Repeating every `KeyboardInterrupt` would stop a site whose trainer catches `_thread.interrupt_main` as its own timeout.
+  It is repeated only after SIGTERM, or after SIGINT during an import.
+- **Test:** `tests/site/test_lost_signal_exits.py` and `tests/cli/test_interrupted_import.py`, of which 21 cases fail without the fix; in `tests/site/test_trainer_channel.py`,
+  `test_exit_of_a_handler_that_uninstalls_itself_ends_the_host`. The original case passed 21 of 21 runs. Of 150 signals sent 0 to 15 ms into a
+  trainer's real import of `numpy.random`, 25 were lost before and none after.
+- **Cost:** A trainer that catches a handler's exit and continues is stopped after 5 s. The guard replaces two functions of CPython's private `_signal` module while it is active.
+  Outside the main thread, a call that discards the interruption by a stopped site runs to its end; its result is not used.

@@ -18,7 +18,15 @@ LAYERS = [
     {"transport"},
     {"identity"},
     {"storage"},
-    {"configuration", "concurrency", "connection_pool", "core_dumps", "logs", "release"},
+    {
+        "configuration",
+        "concurrency",
+        "connection_pool",
+        "core_dumps",
+        "logs",
+        "release",
+        "signal_exits",
+    },
     {"protocol"},
     {"errors"},
 ]

@@ -31,6 +31,7 @@ from secagg.cli.output import print_error
 from secagg.cli.site_check import check_site
 from secagg.errors import SecaggError
 from secagg.logs import configure_logging
+from secagg.signal_exits import SignalExitGuard
 
 app = create_group("Replicated, dropout-tolerant secure aggregation for federated training.")
 app.command("demo")(demo.start_demo)
@@ -76,6 +77,7 @@ def apply_global_options(
         ),
     ] = False,
 ) -> None:
+    context.with_resource(SignalExitGuard().preserve_exit())
     configure_logging(log_format=log_format, log_level=log_level)
     if context.invoked_subcommand != "site":
         # Only users' trainers gain from BLAS. Its idle threads would spin on every core.

@@ -2,17 +2,14 @@
 
 import contextlib
 import gc
-import inspect
-import itertools
 import os
-import signal
 import sys
 import traceback
-from types import FrameType
 
 import numpy as np
 
 from secagg.protocol.vector.model import Model
+from secagg.signal_exits import SignalExitGuard
 from secagg.site.processes.allocator import copy_array
 from secagg.site.processes.channel import Call, Channel, Failed, Ready, Returned
 from secagg.site.training import InvalidResultError, Trainer, validate_result
@@ -45,14 +42,15 @@ def _serve_call(channel: Channel, trainer: Trainer) -> bool:
     header_size, tensors = base.header_bytes, base.tensors
     arrays = {name: copy_array(values) for name, values in base.get_arrays().items()}
     del packet, base  # A forked worker would inherit the mapping, and hold its memory for good.
-    handler_codes = _list_handler_codes()
+    guard = SignalExitGuard((SystemExit, CallInterrupted))
     try:
-        returned_value = trainer(arrays, context)
+        with guard.preserve_exit():
+            returned_value = trainer(arrays, context)
         if os.getpid() != process_id:
             sys.exit()
         result = validate_result(tensors, returned_value)
     except BaseException as error:
-        if os.getpid() != process_id or _is_stop_request(error, handler_codes):
+        if os.getpid() != process_id or _is_stop_request(error, guard):
             raise
         if isinstance(error, InvalidResultError):
             failure = create_failure(str(error))
@@ -70,30 +68,13 @@ def _serve_call(channel: Channel, trainer: Trainer) -> bool:
     return True
 
 
-def _list_handler_codes() -> set[object]:
-    handlers = map(signal.getsignal, signal.valid_signals())
-    return {getattr(getattr(item, "func", item), "__code__", None) for item in handlers}
-
-
-def _is_stop_request(error: BaseException, earlier_handler_codes: set[object]) -> bool:
+def _is_stop_request(error: BaseException, guard: SignalExitGuard) -> bool:
     """`sys.exit` in a trainer fails one call, unless a signal handler or Ctrl-C caused it."""
-    if isinstance(error, Exception | KeyboardInterrupt | CallInterrupted):
-        return not isinstance(error, Exception)
-    handler_codes = earlier_handler_codes | _list_handler_codes()
-    frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
-    return isinstance(error.__context__, KeyboardInterrupt | CallInterrupted) or any(
-        frame.f_code in handler_codes or _has_argument(frame, caller)
-        for caller, frame in itertools.pairwise(frames)
+    interruptions = KeyboardInterrupt | CallInterrupted
+    return not isinstance(error, Exception) and (
+        guard.has_handler_raised
+        or any(isinstance(item, interruptions) for item in (error, error.__context__))
     )
-
-
-def _has_argument(frame: FrameType, value: object) -> bool:
-    """A handler receives the frame that it interrupted, also if it is no longer installed."""
-    names, variadic_name, _, variables = inspect.getargvalues(frame)
-    arguments = [variables.get(name) for name in names]
-    if variadic_name and isinstance(variadic := variables.get(variadic_name), tuple):
-        arguments += variadic
-    return any(argument is value for argument in arguments)
 
 
 def _describe_exception(error: BaseException) -> str:
