@@ -1,4 +1,4 @@
-# HANG-34: Unexplained memory growth and single events (not reproduced)
+# HANG-34: Memory growth and unexplained single events (open)
 
 - **Found by:** Earlier soaks and fault runs ([overload-verdicts.md](overload-verdicts.md), [failover.md](failover.md)).
 - **Symptom:** One soak grew by 14 MiB, against a limit of 10. Once each, a node committed no upload for three attempts, a live site was cut
@@ -17,4 +17,10 @@
   to 706, the core's allocated heap varied between 22.5 and 24.2 MiB, while its resident memory rose by 2.2 MiB and the allocator's free space by 3.2.
   The lines that grew steadily, decoded records and the repairer's index of versions, added 0.6 KiB for each version. The rise is therefore probably
   fragmentation. The run ended at version 755 with [HANG-91](bug-hang-91-slow-log-scan.md), so it shows no plateau.
-- **Fix and test:** None. No cause was found, and no test can show these events. The single events got no further investigation.
+- **The reproducible part:** The repairer retains 1.0 MiB for each 1,000 versions, measured with `tracemalloc`. The check for deleted files keeps each version's
+  blob references (about 0.7 MiB), so that it needs no quorum. The rest maps attempts to versions for repair requests. A restart rebuilds both.
+  At one round in 10 minutes, that is 52 MiB a year.
+- **Fix:** None. Reading the references from the store for each check would make `coordinator replace` depend on that store's speed and quorum, and an
+  index on the disk would be one more file to verify. The single events got no further investigation.
+- **Test:** `test_repairer_memory_does_not_grow_with_the_version_count` is expected to fail, and passes if both collections are disabled.
+  No test shows the remaining growth or the single events.

@@ -2,14 +2,17 @@
 
 import asyncio
 import errno
+import gc
 import io
 import os
 import shutil
+import tracemalloc
 from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from secagg.administration.remaining_copies import list_unconfirmed_files
 from secagg.concurrency import run_until_first_returns, wait_until_cancelled
@@ -17,8 +20,9 @@ from secagg.coordinator.core import repair, scrub
 from secagg.coordinator.core.compaction import ModelCompactor
 from secagg.coordinator.worker.main import list_blob_routes
 from secagg.errors import UnavailableError
+from secagg.protocol.manifest import Manifest
 from secagg.protocol.storage_status import RepairStatus
-from secagg.protocol.wire import decode
+from secagg.protocol.wire import decode, encode
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import read_intact_blob
 from secagg.transport.errors import RequestError
@@ -323,3 +327,39 @@ def test_peer_counts_for_compaction_only_after_it_has_read_the_whole_file(replic
     with pytest.raises(UnavailableError, match="copy_count=1"):
         asyncio.run(ModelCompactor(replica.services, None)._require_majority(blob))
     assert len(refusals) == 2
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="HANG-34: the repairer retains the file names and the attempt of every version",
+)
+def test_repairer_memory_does_not_grow_with_the_version_count(replica, monkeypatch):
+    def create_manifest(version):
+        template = replica.manifests[3]
+        blobs = {
+            part: replace(getattr(template, part), attempt=version)
+            for part in ("model", "delta", "evidence")
+        }
+        return decode(encode(replace(template, version=version, **blobs)), Manifest)
+
+    async def iterate_manifest_pages(start, last):
+        yield [create_manifest(version) for version in range(start, last + 1)]
+
+    async def measure_retained_bytes(head_version):
+        replica.services.follower.state.head_manifest = create_manifest(head_version)
+        await repairer._run_repair_pass()
+        gc.collect()
+        return tracemalloc.get_traced_memory()[0]
+
+    monkeypatch.setattr(replica.store, "has_blob", lambda blob: True)
+    replica.services.catalog.iterate_manifest_pages = iterate_manifest_pages
+    repairer = repair.BlobRepairer(replica.services)
+    tracemalloc.start()
+    try:
+        initial_bytes = asyncio.run(measure_retained_bytes(1000))
+        final_bytes = asyncio.run(measure_retained_bytes(2000))
+    finally:
+        tracemalloc.stop()
+
+    assert final_bytes - initial_bytes < 64 * 1024
