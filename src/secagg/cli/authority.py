@@ -13,7 +13,6 @@ import typer
 
 from secagg.cli.options import (
     DEFAULT_TIMEOUT_SECONDS,
-    AllowStall,
     AsJson,
     Assignments,
     FederationPath,
@@ -356,7 +355,13 @@ def revoke_enrollment(
     ] = None,
     node_names: Annotated[list[str] | None, typer.Option("--node", help="Repeatable.")] = None,
     assignments: Assignments = None,
-    allow_stall: AllowStall = False,
+    allow_stall: Annotated[
+        bool,
+        typer.Option(
+            "--allow-stall",
+            help="Revoke even if that ends the quorum, or the roster can no longer fill a sample.",
+        ),
+    ] = False,
     offline: Offline = False,
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
