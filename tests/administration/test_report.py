@@ -1,8 +1,10 @@
+import pytest
 from aiohttp import web
 
 from secagg.administration.authority import read_authority_state
 from secagg.administration.nodes import add_aggregator, recreate_node
 from secagg.administration.report import collect_report, count_exclusions, group_exclusions
+from secagg.cli.status import _print_summary
 from secagg.identity.revocations import store_revocations
 from secagg.protocol import wire
 from secagg.protocol.operations import Exclusion
@@ -79,3 +81,27 @@ def test_head_digest_belongs_to_the_head_version_after_a_publication(tmp_path):
     )
 
     assert report.head_digest == wire.compute_digest(replica.manifests[report.head_version]).hex()
+
+
+@pytest.mark.parametrize("failing_path", ["/v1/rosters", "/v1/attempts"])
+def test_failed_read_after_the_leaders_answer_is_not_reported_as_no_leader(
+    tmp_path, capsys, failing_path
+):
+    federation = create_small_federation(tmp_path / "federation")
+
+    class FailedDiskReplica(MockReplica):
+        async def handle_request(self, request):
+            if not request.path.startswith(failing_path):
+                return await super().handle_request(request)
+            return web.json_response({"code": "unavailable", "message": "disk error"}, status=503)
+
+    replica = FailedDiskReplica(federation.node_directories[0])
+    report = run_operation(
+        federation, [replica], lambda client: collect_report(client, federation.path), 5
+    )
+    _print_summary(report)
+
+    assert report.leader == "replica-1" and "disk error" in report.error
+    assert {problem.code for problem in report.problems} == {"storage_unknown"}
+    assert report.verdict == "stalled"
+    assert "None" not in capsys.readouterr().out

@@ -58,6 +58,12 @@ _DROPOUT_REASONS = (
     Exclusion.RESTARTED,
     Exclusion.RETRY_RULE,
 )
+_FAILED_READ_PROBLEM = Problem(
+    ProblemCode.STORAGE_UNKNOWN,
+    "the leader answered, but a read of the cluster's records then failed on every replica",
+    "repeat the command; if this lasts, check the replicas' disks, and read their logs",
+    Verdict.STALLED,
+)
 
 
 @dataclass
@@ -120,7 +126,7 @@ class StatusReport:
     """The revert or the replacement that the next version is trained from."""
     leader: str | None = None
     error: str | None = None
-    """Why no leader answered."""
+    """Why no leader answered, or why a read failed after its answer."""
     settings: dict[str, Any] | None = None
     connected_site_count: int | None = None
     enrolled_site_count: int | None = None
@@ -213,9 +219,10 @@ async def collect_report(client: ClusterClient, path: Path) -> StatusReport:
         # The nodes refuse this directory, so nothing is known about the leader.
         own_problems = [msgspec.structs.replace(own_problems[0], severity=Verdict.STALLED)]
     elif report.error and not report.has_other_history:
+        problem = _FAILED_READ_PROBLEM if report.leader else NO_LEADER_PROBLEM
         names = tuple(node.name for node in report.nodes if node.state == "unreachable")
-        cause = NO_LEADER_PROBLEM.cause + (f"; unreachable: {', '.join(names)}" if names else "")
-        report.problems.append(msgspec.structs.replace(NO_LEADER_PROBLEM, cause=cause, nodes=names))
+        cause = problem.cause + (f"; unreachable: {', '.join(names)}" if names else "")
+        report.problems.append(msgspec.structs.replace(problem, cause=cause, nodes=names))
     for node in report.nodes:
         if node.storage:
             report.problems += node.storage.problems

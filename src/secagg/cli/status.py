@@ -92,8 +92,9 @@ def _print_summary(report: "StatusReport") -> None:
         print_line(f"Base:    {report.signed_base}")
     print_line(f"Leader:  {report.leader or 'none'}")
     if report.settings:
+        total = "" if report.enrolled_site_count is None else f" of {report.enrolled_site_count}"
         print_line(
-            f"Sites:   {report.connected_site_count} of {report.enrolled_site_count} connected; "
+            f"Sites:   {report.connected_site_count}{total} connected; "
             f"sample_size={report.settings['sample_size']}, "
             f"min_survivors={report.settings['min_survivors']}"
         )
