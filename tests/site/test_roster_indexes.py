@@ -1,6 +1,9 @@
 """A site's known sums name the same sites after a restore has changed the roster's indexes."""
 
 import asyncio
+import resource
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
 from types import SimpleNamespace
 from unittest import mock
 
@@ -68,3 +71,16 @@ def test_index_beyond_the_roster_counts_as_absent_without_the_stored_roster(tmp_
     (tmp_path / "roster.bin").write_bytes(b"corrupt")
 
     assert not load_roster(tmp_path, 2, "abcd").is_permitted({0, 1, 2, 3})
+
+
+def load_roster_with_failing_writes(path, serial, site_ids):
+    resource.setrlimit(resource.RLIMIT_FSIZE, (16, 16))
+    load_roster(path, serial, site_ids)
+
+
+def test_interrupted_write_keeps_the_stored_roster(tmp_path):
+    load_roster(tmp_path, 1, "abcde")
+    with ProcessPoolExecutor(1, get_context("spawn")) as executor:
+        executor.submit(load_roster_with_failing_writes, tmp_path, 2, "abcdeg").result()
+
+    assert not load_roster(tmp_path, 3, "abcdf").is_permitted({0, 1, 2, 3, 4})

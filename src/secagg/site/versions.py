@@ -6,6 +6,7 @@ import functools
 from concurrent.futures import Executor
 from pathlib import Path
 
+from secagg.concurrency import run_in_thread_to_completion
 from secagg.configuration import ClientConfig
 from secagg.errors import ProtocolError
 from secagg.protocol.chain import (
@@ -23,6 +24,7 @@ from secagg.site.connection import Connection
 from secagg.site.guard import Guard
 from secagg.site.observer import SiteObserver
 from secagg.site.verification import VerificationCache
+from secagg.storage.files import write_durably
 
 _RECENT_VERSION_COUNT = 4
 """Beyond this many deltas the whole model is smaller."""
@@ -82,8 +84,7 @@ class VersionTracker:
                 return
             await self._guard.translate_sums(previous, roster)
         with contextlib.suppress(OSError):
-            self._roster_path.unlink(missing_ok=True)
-            self._roster_path.write_bytes(data)
+            await run_in_thread_to_completion(lambda: write_durably(self._roster_path, data))
             self._observer.on_roster_stored(self._roster_path, compute_digest(data))
 
     def create_run_context(self, descriptor: bytes, policy: Policy, roster: Roster) -> RunContext:
