@@ -169,3 +169,12 @@ A model that wrote none of these changes read them, and ran the earlier forms of
 | Deleted `xfail` marks, new mock fields and arguments (also in 993f758), extracted helpers, the schema version | As strict or stricter. |
 | Tests of the adapters' NaN repairs, added and withdrawn in this range | The fix was undone. PROM-40 and LOSS-64 have strict expected failures. |
 | Up to df29954: the new argument of `select_deferred_sites`, and the patch of `_has_conflict` in `test_forked_sums.py` | As strict. The patch affects only the possible sets, which that file does not read. |
+
+## Author's notes on LOSS-78
+
+The state and the command log now have a second copy. No other model has checked these changes yet.
+
+| Change | Reason |
+| --- | --- |
+| Six tests in `test_state_rebuild.py`, and `test_corrupt_command_record_costs_no_other_command`, damage the copy too | One damaged row is now repaired, so they would not reach their subject. Their assertions are unchanged, and new tests require the repair. |
+| `test_rebuild_from_the_copies_keeps_the_settings` also writes the setting to the state, and has a case with a corrupt copy of the state | Its earlier input was a command record without its effect, which no transaction writes. |

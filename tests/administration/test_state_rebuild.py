@@ -15,6 +15,7 @@ from secagg.identity.revocations import load_revocations
 from secagg.protocol.credentials import Revocation, sign_revocation
 from secagg.protocol.operations import AuditRecord
 from secagg.protocol.rounds.state import STATE_KEY, get_attempt_key, get_audit_key, get_version_key
+from secagg.protocol.signed_base import sign_base
 from secagg.protocol.wire import encode
 from secagg.storage.blobs import BlobStore
 from secagg.storage.sqlite_repair import is_database_damaged
@@ -31,6 +32,12 @@ DELETE_STATE = "DELETE FROM records WHERE key = ?"
 def execute_query(node, query):
     with contextlib.closing(sqlite3.connect(node.sqlite_path)) as connection, connection:
         return connection.execute(query, (STATE_KEY,)).fetchall()
+
+
+def damage_state_and_copy(node, query=CORRUPT_STATE):
+    with contextlib.closing(open_database(node.sqlite_path)) as connection:
+        for table in ("records", "record_copies"):
+            connection.execute(query.replace("records", table), (STATE_KEY,))
 
 
 def write_settings_command(node, sequence_number, **values):
@@ -51,7 +58,7 @@ def test_rebuilt_state_omits_the_settings_that_a_restore_discarded(tmp_path):
     asyncio.run(restore_backup(tmp_path / "backup", node))
     restored = read_stored_state(node)
     write_settings_command(node, restored.sequence_number + 1, max_versions=77)
-    execute_query(node, CORRUPT_STATE)
+    damage_state_and_copy(node)
 
     asyncio.run(recover_from_disk(node))
 
@@ -69,7 +76,7 @@ def test_recover_rebuilds_the_state_record(tmp_path, query):
         revoked_key = Revocation("operator", "former", bytes(32))
         revocation = sign_revocation(authority.signing_key, revoked_key)
     asyncio.run(load_revocations(node).add_entries([revocation]))
-    execute_query(node, query)
+    damage_state_and_copy(node, query)
 
     result = run_command("coordinator", "recover", node.path, "--yes")
 
@@ -131,7 +138,7 @@ def test_wrong_row_id_in_the_index_costs_no_record(tmp_path, damaged_row_id):
 def test_corrupt_log_record_does_not_prevent_the_rebuild(tmp_path, key):
     [node] = extract_archive(tmp_path, 1).node_directories
     write_record(node, key, b"original value")
-    execute_query(node, CORRUPT_STATE)
+    damage_state_and_copy(node)
     replace_bytes(node, b"original value", b"original valud")
 
     assert asyncio.run(recover_from_disk(node)).head.manifest.version == HEAD_VERSION
@@ -140,7 +147,7 @@ def test_corrupt_log_record_does_not_prevent_the_rebuild(tmp_path, key):
 def test_repair_does_not_hide_a_corrupt_newest_version(tmp_path):
     [node] = extract_archive(tmp_path, 1).node_directories
     write_record(node, key := get_version_key(HEAD_VERSION), b"original value")
-    execute_query(node, CORRUPT_STATE)
+    damage_state_and_copy(node)
     set_row_id(node, STATE_KEY, 0x7000)
     replace_bytes(node, b"state\x70\x00", b"state\x70\x02")
     replace_bytes(node, b"original value", b"original valud")
@@ -171,7 +178,7 @@ def test_recover_rewrites_the_newest_version_from_the_state(tmp_path):
     head = asyncio.run(recover_from_disk(node)).head
 
     assert head.manifest.version == HEAD_VERSION
-    corrupt_record(node, STATE_KEY)
+    damage_state_and_copy(node)
     assert asyncio.run(recover_from_disk(node)).head == head
 
 
@@ -278,10 +285,15 @@ def test_only_recover_rebuilds_a_store_from_the_copies_alone(tmp_path):
     assert read_chain_records(node) == expected_records
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-78: settings have no copy")
-def test_rebuild_from_the_copies_keeps_the_settings(tmp_path):
+@pytest.mark.parametrize("is_state_copy_corrupt", [False, True])
+def test_rebuild_from_the_copies_keeps_the_settings(tmp_path, is_state_copy_corrupt):
     [node] = extract_archive(tmp_path, 1).node_directories
     write_settings_command(node, 10**6, round_seconds=123.0)
+    state = read_stored_state(node)  # A command changes the state in the same transaction.
+    settings = replace(state.settings, round_seconds=123.0)
+    write_record(node, STATE_KEY, encode(replace(state, settings=settings)))
+    if is_state_copy_corrupt:
+        corrupt_copy(node, STATE_KEY)
     content = node.sqlite_path.read_bytes()
     node.sqlite_path.write_bytes(content[:4096] + bytes(8192) + content[12288:])
 
@@ -290,9 +302,45 @@ def test_rebuild_from_the_copies_keeps_the_settings(tmp_path):
     assert read_stored_state(node).settings.round_seconds == 123.0
 
 
+def write_pending_base(federation):
+    """Return the new state. No other record has its `signed_base`."""
+    [node] = federation.node_directories
+    state, model = read_stored_state(node), BlobStore(node.blob_directory).write_blob(0, b"model")
+    with lock_authority(federation) as authority:
+        signed_base = sign_base(authority.signing_key, state.head_digest, model, None)
+    write_record(node, STATE_KEY, encode(state := replace(state, signed_base=signed_base)))
+    return state
+
+
+def test_rebuild_from_the_copies_keeps_the_pending_base_and_the_command_log(tmp_path):
+    [node] = (federation := extract_archive(tmp_path, 1)).node_directories
+    expected_state = write_pending_base(federation)
+    corrupt_copy(node, get_version_key(HEAD_VERSION))
+    write_settings_command(node, 10**6, round_seconds=123.0)
+    content = node.sqlite_path.read_bytes()
+    node.sqlite_path.write_bytes(content[:4096] + bytes(8192) + content[12288:])
+
+    asyncio.run(recover_from_disk(node))
+
+    assert read_stored_state(node).signed_base == expected_state.signed_base
+    assert get_audit_key(10**6) in read_row_ids(node)
+
+
+@pytest.mark.parametrize("query", [CORRUPT_STATE, DELETE_STATE], ids=["corrupt", "missing"])
+def test_scrub_repairs_the_state_from_its_copy(tmp_path, query):
+    [node] = (federation := extract_archive(tmp_path, 1)).node_directories
+    expected_value = encode(write_pending_base(federation))
+    execute_query(node, query)
+
+    repair_damaged_store(node)
+
+    assert execute_query(node, "SELECT value FROM records WHERE key = ?") == [(expected_value,)]
+
+
 def test_rebuild_from_the_copies_does_not_hide_a_corrupt_newest_version(tmp_path):
     [node] = extract_archive(tmp_path, 1).node_directories
     corrupt_copy(node, key := get_version_key(HEAD_VERSION))
+    corrupt_copy(node, STATE_KEY)  # It contains the same manifest.
     content = node.sqlite_path.read_bytes()
     node.sqlite_path.write_bytes(content[:4096] + bytes(8192) + content[12288:])
 

@@ -1,9 +1,7 @@
 """A file that no replica has any longer stops nothing that does not need it."""
 
-import contextlib
 import json
 import shutil
-import sqlite3
 
 import pytest
 
@@ -216,9 +214,8 @@ def test_corrupt_command_record_costs_no_other_command(create_deployment, tmp_pa
     stored, lost = records[stored_count - 1], [records[-3], records[-1]]
     stored_key, *lost_keys = (get_audit_key(item["sequence_number"]) for item in (stored, *lost))
     deployment.cluster.stop_nodes(name)
-    with contextlib.closing(sqlite3.connect(node.sqlite_path)) as connection, connection:
-        for key in (stored_key, *lost_keys):
-            connection.execute("UPDATE records SET value = zeroblob(9) WHERE key = ?", (key,))
+    for key in (stored_key, *lost_keys):
+        corrupt_record_and_copy(node, key)
     deployment.cluster.start_nodes(name)
     deployment.get_status()
     shutil.copytree(old_path, new_path)

@@ -151,7 +151,7 @@ def _collect_records(path: Path, template_path: Path, is_recovery: bool) -> list
     if not has_all_keys:
         if not (is_recovery and has_all_copies):
             raise sqlite3.DatabaseError("both the table and its index are damaged")
-        logger.warning("the attempt and command logs in %s are damaged and lose records", path.name)
+        logger.warning("the attempt log in %s is damaged and loses records", path.name)
         records = copies | records
     if not has_all_copies and all(row[3] is None for row in records.values()):
         raise sqlite3.DatabaseError("no record has a valid checksum")  # As in schema version 1.

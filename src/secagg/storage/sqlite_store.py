@@ -1,6 +1,6 @@
 """The store of a single replica, on SQLite. Several processes may open the same file.
 
-No peer can replace a corrupt record, so those that training depends on are also in the table
+No peer can replace a corrupt record, so all but those of the attempt log are also in the table
 `record_copies`, which shares no page with `records`. Only `sqlite_repair` reads it.
 """
 
@@ -14,14 +14,14 @@ from pathlib import Path
 from typing import TypeVar
 
 from secagg.errors import ConfigurationError, UnavailableError
-from secagg.protocol.rounds.state import STATE_KEY, get_attempt_key, get_audit_key
+from secagg.protocol.rounds.state import get_attempt_key
 from secagg.storage.store import ChecksumError, Record, create_conflict_error, validate_transaction
 
 SCHEMA_VERSION = 3
 LOCK_TIMEOUT_SECONDS = 30
 
-_UNCOPIED_KEY_PREFIXES = (STATE_KEY, get_attempt_key(0).rstrip("0"), get_audit_key(0).rstrip("0"))
-"""`recover` rebuilds the state, and no other record depends on those of the two logs."""
+_UNCOPIED_KEY_PREFIXES = (get_attempt_key(0).rstrip("0"),)
+"""The attempt log is large, and holds the effect of no confirmed command."""
 COPIED_KEY_CONDITION = " AND ".join(f"key NOT GLOB '{item}*'" for item in _UNCOPIED_KEY_PREFIXES)
 
 _FIRST_SCHEMA = """
