@@ -176,5 +176,5 @@ The state and the command log now have a second copy. No other model has checked
 
 | Change | Reason |
 | --- | --- |
-| Six tests in `test_state_rebuild.py`, and `test_corrupt_command_record_costs_no_other_command`, damage the copy too | One damaged row is now repaired, so they would not reach their subject. Their assertions are unchanged, and new tests require the repair. |
+| Six tests in `test_state_rebuild.py`, a second case of `test_training_continues_from_a_rebuilt_state`, and `test_corrupt_command_record_costs_no_other_command`, damage the copy too | One damaged row is now repaired, so they would not reach their subject. Their assertions are unchanged, and new tests require the repair. |
 | `test_rebuild_from_the_copies_keeps_the_settings` also writes the setting to the state, and has a case with a corrupt copy of the state | Its earlier input was a command record without its effect, which no transaction writes. |

@@ -42,7 +42,6 @@ def test_successor_with_earlier_data_waits_for_recover(tmp_path):
     assert not asyncio.run(HeadReceipts(node).find_rollback())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HANG-97: the tag has no copy")
 def test_restored_successor_serves_despite_a_flipped_bit_in_its_tag(tmp_path):
     [node] = extract_archive(tmp_path, 1).node_directories
     node.successor_marker_path.touch()
@@ -96,9 +95,22 @@ def test_override_survives_a_zeroed_sector_of_the_database(tmp_path):
         assert chosen.read_value("key") == b"acknowledged"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PROM-80")
 def test_restore_keeps_an_aggregator_without_a_synchronized_certificate(tmp_path):
     extract_archive(tmp_path, 1)
     index = replace(Backup(tmp_path / "backup").read_index(), aggregator_names=("aggregator-9",))
 
     assert _create_aggregator_records(index, None)
+
+
+def test_unreadable_successor_tag_does_not_skip_the_receipt_check(tmp_path):
+    [node] = extract_archive(tmp_path, 1).node_directories
+    node.successor_marker_path.touch()
+    head_version = asyncio.run(recover_from_disk(node)).head.manifest.version
+    (path := node.data_directory / "store.sqlite.successor").unlink()
+    path.mkdir()
+    receipts = HeadReceipts(node)
+    assert not asyncio.run(receipts.find_rollback())
+
+    receipts.store_receipt(receipts.create_receipt(head_version + 1), head_version)
+
+    assert "a site has shown" in (asyncio.run(HeadReceipts(node).find_rollback()) or "")

@@ -4,8 +4,10 @@ import asyncio
 import json
 import os
 import shutil
+import subprocess
 from pathlib import Path
 from types import SimpleNamespace
+from unittest import mock
 
 import psutil
 import pytest
@@ -18,14 +20,15 @@ from secagg.administration.backup_verification import verify_backup
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.operators import create_operator
 from secagg.cluster.data_replacement import finish_replacement
+from secagg.cluster.override import PeerSummary
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import read_intact_blob, read_model
 from secagg.storage.parity import get_parity_path, write_parity
 from secagg.storage.sqlite_store import SqliteStore
-from tests.support.commands import run_command
+from tests.support.commands import COMMAND, run_command
 from tests.support.corruption import flip_bit
-from tests.upgrade.released import BACKUP_VERSION, extract_archive
+from tests.upgrade.released import BACKUP_VERSION, HEAD_VERSION, extract_archive, lock_ports
 
 
 @pytest.fixture
@@ -277,3 +280,26 @@ def test_copy_completes_a_restore_that_was_killed_between_its_renames(backup, no
 
     finish_replacement(node)
     assert node.sqlite_path.exists()
+
+
+def test_interactive_restore_keeps_the_later_versions_of_its_own_disk(backup, node):
+    arguments = ("restore", backup.path, node.path)
+
+    result = subprocess.run(
+        [*COMMAND, *arguments], input="y\n", capture_output=True, text=True, timeout=180
+    )
+
+    assert result.returncode == 1 and "4 version(s) after" in result.stderr
+    assert asyncio.run(restore.recover_from_disk(node)).head.manifest.version == HEAD_VERSION
+    assert f"is at version {BACKUP_VERSION}" in run_command(*arguments, "--yes").stdout
+
+
+def test_restore_beside_a_running_peer_keeps_the_later_versions_of_its_own_disk(
+    tmp_path, monkeypatch
+):
+    node = extract_archive(tmp_path, 3).node_directories[0]
+    peers = PeerSummary(unreachable_names=("replica-3",))
+    monkeypatch.setattr(restore, "check_override", mock.AsyncMock(return_value=peers))
+
+    with lock_ports(3), pytest.raises(ConfigurationError, match="every replica is stopped"):
+        run_restore(Backup(tmp_path / "backup"), node)

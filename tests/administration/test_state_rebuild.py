@@ -14,7 +14,13 @@ from secagg.errors import ConfigurationError
 from secagg.identity.revocations import load_revocations
 from secagg.protocol.credentials import Revocation, sign_revocation
 from secagg.protocol.operations import AuditRecord
-from secagg.protocol.rounds.state import STATE_KEY, get_attempt_key, get_audit_key, get_version_key
+from secagg.protocol.rounds.state import (
+    STATE_KEY,
+    get_attempt_key,
+    get_audit_key,
+    get_revealed_set_key,
+    get_version_key,
+)
 from secagg.protocol.signed_base import sign_base
 from secagg.protocol.wire import encode
 from secagg.storage.blobs import BlobStore
@@ -23,7 +29,7 @@ from secagg.storage.sqlite_store import open_database
 from secagg.storage.store import ChecksumError
 from tests.administration.test_interruptions import read_stored_state, write_record
 from tests.support.commands import run_command
-from tests.upgrade.released import HEAD_VERSION, extract_archive
+from tests.upgrade.released import HEAD_VERSION, extract_archive, read_backup_manifests
 
 CORRUPT_STATE = "UPDATE records SET value = zeroblob(9) WHERE key = ?"
 DELETE_STATE = "DELETE FROM records WHERE key = ?"
@@ -357,3 +363,14 @@ def test_recover_corrects_a_bit_that_flipped_before_the_upgrade(tmp_path):
     assert asyncio.run(recover_from_disk(node)).head.manifest.version == HEAD_VERSION
 
     assert read_chain_records(node) == expected_records
+
+
+def test_return_to_an_earlier_version_leaves_a_corrupt_sum_record_to_the_leader(tmp_path):
+    [node] = (federation := extract_archive(tmp_path, 1)).node_directories
+    key = get_revealed_set_key(read_backup_manifests(federation)[19].model.digest, 1)
+    write_record(node, key, b"value")
+    corrupt_record_and_copy(node, key)
+
+    assert asyncio.run(recover_from_disk(node, 19)).head.manifest.version == 19
+
+    assert read_stored_state(node).needs_known_sums and key in read_row_ids(node)

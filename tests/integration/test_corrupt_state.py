@@ -10,7 +10,7 @@ from secagg.cluster.guarded_disk import GuardedDisk
 from secagg.cluster.offline_store import copy_store, open_staged_store, override_with_own_log
 from secagg.protocol.rounds.state import STATE_KEY, get_audit_key, get_version_key
 from secagg.storage.store import ChecksumError
-from tests.administration.test_state_rebuild import CORRUPT_STATE, execute_query
+from tests.administration.test_state_rebuild import corrupt_record, corrupt_record_and_copy
 from tests.integration.base_case import ALL_SITES, assert_version
 from tests.support.commands import read_json_output, run_command
 from tests.support.replica_group import (
@@ -22,7 +22,8 @@ from tests.support.replica_group import (
 )
 
 
-def test_training_continues_from_a_rebuilt_state(create_deployment):
+@pytest.mark.parametrize("corrupt_rows", [corrupt_record, corrupt_record_and_copy])
+def test_training_continues_from_a_rebuilt_state(create_deployment, corrupt_rows):
     deployment = create_deployment(max_versions=1)
     [(name, node)] = deployment.cluster.nodes.items()
     deployment.start_training()
@@ -30,7 +31,7 @@ def test_training_continues_from_a_rebuilt_state(create_deployment):
     deployment.change_settings(max_versions=2)
     deployment.wait_for_version(2)
     deployment.cluster.stop_nodes(name)
-    execute_query(node, CORRUPT_STATE)
+    corrupt_rows(node, STATE_KEY)
 
     run_command("coordinator", "recover", node.path, "--yes")
 

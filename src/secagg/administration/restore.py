@@ -338,7 +338,8 @@ async def _rewrite_state(
         earlier_state = _create_state(
             items, version, lambda blob: read_intact_blob(blobs, blob), membership, state.settings
         )
-        aborted = await _list_records(
+        # The leader reads this range again, and waits for a waiver if a record is corrupt.
+        aborted = await _list_readable_records(
             store, *get_revealed_set_range(items[version].manifest.model.digest)
         )
         sums = parse_known_sum_records((item.key, item.value) for item in aborted)
@@ -446,8 +447,12 @@ async def restore_backup(
     node: NodeDirectory,
     report_progress: ProgressCallback = ignore_progress,
     version: int | None = None,
+    confirm_loss: Callable[[str], None] = lambda _: None,
 ) -> RestoreReport:
-    """Replace this stopped replica's data with a backup, up to `version` or its newest."""
+    """Replace this stopped replica's data with a backup, up to `version` or its newest.
+
+    `confirm_loss` receives a description of this disk's later versions, and may raise to keep them.
+    """
     genesis, created_at = _check_replica(node)
 
     def read_node_blob(blob: wire.BlobRef) -> bytes | None:
@@ -494,7 +499,19 @@ async def restore_backup(
         records |= {get_roster_key(blob.digest): wire.encode(blob) for blob in rosters}
         records |= _create_aggregator_records(index, signed_renewals)
         peers = await check_override(node, index.head_version)
-        for item in (*await _read_audit_records(node), *index.audit_records):
+        audit_records, later_version_count = await _read_own_store(node, index.head_version)
+        if later_version_count:
+            finding = (
+                f"{config.name} has {later_version_count} version(s) after the backup's version "
+                f"{index.head_version}, which `secagg coordinator recover` keeps"
+            )
+            if len(peers.unreachable_names) < len(config.replicas) - 1:
+                raise ConfigurationError(
+                    f"nothing was changed, because {finding}. If that fails, or to discard them, "
+                    "repeat this command while every replica is stopped"
+                )
+            confirm_loss(finding)
+        for item in (*audit_records, *index.audit_records):
             records[get_audit_key(item.sequence_number)] = wire.encode(item)
             state = replace(
                 state, sequence_number=max(state.sequence_number, item.sequence_number + 1)
@@ -533,6 +550,8 @@ def _create_aggregator_records(
     renewals = verify_renewals(index.authority_key, signed_renewals) if signed_renewals else {}
     certificates = list_node_and_operator_certificates(index.authority_key, renewals)
     records: dict[str, bytes] = {}
+    for name in index.aggregator_names:
+        records |= create_aggregator_record(name, b"")
     for certificate in sorted(certificates, key=get_issue_time_ns):
         role, name = parse_subject(certificate.subject)
         if role == "node" and name in index.aggregator_names:
@@ -540,18 +559,25 @@ def _create_aggregator_records(
     return records
 
 
-async def _read_audit_records(node: NodeDirectory) -> list[AuditRecord]:
-    """Return the command log in the node's own store, as far as that is still readable."""
+async def _read_own_store(node: NodeDirectory, version: int) -> tuple[list[AuditRecord], int]:
+    """Return the command log and the count of versions after `version`, as far as readable."""
     records: list[AuditRecord] = []
+    later_version_count = 0
     if list_store_paths(node):
         with stage_replacement(node) as staged, contextlib.suppress(SecaggError, OSError):
-            copy_store(node, staged)
+            copy_store(node, staged, is_recovery=not runs_etcd_member(node.config))
             async with open_staged_store(node, staged) as store:
+                with contextlib.suppress(ChecksumError):
+                    start, end = get_version_key(version + 1), get_version_key(_MAX_KEY_NUMBER)
+                    versions, corrupt_keys = await list_intact_records(
+                        store, start, end, limit=_MAX_KEY_NUMBER
+                    )
+                    later_version_count = len(versions) + len(corrupt_keys)
                 start, end = get_audit_key(0), get_audit_key(2**62)
                 while page := (await list_intact_records(store, start, end, limit=_PAGE_SIZE))[0]:
                     records += (wire.decode(item.value, AuditRecord) for item in page)
                     start = page[-1].key + "\0"
-    return records
+    return records, later_version_count
 
 
 def _require_free_bytes(path: Path, required_bytes: int) -> None:

@@ -105,8 +105,20 @@ def restore_cluster(
     if not is_confirmed:
         prompt = f"Every replica will hold only {description}, and lose later ones. Continue?"
         typer.confirm(prompt, abort=True, err=True)
+
+    def confirm_loss(finding: str) -> None:
+        if is_confirmed:
+            print_notes([f"{finding}. This restore discards them, as --yes confirms."])
+        else:
+            raise ConfigurationError(
+                f"nothing was changed, because {finding}. If that fails, or to discard them, "
+                "repeat this command with --yes"
+            )
+
     with show_progress("Restoring") as report_progress:
-        report = asyncio.run(restore_backup(backup_path, node, report_progress, version))
+        report = asyncio.run(
+            restore_backup(backup_path, node, report_progress, version, confirm_loss)
+        )
     print_restart_steps(node.config.name, report)
 
 

@@ -20,6 +20,7 @@ from secagg.storage.sqlite_store import SqliteStore
 POLL_SECONDS = 0.5
 _VERSION_BYTES = 8
 _TAG_BYTES = 16
+_SUCCESSOR_TAG_SUFFIXES = ("successor", "successor-copy")
 
 
 def is_single_replica(directory: NodeDirectory) -> bool:
@@ -48,11 +49,17 @@ def _compute_successor_tag(directory: NodeDirectory) -> bytes:
 
 def write_successor_tag(directory: NodeDirectory) -> None:
     """Record that `recover` or `restore` has accepted this store under this key."""
-    write_durably(_get_path(directory, "successor"), _compute_successor_tag(directory))
+    for suffix in _SUCCESSOR_TAG_SUFFIXES:
+        write_durably(_get_path(directory, suffix), _compute_successor_tag(directory))
 
 
 def _has_successor_tag(directory: NodeDirectory) -> bool:
-    return _read_file(_get_path(directory, "successor")) == _compute_successor_tag(directory)
+    """Either copy suffices. A failed read is no evidence of earlier data, and returns True."""
+    try:
+        tags = (_read_file(_get_path(directory, suffix)) for suffix in _SUCCESSOR_TAG_SUFFIXES)
+        return _compute_successor_tag(directory) in tags
+    except OSError:
+        return True
 
 
 class HeadReceipts:
@@ -86,9 +93,11 @@ class HeadReceipts:
                 self._directory.sqlite_path.exists() and _has_successor_tag(self._directory)
             ):
                 return (  # Its new key verifies no receipt.
-                    "this successor of the only replica may lack versions. Stop it, and run "
-                    "`secagg restore`, or move the previous `data` directory here and run `secagg "
-                    f"coordinator recover`. To serve without either, delete {marker_path}"
+                    "this successor of the only replica may lack versions. Stop it. If the "
+                    "previous `data` directory is here or can be moved here, run `secagg "
+                    "coordinator recover`, which keeps its versions. If it is lost or older than "
+                    "the backup, run `secagg restore`. To serve without either, delete "
+                    f"{marker_path}"
                 )
             version = self._decode_version(_read_file(self._path))
             if version <= self._stored_version:

@@ -4,13 +4,16 @@ import asyncio
 import contextlib
 from typing import NoReturn
 
+from cryptography.hazmat.primitives.serialization import Encoding
+
 from secagg.concurrency import repeat_forever, run_until_first_raises, wait_for_event
 from secagg.configuration import NodeDirectory
 from secagg.coordinator.follower import Follower
 from secagg.coordinator.replication import BlobReplicator
 from secagg.errors import ConfigurationError
 from secagg.identity.certificates import get_expiry
-from secagg.identity.renewal import apply_credentials
+from secagg.identity.issuance import get_issue_time_ns
+from secagg.identity.renewal import apply_credentials, verify_renewal
 from secagg.identity.revocations import load_revocations
 from secagg.protocol.credentials import Renewals, format_holder, verify_renewals
 from secagg.protocol.messages import Credentials
@@ -43,6 +46,17 @@ class CredentialCache:
             tuple(signed for signed, entry in entries.items() if entry.role == "node"),
             self._renewals.get(format_holder(role, name)),
         )
+
+    def find_node_certificate(self, name: str) -> bytes | None:
+        """Return the latest certificate that the authority has sent for `name`, as DER."""
+        prefix = f"{format_holder('node', name)}/"
+        certificates = [
+            verify_renewal(self._directory.config.authority_key, signed_renewal)
+            for key, signed_renewal in self._renewals.items()
+            if key.startswith(prefix)
+        ]
+        latest = max(certificates, key=get_issue_time_ns, default=None)
+        return latest.public_bytes(Encoding.DER) if latest else None
 
     async def run(self) -> NoReturn:
         await run_until_first_raises(

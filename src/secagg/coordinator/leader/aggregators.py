@@ -17,6 +17,7 @@ _INTERVAL_SECONDS = 0.5
 
 
 def create_aggregator_record(name: str, certificate: bytes) -> dict[str, bytes]:
+    """With an empty `certificate`, `name` is expected once the authority has sent one."""
     return {_KEY_PREFIX + name: encode((name, certificate))}
 
 
@@ -27,6 +28,8 @@ class AggregatorRegistry:
         self._services, self._store, self._hub = services, store, hub
         self._certificates: dict[str, bytes] = {}
         """A certificate of each aggregator's latest key, by name."""
+        self._pending_names: set[str] = set()
+        """Restored without a certificate. An authority that lacks one could never revoke it."""
 
     def list_names(self) -> set[str]:
         return {name for name, item in self._certificates.items() if not self._is_revoked(item)}
@@ -42,14 +45,21 @@ class AggregatorRegistry:
             ),
             _INTERVAL_SECONDS,
         )
-        self._certificates = dict(decode(record.value, tuple[str, bytes]) for record in records)
+        certificates = dict(decode(record.value, tuple[str, bytes]) for record in records)
+        self._certificates = {name: item for name, item in certificates.items() if item}
+        self._pending_names = certificates.keys() - self._certificates.keys()
 
     async def run(self) -> NoReturn:
         await repeat_forever(self._register_linked_nodes, _INTERVAL_SECONDS)
 
     async def _register_linked_nodes(self) -> None:
         known_names = self.list_names() | {item.name for item in self._services.config.replicas}
-        for name, certificate in list(self._hub.certificates.items()):
+        sent_certificates = {
+            name: item
+            for name in self._pending_names - self._certificates.keys()
+            if (item := self._services.credentials.find_node_certificate(name))
+        }
+        for name, certificate in (sent_certificates | self._hub.certificates).items():
             if name not in known_names and not self._is_revoked(certificate):
                 await self._store.commit({}, create_aggregator_record(name, certificate))
                 self._certificates[name] = certificate
