@@ -140,7 +140,7 @@ class SiteSoftware(Document, frozen=True, kw_only=True):
     """The sites that stated one release when they last connected to a node of this leader."""
 
     software_version: str | None
-    """None if they use an earlier format version."""
+    """None if they stated none, as 0.1.0 does."""
     site_count: int
     is_behind: bool
     """Whether the release is older than the leader's."""
