@@ -1,7 +1,7 @@
 # HANG-1: retries after a change of scale aborted indefinitely
 
-- **Found by:** an independent test of `average`, run by a model.
-- **How it showed:** `average/scale_retry_livelock` and `adapters/task_heads_abort_repeatedly`: up to 31
+- **Found by:** an independent test of the averages, run by a model.
+- **How it showed:** Up to 31
   aborts in a row.
 - **Cause:** An abort forgot the published magnitudes, and planned steps that allowed only a 3-fold fall. In a
   new sample, one of many heads nearly always fell further.

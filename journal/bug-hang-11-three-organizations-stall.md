@@ -1,6 +1,6 @@
 # HANG-11: the retry rule stopped training with 20 of 21 sites live
 
-**Found by** an independent test of scale, run by a model (`scale/three_organizations_stall`), with organizations of 10, 10 and 1 sites.
+**Found by** an independent test of scale, run by a model, with organizations of 10, 10 and 1 sites.
 
 **Cause.** The difference and the survivors both needed the third organization's only site. The rule treated an abort that opened only the
 trailer like one that opened the vector.

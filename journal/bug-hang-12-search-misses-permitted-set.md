@@ -1,6 +1,6 @@
 # HANG-12: the search missed permitted survivor sets
 
-**Found by** an independent test of the protocol, run by a model (`protocol/retry_search_misses_permitted_set`). With two revealed sets,
+**Found by** an independent test of the protocol, run by a model. With two revealed sets,
 every attempt aborted.
 
 **Cause.** One greedy pass removed the lowest index, and never backtracked.

@@ -1,6 +1,6 @@
 # HANG-13: a complete held upload was discarded when its site left
 
-**Found by** an independent test of the protocol, run by a model (`protocol/held_upload_discarded`). All 8 uploads were on nodes, and every
+**Found by** an independent test of the protocol, run by a model. All 8 uploads were on nodes, and every
 attempt aborted.
 
 **Cause.** The leader took held uploads only from the sites that it still awaited.

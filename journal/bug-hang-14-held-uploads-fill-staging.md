@@ -1,6 +1,6 @@
 # HANG-14: held uploads filled the staging disk
 
-**Found by** an independent test of the protocol, run by a model (`protocol/held_uploads_fill_staging`). The other uploads got 429 until
+**Found by** an independent test of the protocol, run by a model. The other uploads got 429 until
 the deadline.
 
 **Cause.** No checkpoint frees a deferred upload, and the leader decided on none until all others were in.

@@ -1,6 +1,6 @@
 # HANG-15: one site that was ahead of the cluster held every keys phase
 
-**Found by** an independent test of the sites, run by a model (`sites/site_ahead_holds_keys_phase`). Each keys phase took 60% of the upload
+**Found by** an independent test of the sites, run by a model. Each keys phase took 60% of the upload
 window, so slow sites were cut off and attempts aborted.
 
 **Cause.** The site left each node at its first `Status`, with the close code of a site that changes nodes. Each such departure began a new

@@ -1,6 +1,6 @@
 # HANG-16: sites stayed on a node that accepted no new connection
 
-**Found by.** An independent test of record, run by a model (`record/site_stays_on_node_without_new_connections`).
+**Found by.** An independent test of the clients' record, run by a model.
 
 **How it showed.** Heartbeats passed, every transfer timed out, and attempts aborted.
 

@@ -1,6 +1,6 @@
 # HANG-17: a node that reached only the leader kept its sites
 
-**Found by.** An independent test of record, run by a model (`record/node_reaches_only_leader`).
+**Found by.** An independent test of the clients' record, run by a model.
 
 **How it showed.** Its uploads never committed. With an aggregator, `status` said `healthy`.
 

@@ -1,6 +1,6 @@
 # HANG-18: a recovered follower shielded a slow leader
 
-**Found by.** An independent test of record, run by a model (`record/recovered_node_shields_slow_leader`).
+**Found by.** An independent test of the clients' record, run by a model.
 
 **How it showed.** Attempts aborted until the hold time of the healthy follower ended.
 

@@ -1,6 +1,6 @@
 # HANG-19: traffic excused a leader that could not replicate
 
-**Found by.** An independent test of record, run by a model (`record/leader_cannot_reach_peer_port`).
+**Found by.** An independent test of the clients' record, run by a model.
 
 **How it showed.** Every attempt aborted in the keys phase, and all nodes looked healthy.
 

@@ -1,7 +1,6 @@
 # HANG-2: an announced sample with too few organizations stopped training
 
-**Found by** independent tests of the protocol and of the operator's tools, run by models (`protocol/announced_sample_stalls`,
-`control/announced_sample_stalls_training`). With 3 organizations of 2 sites and `sample_size=4`, no attempt opened again, under `healthy`.
+**Found by** independent tests of the protocol and of the operator's tools, run by models. With 3 organizations of 2 sites and `sample_size=4`, no attempt opened again, under `healthy`.
 
 **Cause.** The draw ignored `min_organizations`. The scheduler kept the announced sample, and refused it on every tick.
 The verdict looked at all connected sites, not at the scheduler.

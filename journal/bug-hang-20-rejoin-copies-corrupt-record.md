@@ -1,6 +1,6 @@
 # HANG-20: a rejoin copied the leader's corrupt record
 
-**Found by.** An independent test of storage, run by a model (`storage/rejoin_copies_corrupt_record`).
+**Found by.** An independent test of storage, run by a model.
 
 **How it showed.** The rejoining replica copied the same record every 3 s. When the leader found it too, both stopped.
 

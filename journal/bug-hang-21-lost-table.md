@@ -1,6 +1,6 @@
 # HANG-21: a lost table prevented both the abort and any new leader
 
-**Found by.** An independent test of storage, run by a model: `storage/corrupt_share_table_hangs_leader`.
+**Found by.** An independent test of storage, run by a model.
 
 **Symptom.** After one flipped bit in a share table, the attempt stayed open for ever. After a restart, the core claimed
 20 epochs a second.

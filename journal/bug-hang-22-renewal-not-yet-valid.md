@@ -1,6 +1,6 @@
 # HANG-22: Holders installed a renewal that was not valid yet
 
-- **Found by:** An independent test of control, run by a model (`control/renewal_not_yet_valid`).
+- **Found by:** An independent test of the control tools, run by a model.
 - **Symptom:** A renewal on a clock two days ahead locked out every node and site.
 - **Cause:** Only the end dates were compared.
 - **Fix:** A holder installs a renewal once it has been valid for 12 hours, which leaves that much for its peers'

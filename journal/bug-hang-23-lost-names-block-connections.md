@@ -1,6 +1,6 @@
 # HANG-23: lookups of lost names blocked every connection
 
-**Found by.** An independent test of platform, run by a model (`platform/lost_name_delays_healthy_peers`).
+**Found by.** An independent test of the platform, run by a model.
 
 **How it showed.** With two of five replicas lost together with their name servers, even connections to 127.0.0.1 timed out.
 

@@ -1,6 +1,6 @@
 # HANG-24: Connected sites exhausted a worker's descriptors
 
-- **Found by:** An independent test of platform, run by a model (`platform/connected_sites_exhaust_descriptors`).
+- **Found by:** An independent test of the platform, run by a model.
 - **Symptom:** With 1,100 sites under a limit of 1,024, training stopped, the operator was locked out and the worker
   crashed.
 - **Cause:** Only each client's connections were bounded. After EMFILE, a transport counted as reading although it was

@@ -1,6 +1,6 @@
 # HANG-25: a replica 350 ms away could not start
 
-**Found by.** An independent test of platform, run by a model (`platform/distant_replica_cannot_start`).
+**Found by.** An independent test of the platform, run by a model.
 
 **How it showed.** It reported both peers as unreachable for ever.
 

@@ -1,6 +1,6 @@
 # HANG-26: with msgspec 0.19, a killed worker ended the supervisor
 
-**Found by.** An independent test of platform, run by a model (`platform/oldest_msgspec_ends_supervisor`).
+**Found by.** An independent test of the platform, run by a model.
 
 **How it showed.** The supervisor exited with `DecodeError` at the end of the worker's pipe.
 

@@ -1,6 +1,6 @@
 # HANG-27: a child that hung at its start was never replaced
 
-**Found by.** An independent test of platform, run by a model (`platform/hang_at_start_never_replaced`).
+**Found by.** An independent test of the platform, run by a model.
 
 **How it showed.** A single replica answered nothing, while its supervisor said `serving`.
 

@@ -1,8 +1,7 @@
 # HANG-29: A trainer's exception ended the site
 
 - **Found by:** an independent test of the sites, run by a model.
-- **Symptom:** "Too many open files" ended `Site.run`, and `run_async` returned as if it had succeeded
-  (`sites/trainer_exception_ends_site`).
+- **Symptom:** "Too many open files" ended `Site.run`, and `run_async` returned as if it had succeeded.
 - **Cause:** The answer needs two descriptors, and was sent while the traceback still held the trainer's files. The thread of
   `run_async` dropped its exception.
 - **Fix:** The frames are released and collected first. `run_async` raises any exception of its thread.

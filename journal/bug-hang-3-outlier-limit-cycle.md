@@ -1,7 +1,7 @@
 # HANG-3: a site near the limit left and entered alternate attempts
 
-- **Found by:** an independent test of `average`, run by a model.
-- **How it showed:** `average/outlier_limit_cycle` and `protocol/outlier_retry_livelock`: attempts alternated
+- **Found by:** an independent test of the averages, run by a model.
+- **How it showed:** Attempts alternated
   between too large and too small.
 - **Cause:** Each abort derived steps and limits from its own survivors, and those limits selected the other
   set.

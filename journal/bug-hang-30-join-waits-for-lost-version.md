@@ -1,7 +1,7 @@
 # HANG-30: A joining site waited for a discarded version
 
 - **Found by:** an independent test of the sites, run by a model.
-- **Symptom:** After `recover --version`, it answered no request and logged no error (`sites/join_waits_for_lost_version`).
+- **Symptom:** After `recover --version`, it answered no request and logged no error.
 - **Cause:** Its only request loop polled for manifests that no longer existed.
 - **Fix:** Joining ends when a status shows that its attempt has ended. That also bounds the waits for a roster and for
   evidence.

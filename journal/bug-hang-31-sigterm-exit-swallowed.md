@@ -1,7 +1,7 @@
 # HANG-31: The exit of a signal handler was lost
 
 - **Found by:** an independent test of the sites, run by a model.
-- **Symptom:** After SIGTERM, the site trained on and ignored further signals (`sites/sigterm_exit_swallowed`).
+- **Symptom:** After SIGTERM, the site trained on and ignored further signals.
 - **First cause:** Only handlers that were still installed were recognized in the traceback, so the exit counted as a failed call.
   The first fix recognized more of them, and the case still failed in about 4 of 21 runs.
 - **Second cause:** The signal arrived while the trainer imported a C extension of NumPy, which discarded the `SystemExit` or replaced it

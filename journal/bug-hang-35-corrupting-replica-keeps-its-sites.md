@@ -1,6 +1,6 @@
 # HANG-35: a replica that corrupted its staged uploads kept its sites
 
-**Found by** an independent test of the clients' record, run by a model (`record/corrupting_replica_keeps_sites`).
+**Found by** an independent test of the clients' record, run by a model.
 
 **Symptom.** The node's sites sent four times, then withdrew as `training_failed`. Attempts aborted, or lacked those sites under `healthy`.
 

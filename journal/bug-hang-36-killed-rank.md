@@ -1,7 +1,7 @@
 # HANG-36: A killed rank was never replaced
 
 - **Found by:** an independent test of the sites, run by a model.
-- **Symptom:** Rank 0's collective operation failed in every later call (`sites/killed_rank_never_replaced`).
+- **Symptom:** Rank 0's collective operation failed in every later call.
 - **Cause:** Only the exit of rank 0 started a new process.
 - **Fix:** `site run` replaces the process group when a call fails after a rank has exited. An exit alone is no reason,
   because a trainer may start new ranks in each call.

@@ -1,6 +1,6 @@
 # HANG-37: After a restore of the cluster and the authority, sites refused every attempt
 
-- **Found by:** An independent test of the operator tools, run by a model (`operator/sites-refuse-restored-policy`).
+- **Found by:** An independent test of the operator tools, run by a model.
 - **Symptom:** Each site reported `policy serial is 0, expected at least 1`.
 - **Cause:** Sites keep the highest serial numbers that they have seen, and both backups lacked them.
 - **Fix:** The status gives the recovery's attempt count, which exceeds every lost serial number, and the authority

@@ -1,7 +1,7 @@
 # HANG-38: A rank started a site of its own
 
 - **Found by:** an independent test of the sites, run by a model.
-- **Symptom:** Rank 0 exited because another process held its directory (`sites/rank_starts_second_site`).
+- **Symptom:** Rank 0 exited because another process held its directory.
 - **Cause:** A rank tried once to reach the agent. Before the first `Site.run` of rank 0, or between two, none listens.
 - **Fix:** A process with a nonzero `LOCAL_RANK`, whose parent runs the same interpreter, waits while that parent lives. An
   agent closes its listener before it disconnects the ranks.

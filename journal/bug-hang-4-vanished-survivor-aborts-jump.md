@@ -1,8 +1,7 @@
 # HANG-4: a slow survivor that vanished aborted the round of a jump
 
 **Found by** the measurements of [the split upload](progressive-upload.md): 24 of 29 jumps aborted at 15% dropouts. An independent
-test of the clients' record, run by a model, added that a site which restarts holds the attempt until its deadline
-(`record/restarted_survivor_holds_round`).
+test of the clients' record, run by a model, added that a site which restarts holds the attempt until its deadline.
 
 **Cause.** A slow site became a survivor with its low bits alone. If the sum then needed the high bits, only that site had them, and the
 frozen set could not drop it.

@@ -1,6 +1,6 @@
 # HANG-40: one fast path hid the loss of a majority
 
-**Found by.** An independent test of record, run by a model (`record/leader_reaches_minority`, `record/slow_pair_shields_leader`).
+**Found by.** An independent test of the clients' record, run by a model.
 
 **How it showed.** Of five replicas, a leader with one usable peer was never replaced, and attempts aborted.
 

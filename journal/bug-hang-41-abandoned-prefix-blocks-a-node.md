@@ -1,6 +1,6 @@
 # HANG-41: the prefix of a vanished site blocked a node's other uploads
 
-**Found by** an independent test of the clients' record, run by a model (`record/abandoned_upload_blocks_node`).
+**Found by** an independent test of the clients' record, run by a model.
 
 **Symptom.** With staging space for one upload, one dropout held the attempt until its deadline, and aborted it.
 

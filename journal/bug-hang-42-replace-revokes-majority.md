@@ -1,6 +1,6 @@
 # HANG-42: A majority of the replicas was revoked without `--allow-stall`
 
-- **Found by:** An independent test of the operator tools, run by a model (`operator/replace-revokes-majority`).
+- **Found by:** An independent test of the operator tools, run by a model.
 - **Symptom:** A second replica was revoked before the first one's successor had run, and neither successor could join.
 - **Cause:** `revoke` counted replicas with a key, not running ones. `coordinator replace` and `approve --replace-key` had
   no check.

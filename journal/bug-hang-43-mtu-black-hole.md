@@ -1,6 +1,6 @@
 # HANG-43: uploads stalled behind an MTU black hole
 
-**Found by.** An independent test of record, run by a model (`record/mtu_black_hole_keeps_sites`).
+**Found by.** An independent test of the clients' record, run by a model.
 
 **How it showed.** The sites of one node stayed in `uploading` until the deadline.
 

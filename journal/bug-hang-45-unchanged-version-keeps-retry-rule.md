@@ -1,6 +1,6 @@
 # HANG-45: after a revert to an unchanged version, the retry rule never ended
 
-- **Found by:** an independent test of `average`, run by a model (`average/unchanged_version_keeps_retry_rule`).
+- **Found by:** an independent test of the averages, run by a model.
 - **How it showed:** 17 versions after the revert, one absent site of 5 stopped training with `retry_rule`.
 - **Cause:** The unchanged version was a sum whose result was in its base's class. Each later result with the same
   survivors was merged into that class.

@@ -1,6 +1,6 @@
 # HANG-47: retries drew samples in which the retry rule permitted no set
 
-- **Found by:** an independent test of `average`, run by a model (`average/retry_rule_stalls_partial_sample`).
+- **Found by:** an independent test of the averages, run by a model.
 - **How it showed:** With 5 of 6 live sites sampled, up to 9 attempts in a row aborted with `retry_rule`.
 - **Cause:** The scheduler ignored the known sums.
 - **Fix:** If the search finds no permitted set in a sample, the scheduler draws one that holds the newest known

@@ -1,6 +1,6 @@
 # HANG-5: one flipped bit in `guard.json` stopped all replicas
 
-**Found by.** An independent test of storage, run by a model (`storage/guard_bit_flip`).
+**Found by.** An independent test of storage, run by a model.
 
 **How it showed.** A flipped `generation` superseded both healthy disks. A flipped `history_id` kept every restarted replica
 waiting.

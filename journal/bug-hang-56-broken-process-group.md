@@ -1,8 +1,7 @@
 # HANG-56: A broken process group was never replaced
 
 - **Found by:** an independent test of the sites, run by a model.
-- **Symptom:** Rank 1 raised once, rank 0's collective operation timed out, and every later call failed
-  (`sites/broken_rank_group_never_replaced`).
+- **Symptom:** Rank 1 raised once, rank 0's collective operation timed out, and every later call failed.
 - **Cause:** `site run` replaced the ranks only if one was busy or had exited. Here both were idle.
 - **Fix:** It also replaces them after rank 0 raises while a further rank is connected. Waiting for a second failure
   would cost a second version. `Site.run` cannot replace its own process, so that script still needs a restart.

@@ -1,6 +1,6 @@
 # HANG-6: a full disk kept a healthy replica from restarting
 
-**Found by.** An independent test of storage, run by a model (`storage/full_disk_blocks_restart`).
+**Found by.** An independent test of storage, run by a model.
 
 **How it showed.** The restarted replica waited for ever with `replicas with longer logs elect a leader first`.
 

@@ -1,6 +1,6 @@
 # HANG-60: a short pause left a rejoined replica unverified
 
-**Found by.** An independent test of the operator's tools, run by a model (`operator-paused-successor-stays-unverified`).
+**Found by.** An independent test of the operator's tools, run by a model.
 
 **How it showed.** A replica had rejoined on a short log, and its etcd paused for 0.8 s at its first snapshot. It kept serving, but applied
 no barrier for a successor and never restarted for a revocation.

@@ -1,6 +1,6 @@
 # HANG-62: A revert after a diverged version stopped training
 
-- **Found by:** an independent test of the sites and adapters (`sites/revert_after_divergence_stalls`), run by a model.
+- **Found by:** an independent test of the sites and adapters, run by a model.
 - **Symptom:** Two versions after such a revert, every attempt waited for a site that had left long before.
 - **Cause:** The tolerance of the first sketches was half of the latest step, which had diverged, so version 0 looked similar. Sites
   then reported the sums on its successors by version number, without comparing them.

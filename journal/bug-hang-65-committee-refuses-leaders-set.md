@@ -1,6 +1,6 @@
 # HANG-65: After a revert, the committee refused the leader's set in every attempt
 
-- **Found by:** an independent test that checked a record of random reverts (`record/committee_refuses_leaders_set`), run by a model.
+- **Found by:** an independent test that checked a record of random reverts, run by a model.
 - **Symptom:** With all nine sites live, every attempt aborted with `too_few_members`.
 - **Cause:** The leader held a set from a similar model as revealed, and so skipped its check against a trailer one site away. The
   members knew only the trailer. The abort recorded nothing, so the next attempt chose the same set.

@@ -1,6 +1,6 @@
 # HANG-67: After a restore, the last site to return stayed `result_changed`
 
-- **Found by:** an independent test of the retry rule (`retry/late_site_changed_for_ever`), run by a model.
+- **Found by:** an independent test of the retry rule, run by a model.
 - **Symptom:** All five sites had trained again, but every attempt aborted for the one that returned last. `status` asked for missing sites.
 - **Cause:** Changed results were accepted for one attempt. The other four replaced their fingerprints in it, and never counted as changed again.
 - **Fix:** The acceptance stays in the state until the next vector is opened on that base. The case passes. If only changed sites are left out,

@@ -1,6 +1,6 @@
 # HANG-68: A running variance made unrelated versions similar
 
-- **Found by:** an independent test of the retry rule's fixes (`retry/statistic_makes_versions_similar`), run by a model.
+- **Found by:** an independent test of the retry rule's fixes, run by a model.
 - **Symptom:** After rows were appended to the newest version, every attempt aborted with `retry_rule`, with all five sites live.
 - **Cause:** The largest tensor decided every distance. An averaged variance depends on who survived, so each dropout was a
   large step, and all versions with the same survivors were close.

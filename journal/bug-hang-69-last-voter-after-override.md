@@ -1,6 +1,6 @@
 # HANG-69: the last voter formed no cluster if an earlier override had chosen it
 
-**Found by.** An independent test of the fix for HANG-49, run by a model (`guard-last-voter-after-override`).
+**Found by.** An independent test of the fix for HANG-49, run by a model.
 
 **How it showed.** After a removal and a lost disk, the running last voter did nothing until its supervisor was restarted.
 

@@ -1,6 +1,6 @@
 # HANG-7: The core never loaded its renewed certificate for etcd
 
-- **Found by:** An independent test of control, run by a model (`control/renewed_certificate_unused_by_core`).
+- **Found by:** An independent test of the control tools, run by a model.
 - **Symptom:** After the old end date, one restart of etcd left the cluster without a leader.
 - **Cause:** Each TLS context needed a task that reloaded it, and those of the store and the scrub had none.
 - **Fix:** The tasks are gone. Every context checks the certificate's file before each new connection, so no caller can

@@ -1,6 +1,6 @@
 # HANG-70: a snapshot from before a rejoin kept the last voter from forming a cluster
 
-**Found by.** An independent test of the fix for HANG-49, run by a model (`guard-old-member-blocks-last-voter`).
+**Found by.** An independent test of the fix for HANG-49, run by a model.
 
 **How it showed.** C was removed, and B returned with the disk of its earlier member ID. B's etcd exited every 5 s, and A waited for it.
 

@@ -1,6 +1,6 @@
 # HANG-71: After a recovery, a frozen model needed one waiver for each lost version
 
-- **Found by:** an independent test of the retry rule (`retry/frozen_model_needs_waiver_each_round`), run by a model.
+- **Found by:** an independent test of the retry rule, run by a model.
 - **Symptom:** With a learning rate of 0, four rounds in a row each waited for `retry allow` of the same two sets.
 - **Cause:** The leader always read the sums of equal models with a version number at least the base's, and a waiver ends with its base.
 - **Fix:** Without a signed base, those sums count only after a restore or a possible repetition, which a waiver ends. The case passes.

@@ -1,6 +1,6 @@
 # HANG-74: After a return to 0.2.0, the next upgrade refused valid keys
 
-- **Found by:** An independent test of backups and upgrades, run by a model (`storage-second-upgrade-refuses-valid-keys`).
+- **Found by:** An independent test of backups and upgrades, run by a model.
 - **Symptom:** A replica was replaced under this release, and again after a return to 0.2.0. After the next upgrade the
   others refused it, and the cluster did not start.
 - **Cause:** The fix of SEC-33 gave each certificate with a random serial number the time of issue 0. This release's files

@@ -1,6 +1,6 @@
 # HANG-75: A revocation from a clock that was ahead locked out a restored authority
 
-- **Found by:** An independent test of backups and restores, run by a model (`storage-clock-ahead-locks-out-restored-authority`).
+- **Found by:** An independent test of backups and restores, run by a model.
 - **Symptom:** The key of `operator` was replaced on a clock that was 10 hours ahead. After the restore of an earlier authority
   backup, the cluster refused every new key of `operator` for those 10 hours, so the authority could send nothing.
 - **Cause:** The fix of SEC-33 revokes by time of issue. A new certificate is dated above the recorded revocations, but the restored

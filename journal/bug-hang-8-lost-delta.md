@@ -1,7 +1,6 @@
 # HANG-8: sites asked for a lost delta for ever
 
-**Found by.** An independent test of recovery and storage, run by a model: `recovery/lost_delta_stops_training`,
-`storage/corrupt_delta_stops_training`.
+**Found by.** An independent test of recovery and storage, run by a model.
 
 **Symptom.** Every attempt aborted with `too_few_survivors`, although the whole model was served.
 

@@ -1,6 +1,6 @@
 # HANG-9: restore stopped halfway at a mount point
 
-**Found by.** An independent test of recovery, run by a model: `recovery/restore_staging_mount`.
+**Found by.** An independent test of recovery, run by a model.
 
 **Symptom.** With `data/staging` on its own file system, `restore` failed with EBUSY after its commit, and so did every
 later command on that replica.

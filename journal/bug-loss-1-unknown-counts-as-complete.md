@@ -1,7 +1,6 @@
 # LOSS-1: a rolling replacement lost versions under `healthy`
 
-**Found by.** An independent test of recovery and storage, run by a model: `recovery/replace_without_copy_warning`,
-`storage/status_hides_pending_copy`.
+**Found by.** An independent test of recovery and storage, run by a model.
 
 **Symptom.** `status` had no warning while a successor was still copying, so the documented procedure retired the last
 copies.

@@ -1,6 +1,6 @@
 # LOSS-10: files that rsync put back voted
 
-**Found by.** An independent test of storage, run by a model (`storage/rsync_restore_loses_versions`).
+**Found by.** An independent test of storage, run by a model.
 
 **How it showed.** Two replicas served version 5 although version 12 had been published.
 

@@ -1,6 +1,6 @@
 # LOSS-11: a block snapshot voted
 
-**Found by.** An independent test of storage, run by a model (`storage/rsync_restore_loses_versions --block-snapshot`).
+**Found by.** An independent test of storage, run by a model.
 
 **How it showed.** The head went from 10 to 4 with two intact disks.
 

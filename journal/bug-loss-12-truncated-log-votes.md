@@ -1,6 +1,6 @@
 # LOSS-12: etcd restarted on a truncated log and voted
 
-**Found by.** An independent test of storage, run by a model (`storage/truncated_log_votes_unchecked`).
+**Found by.** An independent test of storage, run by a model.
 
 **How it showed.** After one zeroed page and a restart of etcd alone, the stores diverged for good.
 

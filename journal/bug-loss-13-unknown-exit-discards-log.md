@@ -1,6 +1,6 @@
 # LOSS-13: any unknown exit of etcd discarded the log
 
-**Found by.** An independent test of platform, run by a model (`platform/etcd_start_failure_discards_log`).
+**Found by.** An independent test of the platform, run by a model.
 
 **How it showed.** Under `ulimit -v`, a replica discarded its intact log and gave up its vote.
 

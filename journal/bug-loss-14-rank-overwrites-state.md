@@ -1,7 +1,7 @@
 # LOSS-14: A further rank overwrote rank 0's saved state
 
 - **Found by:** an independent test of the adapters, run by a model.
-- **Symptom:** A private entry was 0, 1, 2, and 0 after a restart (`adapters/rank_overwrites_saved_state`).
+- **Symptom:** A private entry was 0, 1, 2, and 0 after a restart.
 - **Cause:** Every rank runs the adapter with the same `data_directory`, and the last writer won.
 - **Fix:** `StateFile`, which both adapters use, writes no file in a process that connected as a further rank.
 - **Test:** `tests/integration/test_trainer_processes.py`: `test_only_rank_0_saves_state`.

@@ -1,8 +1,7 @@
 # LOSS-15: An infinite value replaced the only saved private layer
 
 - **Found by:** an independent test of the adapters, run by a model.
-- **Symptom:** One overflow kept a site out of every later version, also after a restart
-  (`adapters/infinite_excluded_entry_saved`).
+- **Symptom:** One overflow kept a site out of every later version, also after a restart.
 - **Cause:** The check before saving looked only for NaN.
 - **Fix:** A call may not raise the number of infinite values in a tensor. A tensor that is new, or that had some and is
   resized, may hold them, because masks do. The arrays of Flower's `Context.state` had no check at all, and get the same one.

@@ -1,6 +1,6 @@
 # LOSS-17: five replicas lost versions with three intact disks
 
-**Found by.** An independent test of storage, run by a model (`storage/known_k2_five_replicas`).
+**Found by.** An independent test of storage, run by a model.
 
 **How it showed.** One rolled-back, one wiped and one absent replica took the head from 9 to 4.
 

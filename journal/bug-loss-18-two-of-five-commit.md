@@ -1,6 +1,6 @@
 # LOSS-18: two of five replicas committed versions
 
-**Found by.** An independent test of storage, run by a model (`storage/known_k5_two_of_five_commit`).
+**Found by.** An independent test of storage, run by a model.
 
 **How it showed.** With one voter evicted or abandoned as a learner, a second rejoin left three voters.
 

@@ -1,6 +1,6 @@
 # LOSS-19: a copy from before the first boot formed a second cluster
 
-**Found by.** An independent test of storage, run by a model (`storage/known_k3_second_cluster`).
+**Found by.** An independent test of storage, run by a model.
 
 **How it showed.** The copy and a replica that had never run served version 0.
 

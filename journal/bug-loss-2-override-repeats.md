@@ -1,6 +1,6 @@
 # LOSS-2: an override repeated after a crash
 
-**Found by.** An independent test of storage, run by a model (`storage/override_repeats_after_crash`).
+**Found by.** An independent test of storage, run by a model.
 
 **How it showed.** The replica chosen in `recover` was killed just after the others joined. On its return the head went from 13 to
 6 on three intact disks.

@@ -1,6 +1,6 @@
 # LOSS-20: a vanished record, or a single replica's rollback, went unnoticed
 
-**Found by.** An independent test of storage, run by a model (`storage/known_k4_undetected_damage`).
+**Found by.** An independent test of storage, run by a model.
 
 **How it showed.** After a flipped bit in a key, one member listed the versions without version 1. A single replica went from
 version 5 to 2.

@@ -1,6 +1,6 @@
 # LOSS-21: the manual selected a superseded disk
 
-**Found by.** An independent test of recovery, run by a model (`recovery/quorum_loss_selects_stale_disk`).
+**Found by.** An independent test of recovery, run by a model.
 
 **How it showed.** "Quorum loss" chose the highest `revision`, of a disk from before a restore. The cluster went from version 26
 to 20.

@@ -1,6 +1,6 @@
 # LOSS-23: A delayed copy of a command undid a later one
 
-- **Found by:** An independent test of control, run by a model (`control/delayed_command_undoes_pause`).
+- **Found by:** An independent test of the control tools, run by a model.
 - **Symptom:** A buffered `resume` arrived after a confirmed `pause`, and training continued.
 - **Cause:** A command had no precondition.
 - **Fix:** A command carries the random token of the status that preceded it, and the leader changes the token with each

@@ -1,7 +1,7 @@
 # LOSS-25: NaN was saved in extra state, and stayed in a newly excluded entry
 
 - **Found by:** an independent test of the sites, run by a model.
-- **Symptom:** After one diverged call, the site was in no later version (`sites/new_excluded_entry_keeps_nan`).
+- **Symptom:** After one diverged call, the site was in no later version.
 - **Cause:** The check read only dense tensors at the top level. The reset after a failed call covered only the names in the
   file.
 - **Fix:** The check descends into dictionaries, lists and tuples, and reads floats and sparse tensors. The file is written

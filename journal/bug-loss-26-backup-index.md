@@ -1,6 +1,6 @@
 # LOSS-26: a flipped bit in `backup.json` corrupted the restore
 
-**Found by.** An independent test of the operator's tools, run by a model: `operator-backup-index-unchecked`.
+**Found by.** An independent test of the operator's tools, run by a model.
 
 **Symptom.** The restored cluster lacked a model, or had a changed setting or command log. With a syntax error, `backup
 --full` failed too.

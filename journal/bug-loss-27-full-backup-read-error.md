@@ -1,6 +1,6 @@
 # LOSS-27: one unreadable file stopped `backup --full`
 
-**Found by.** An independent test of the operator's tools, run by a model: `operator-full-backup-read-error`.
+**Found by.** An independent test of the operator's tools, run by a model.
 
 **Symptom.** The command ended with EIO, without a path, and repaired nothing.
 

@@ -1,7 +1,7 @@
 # LOSS-28: A load hook reset excluded layers in every call
 
 - **Found by:** an independent test of the sites, run by a model.
-- **Symptom:** A private layer was 0 at the start of four calls, instead of 0, 1, 2, 3 (`sites/load_hook_unchecked`).
+- **Symptom:** A private layer was 0 at the start of four calls, instead of 0, 1, 2, 3.
 - **Cause:** Only federated tensors were compared after loading.
 - **Fix:** Dense excluded tensors are compared with copies from before the load. A difference fails the call, so nothing is
   saved.

@@ -1,6 +1,6 @@
 # LOSS-29: the documented `cp -r` destroyed intact files
 
-**Found by.** An independent test of the operator's tools, run by a model: `operator-copy-remedy-destroys-files`.
+**Found by.** An independent test of the operator's tools, run by a model.
 
 **Symptom.** A backup's corrupt file replaced the only intact copy. A running replica also quarantined a file that `cp`
 was still writing.

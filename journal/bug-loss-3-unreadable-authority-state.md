@@ -1,6 +1,6 @@
 # LOSS-3: `max_update_norm` made the authority's state unreadable
 
-- **Found by:** An independent test of control, run by a model (`control/update_norm_corrupts_authority`).
+- **Found by:** An independent test of the control tools, run by a model.
 - **Symptom:** After the documented `settings set max_update_norm=1000`, every command that read `authority/state.bin`
   failed.
 - **Cause:** `policy_values` did not allow a float, and msgspec checks types only when it decodes.

@@ -1,6 +1,6 @@
 # LOSS-30: the scrub restarted at version 0
 
-**Found by.** An independent test of the operator's tools, run by a model: `operator-scrub-restarts-at-zero`.
+**Found by.** An independent test of the operator's tools, run by a model.
 
 **Symptom.** A replica that restarted more often than once in a pass never checked its later versions.
 

@@ -1,6 +1,6 @@
 # LOSS-32: a backup with large manifests could not be restored
 
-**Found by.** An independent test of the operator's tools, run by a model: `operator-restore-transaction-too-large`.
+**Found by.** An independent test of the operator's tools, run by a model.
 
 **Symptom.** `restore` ended with a ValueError about the transaction's size.
 

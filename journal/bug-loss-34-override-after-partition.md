@@ -1,6 +1,6 @@
 # LOSS-34: an override erased a serving majority when a partition ended
 
-**Found by.** An independent test of the disk guard, run by a model (`guard/override_discards_majority_after_partition`).
+**Found by.** An independent test of the disk guard, run by a model.
 
 **How it showed.** `recover` ran on a partitioned replica while the others published versions 2 and 3. After the partition, all served version 1.
 

@@ -1,6 +1,6 @@
 # LOSS-35: `restore` took an unknown version count for an older disk
 
-**Found by.** An independent test of the disk guard, run by a model (`guard/restore_ignores_recovered_disk`).
+**Found by.** An independent test of the disk guard, run by a model.
 
 **How it showed.** A backup of version 1 was restored beside a running, recovered disk of version 3, without a refusal.
 

@@ -1,6 +1,6 @@
 # LOSS-36: a restore from a damaged backup discarded intact files
 
-**Found by.** An independent test of the control tools, run by a model: `control/restore-discards-intact-files`.
+**Found by.** An independent test of the control tools, run by a model.
 
 **Symptom.** The only replica lost its store, and the backup lacked one delta. `restore` moved the last copy of that
 delta to `data/replaced-TIME`, which the manual allows to delete.

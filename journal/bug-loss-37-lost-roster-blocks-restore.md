@@ -1,6 +1,6 @@
 # LOSS-37: One lost roster file blocked a restore
 
-- **Found by:** An independent test of the control tools, run by a model: `control/lost-roster-blocks-restore`.
+- **Found by:** An independent test of the control tools, run by a model.
 - **Symptom:** With the roster's file truncated in the backup, `restore` refused every version but 0.
 - **Cause:** Rosters were read only from the backup, and the restored version's certificate had to verify against its roster.
 - **Fix:** The first roster also comes from the node's `genesis.bin`, and any roster from its `data/blobs`. Without any copy,

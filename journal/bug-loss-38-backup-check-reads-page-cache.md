@@ -1,6 +1,6 @@
 # LOSS-38: the checks of a backup read the page cache
 
-**Found by.** An independent test of the control tools, run by a model: `control/backup-check-reads-page-cache`.
+**Found by.** An independent test of the control tools, run by a model.
 
 **Symptom.** Two bits of a model flipped on the backup's device in turn. `backup --full` repaired neither, and `restore
 --dry-run` passed. After a remount, no version was restorable.

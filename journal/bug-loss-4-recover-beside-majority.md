@@ -1,6 +1,6 @@
 # LOSS-4: `recover` rolled back a serving majority
 
-**Found by.** An independent test of recovery, run by a model (`recovery/snapshot_advice_discards_majority`).
+**Found by.** An independent test of recovery, run by a model.
 
 **How it showed.** Following the manual after a snapshot of one replica took the cluster from version 6 to 2.
 

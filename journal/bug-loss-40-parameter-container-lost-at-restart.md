@@ -1,6 +1,6 @@
 # LOSS-40: A restart reset the parameters that `fit` added to a container
 
-- **Found by:** an independent test of the sites and adapters (`sites/parameter_dict_lost_at_restart`), run by a model.
+- **Found by:** an independent test of the sites and adapters, run by a model.
 - **Symptom:** An excluded parameter that `fit` had added to a `ParameterDict` or `ParameterList` started again from its
   initial value after a restart, and the next call overwrote the only copy.
 - **Cause:** The restore called `register_parameter`, which updates neither container's index. `in`, `len` and iteration

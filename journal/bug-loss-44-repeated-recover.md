@@ -1,6 +1,6 @@
 # LOSS-44: a repeated `recover` passed beside a more recent disk
 
-**Found by.** An independent test of the operator's tools, run by a model (`operator-repeated-recover-skips-comparison`).
+**Found by.** An independent test of the operator's tools, run by a model.
 
 **How it showed.** `recover` ran at version 3 while the replica with version 8 was down. The operator started that one and repeated the
 command, which passed. `recover` at version 8 was refused instead, and the cluster restarted at version 3.

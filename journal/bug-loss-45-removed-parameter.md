@@ -1,6 +1,6 @@
 # LOSS-45: A parameter that `fit` removed was restored wrongly
 
-- **Found by:** an independent test of the fix of LOSS-40 (`sites/removed_parameter_not_restored`), run by a model.
+- **Found by:** an independent test of the fix of LOSS-40, run by a model.
 - **Symptom:** `fit` deleted a key of a `ParameterDict` and raised. The next call created the key again, and overwrote the only
   copy. A shortened `ParameterList` ended in `None` after a restart.
 - **Cause:** Nothing recorded that the removed entry had been a parameter, so it returned as a buffer. A deleted attribute and

@@ -1,6 +1,6 @@
 # LOSS-46: a zeroed sector in one etcd log passed the disk guard
 
-**Found by.** An independent test of the operator's tools, run by a model (`operator-zeroed-sector-hides-truncation`).
+**Found by.** An independent test of the operator's tools, run by a model.
 
 **How it showed.** C missed versions 4 to 8, and A and B were killed. One sector in an early record of A's log read as zeros. While B's etcd
 was unreachable, A and C elected a leader at version 3.

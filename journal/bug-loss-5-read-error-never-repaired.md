@@ -1,6 +1,6 @@
 # LOSS-5: an unreadable blob was never repaired
 
-**Found by.** An independent test of storage, run by a model: `storage/read_error_never_repaired`.
+**Found by.** An independent test of storage, run by a model.
 
 **Symptom.** EIO on one replica after the other lost a version, under `healthy`.
 

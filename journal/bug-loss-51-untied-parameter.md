@@ -1,6 +1,6 @@
 # LOSS-51: A restart overwrote a parameter that `fit` had untied
 
-- **Found by:** an independent test of the fix of LOSS-45 (`vector/untied_parameter_lost_at_restart`), run by a model.
+- **Found by:** an independent test of the fix of LOSS-45, run by a model.
 - **Symptom:** The code tied two excluded parameters, and `fit` replaced one by a copy. After a restart one call failed, and
   the next overwrote the copy with the other's values.
 - **Cause:** A changed tie was not saved, and the restore verified only the entries that it had written.

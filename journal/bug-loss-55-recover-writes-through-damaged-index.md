@@ -7,6 +7,6 @@
 - **Fix:** Unless `PRAGMA integrity_check` passes, `recover` copies the rows into a new database. It finds them through both the table and
   the index. A key without an intact row stays as a corrupt record: dropping it could hide the loss of the newest version.
   The rebuild of the state skips corrupt command and attempt records.
-- **Test:** `tests/administration/test_state_rebuild.py`. The tester's three cases keep every version. Of 545 random flipped bits and zeroed
+- **Test:** `tests/administration/test_state_rebuild.py`. The original three cases keep every version. Of 545 random flipped bits and zeroed
   sectors, 436 kept every key and version, and 109 were refused, for a damaged version record, file header or schema.
 - **Cost:** `recover` reads the whole store once more.

@@ -6,5 +6,5 @@
 - **Cause:** A peer without a guard state reported an unusable disk, which was not compared. Its own disk ranked as generation 0.
 - **Fix:** Such a peer reports that it has a log, and `recover` and `restore` refuse beside it. Its generation is unknown, so `recover` on
   it compares the store's newest version with the peers, as `restore` does for a backup. The admission rule does not use the new field.
-- **Test:** `test_recover_prefers_a_later_disk_whose_guard_state_is_corrupt`. Both of the tester's cases continue at version 8.
+- **Test:** `test_recover_prefers_a_later_disk_whose_guard_state_is_corrupt`. Both of the original cases continue at version 8.
 - **Cost:** This fix caused LOSS-61 and LOSS-62, whose fix replaces the comparison of `recover`.

@@ -6,7 +6,7 @@
 - **Fix:** It writes the head's record again from the copy in the state. For an earlier corrupt record it names the `--version` that
   keeps everything before it. The checksum error advises `recover` unless a backup has the record.
 - **Test:** `test_recover_rewrites_the_newest_version_from_the_state` and `test_recover_keeps_the_versions_before_a_corrupt_one`.
-  The tester's case keeps version 8.
+  The original case keeps version 8.
 
 That left the loss of every version after an earlier corrupt record which no backup had. A manifest's time and metrics exist nowhere else.
 

@@ -7,6 +7,6 @@
 - **Fix:** The supervisor runs `PRAGMA integrity_check` at its start and every 10 minutes. On damage it stops its children and swaps in
   a copy that is rebuilt as in LOSS-55. `restore` reads the command log from such a copy too. `REINDEX` in place was rejected: if the
   table's key is the damaged one, it discards the only intact copy.
-- **Test:** `tests/integration/test_damaged_stores.py`, the first two tests. Both of the tester's cases pass.
+- **Test:** `tests/integration/test_damaged_stores.py`, the first two tests. Both of the original cases pass.
 - **Cost:** A check took 0.15 s of CPU for 100,000 cached records (86 MB), and commits wait for it. Damage under a running replica
   can hide records until the next check; the next `backup` after it copies them.

@@ -1,6 +1,6 @@
 # LOSS-6: a transient read error quarantined an intact blob
 
-**Found by.** An independent test of platform, run by a model: `platform/transient_read_error_discards_blob`.
+**Found by.** An independent test of the platform, run by a model.
 
 **Symptom.** After one EIO, a single replica's roster was named `.corrupt`, and no leader was elected again.
 

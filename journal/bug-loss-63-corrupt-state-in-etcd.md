@@ -6,5 +6,5 @@
 - **Fix:** `recover` rebuilds the state with etcd too, unless a running peer has the same log or a later one. It corrects one bit of a version's
   record, which the successor's link confirms.
 - **Test:** `test_recover_keeps_every_version_of_an_etcd_disk_with_corrupt_records` and `test_peer_with_an_equal_log_precedes_a_rebuilt_state`.
-  The tester's case keeps version 4.
+  The original case keeps version 4.
 - **Cost:** As in LOSS-53. Heavier damage to an earlier version's record on the last etcd disk still needs a backup.

@@ -1,6 +1,6 @@
 # LOSS-7: the scrub read the page cache
 
-**Found by.** An independent test of storage, run by a model: `storage/scrub_reads_page_cache`.
+**Found by.** An independent test of storage, run by a model.
 
 **Symptom.** Bits that flipped on each disk in turn went unnoticed until a reboot.
 

@@ -7,5 +7,5 @@
   In the second, no snapshot covers that segment yet.
 - **Fix:** Only a snapshot with a valid checksum counts. If etcd still exits, the database gets a new log, as in LOSS-69. The database alone
   would lose the writes that etcd had not flushed to it, so those are copied from the last segment.
-- **Test:** `test_override_keeps_every_write_soon_after_a_segment_change`, on etcd 3.4.23 and 3.5.30. Both of the tester's cases pass.
+- **Test:** `test_override_keeps_every_write_soon_after_a_segment_change`, on etcd 3.4.23 and 3.5.30. Both of the original cases pass.
 - **Cost:** Two more starts of etcd on such a disk. `recover` still fails if the database lacks an entry of the damaged segment itself.

@@ -1,6 +1,6 @@
 # LOSS-8: the scrub omitted rosters
 
-**Found by.** An independent test of storage, run by a model: `storage/roster_never_scrubbed`.
+**Found by.** An independent test of storage, run by a model.
 
 **Symptom.** An earlier roster decayed on every replica, after which `model verify` and `backup` failed.
 

@@ -1,6 +1,6 @@
 # LOSS-9: one flipped bit made a backup unrestorable
 
-**Found by.** An independent test of recovery, run by a model: `recovery/backup_one_corrupt_file`.
+**Found by.** An independent test of recovery, run by a model.
 
 **Symptom.** `restore` refused every version after a flip in a manifest, and every later version after a flip in another
 file.

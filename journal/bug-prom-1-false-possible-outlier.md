@@ -1,7 +1,7 @@
 # PROM-1: healthy samples aborted with `possible_outlier`
 
-- **Found by:** an independent test of `scale`, run by a model.
-- **How it showed:** `scale/false_possible_outlier`: 10 of 35 attempts aborted.
+- **Found by:** an independent test of scale, run by a model.
+- **How it showed:** 10 of 35 attempts aborted.
 - **Cause:** In a large sample only the limit bounded the largest site, and the limit was 26% below the
   refused size.
 - **Fix:** Blinded flags tell whether any site exceeds each of nine fractions of the limit. That limit is part

@@ -1,8 +1,7 @@
 # PROM-10: Saved state was refused after a restart
 
 - **Found by:** an independent test of the adapters, run by a model.
-- **Symptom:** A buffer that `fit` had grown, cast or assigned failed to load, and the logged remedy deleted the file
-  (`adapters/saved_state_cannot_be_restored`).
+- **Symptom:** A buffer that `fit` had grown, cast or assigned failed to load, and the logged remedy deleted the file.
 - **Cause:** Restoring required the names, shapes and dtypes that the code initializes.
 - **Fix:** A buffer takes its saved shape and dtype. The file also names each tensor that `fit` created, removed, resized or
   cast, and those are restored in the same way. Other parameters that differ still mean that the code changed, and the error

@@ -1,6 +1,6 @@
 # PROM-13: a site retried lost aggregators and was left out
 
-**Found by.** An independent test of scale, run by a model (`scale/site_retries_lost_aggregators`).
+**Found by.** An independent test of scale, run by a model.
 
 **How it showed.** After five of six aggregators went silent, a live site arrived after the leader had stopped waiting.
 

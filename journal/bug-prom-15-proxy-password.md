@@ -1,7 +1,7 @@
 # PROM-15: A proxy password outside ASCII was sent wrongly
 
 - **Found by:** an independent test of the sites, run by a model.
-- **Symptom:** The proxy got other bytes, or the site crashed (`sites/proxy_password_encoding`).
+- **Symptom:** The proxy got other bytes, or the site crashed.
 - **Cause:** aiohttp decodes a URL's credentials as UTF-8, and sends them as Latin-1.
 - **Fix:** They are percent-decoded as Latin-1, which maps each byte to itself.
 - **Test:** `tests/site/test_proxy.py`: `test_proxy_gets_the_percent_decoded_bytes`.

@@ -1,6 +1,6 @@
 # PROM-26: a stalled staging file system cost the node's sites
 
-**Found by** an independent test of the clients' record, run by a model (`record/stalled_staging_disk`).
+**Found by** an independent test of the clients' record, run by a model.
 
 **Symptom.** With `data/staging` frozen on one follower, its sites missed the deadline before the node counted as lost.
 

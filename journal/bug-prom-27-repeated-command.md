@@ -1,6 +1,6 @@
 # PROM-27: The documented repeat of an interrupted command failed
 
-- **Found by:** An independent test of the operator tools, run by a model (`operator/repeated-command-fails`).
+- **Found by:** An independent test of the operator tools, run by a model.
 - **Symptom:** `config unset` and `coordinator replace` refused, and sent nothing.
 - **Cause:** Both validated against the record that the first run had already changed.
 - **Fix:** `config unset` accepts a key that only the cluster has. `coordinator replace` completes if the unused

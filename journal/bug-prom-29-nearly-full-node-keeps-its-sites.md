@@ -1,6 +1,6 @@
 # PROM-29: a node with space for few uploads kept all its sites
 
-**Found by** an independent test of the clients' record, run by a model (`record/nearly_full_staging_keeps_sites`).
+**Found by** an independent test of the clients' record, run by a model.
 
 **Symptom.** The node took its uploads in sequence, and each round left out live sites although the other nodes had space.
 

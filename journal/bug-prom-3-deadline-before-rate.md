@@ -1,7 +1,7 @@
 # PROM-3: After a restart, the deadline left no time for the upload
 
 - **Found by:** an independent test of the sites, run by a model.
-- **Symptom:** Under 1 s remained for an upload of 10 s (`sites/deadline_before_rate_is_measured`).
+- **Symptom:** Under 1 s remained for an upload of 10 s.
 - **Cause:** An unmeasured rate counts as infinite, and the call began before the probes ended.
 - **Fix:** The call waits for the probes as long as the shares do. If they take longer, the trainer gets an eighth of the
   time left.

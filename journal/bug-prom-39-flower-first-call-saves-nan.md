@@ -12,5 +12,4 @@
 - **Cost:** The file holds two states for one call. A real divergence costs two versions. Exactly two unrelated failures right
   after such a call undo it too, but its state is retained.
 - **Corrections after an independent test:** The first fix went back after one non-finite reply, and deleted the newer state.
-  One unrelated divergence erased a trained layer, and an app that raised on its NaN still stayed out
-  (`vector/flower_fallback_erases_state`, `vector/flower_exception_keeps_nan`).
+  One unrelated divergence erased a trained layer, and an app that raised on its NaN still stayed out.

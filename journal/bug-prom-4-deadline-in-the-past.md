@@ -1,7 +1,7 @@
 # PROM-4: A slow site got a deadline in the past
 
 - **Found by:** an independent test of the sites, run by a model.
-- **Symptom:** It was 18 s in the past, and the site was counted 21 s early (`sites/deadline_in_past_for_narrow_upload`).
+- **Symptom:** It was 18 s in the past, and the site was counted 21 s early.
 - **Cause:** The reserve assumed the full width until the upload request came, and its 25% margin could exceed all of the
   slack.
 - **Fix:** The margin takes at most half of the slack, which is computed at the narrow width on a slow link. Waiting for the

@@ -1,6 +1,6 @@
 # PROM-44: A revert during a round left trainers no time
 
-- **Found by:** an independent test of the sites (`sites/revert_leaves_no_training_time`), run by a model.
+- **Found by:** an independent test of the sites, run by a model.
 - **Symptom:** After a revert 1 s into a 60 s round, trainers that run until `context.deadline` got 0.2 s. The version was
   published after 1 batch instead of 27, with full sample counts.
 - **Cause:** The new call waits for the abandoned one, which runs to the old deadline.

@@ -1,6 +1,6 @@
 # PROM-5: a follower's failure dropped complete held uploads as `link_too_slow`
 
-**Found by** an independent test of scale, run by a model (`scale/held_uploads_dropped_as_too_slow`).
+**Found by** an independent test of scale, run by a model.
 
 **Cause.** The failover extended the phase for another site. The held uploads passed their own deadline with 0 bytes left, which counted as
 late.

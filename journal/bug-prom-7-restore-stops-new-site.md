@@ -1,6 +1,6 @@
 # PROM-7: A site that was enrolled after the backup exited after a restore
 
-- **Found by:** An independent test of recovery, run by a model (`recovery/restore_stops_new_sites`).
+- **Found by:** An independent test of recovery, run by a model.
 - **Symptom:** It got 403 before `authority sync`, and stayed down.
 - **Cause:** An unknown key was answered like a revoked one.
 - **Fix:** A certified key that is not known to be revoked gets 503, and the site logs the remedy.

@@ -1,6 +1,6 @@
 # PROM-8: `model revert` failed if a copy took over 30 s
 
-**Found by.** An independent test of recovery, run by a model: `recovery/revert_fixed_timeout`.
+**Found by.** An independent test of recovery, run by a model.
 
 **Symptom.** The command timed out, and each retry began the copy again.
 

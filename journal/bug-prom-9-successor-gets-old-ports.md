@@ -1,6 +1,6 @@
 # PROM-9: after a port change, a successor got the old ports
 
-**Found by.** An independent test of recovery, run by a model (`recovery/replace_after_port_change`).
+**Found by.** An independent test of recovery, run by a model.
 
 **How it showed.** The successor waited for ever with `its node.json has another address`.
 

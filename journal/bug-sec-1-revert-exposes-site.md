@@ -1,6 +1,6 @@
 # SEC-1: the second round after a revert published one site's update
 
-**Found by** an independent test of the protocol, run by a model (`protocol/revert_exposes_site_in_second_round`). One dropout gave that
+**Found by** an independent test of the protocol, run by a model. One dropout gave that
 site's update to 2.7e-5.
 
 **Cause.** The first version after a revert repeated an earlier one, up to rounding noise. Each publication cleared the revealed sets, so

@@ -1,6 +1,6 @@
 # SEC-13: a policy change weakened the retry rule of the open attempt
 
-**Found by** an independent test of scale, run by a model (`scale/retry_rule_reads_new_policy`).
+**Found by** an independent test of scale, run by a model.
 
 **Cause.** The rule read the cluster's current policy and roster.
 

@@ -1,6 +1,6 @@
 # SEC-2: `min_organizations=1` turned the retry rule off
 
-**Found by** an independent test of the protocol, run by a model (`protocol/one_organization_disables_retry_rule`). Two published models
+**Found by** an independent test of the protocol, run by a model. Two published models
 gave one site's update to 1.9e-5.
 
 **Cause.** The rule counted only organizations, and skipped the check of linear combinations for this policy. With 2, two sites sufficed.

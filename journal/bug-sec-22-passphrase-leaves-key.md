@@ -1,6 +1,6 @@
 # SEC-22: A killed `passphrase` command left an unencrypted key
 
-- **Found by:** An independent test of control, run by a model (`control/passphrase_leaves_plain_key`).
+- **Found by:** An independent test of the control tools, run by a model.
 - **Symptom:** A temporary file held a private key after a later encryption.
 - **Cause:** Only the three known file names were deleted.
 - **Fix:** Taking the authority's lock deletes temporary files, and a successful decryption deletes unencrypted keys

@@ -1,7 +1,6 @@
 # SEC-23: an abandoned attempt's sums and shares stayed on disk
 
-**Found by.** An independent test of recovery and protocol, run by a model: `recovery/abandoned_attempt_files_remain`,
-`protocol/recover_keeps_masked_uploads`.
+**Found by.** An independent test of recovery and protocol, run by a model.
 
 **Symptom.** After `recover` during an upload phase, that attempt's files were never deleted.
 

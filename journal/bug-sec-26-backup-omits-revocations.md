@@ -1,6 +1,6 @@
 # SEC-26: A backup held no revocations
 
-- **Found by:** An independent test of the operator tools, run by a model (`operator/backup-omits-revocations`).
+- **Found by:** An independent test of the operator tools, run by a model.
 - **Symptom:** After the loss of all machines and a restore of both backups, a revoked operator ran commands.
 - **Cause:** The backup's index and the restored state omitted revocations and renewals.
 - **Fix:** The index holds both. `restore` and `recover` put the union with the node's own revocations into the state,

@@ -1,6 +1,6 @@
 # SEC-27: Two `--offline` changes of a restored authority overwrote the roster and the policy
 
-- **Found by:** An independent test of the operator tools, run by a model (`operator/offline-change-overwrites`).
+- **Found by:** An independent test of the operator tools, run by a model.
 - **Symptom:** `sync` brought back a stolen key and an earlier `min_organizations`.
 - **Cause:** A fork was detected only at equal serial numbers.
 - **Fix:** The state records the digest of each document that it descends from, and the cluster's must be among them. A

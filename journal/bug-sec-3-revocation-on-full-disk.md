@@ -1,6 +1,6 @@
 # SEC-3: A revocation that met a full disk was never stored
 
-- **Found by:** An independent test of control, run by a model (`control/revocation_lost_on_full_disk`).
+- **Found by:** An independent test of the control tools, run by a model.
 - **Symptom:** 45 s after the disk had space again, the revoked key wrote to that replica's etcd.
 - **Cause:** A failed write was never repeated, and the supervisor learned revocations only from the files.
 - **Fix:** Each process repeats the write, and a child sends unstored revocations to its supervisor over the heartbeat

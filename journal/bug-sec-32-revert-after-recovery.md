@@ -1,6 +1,6 @@
 # SEC-32: a revert after a recovery forgot the sums of lost versions
 
-- **Found by:** an independent test of `average`, run by a model (`average/revert_after_recover_exposes_site`).
+- **Found by:** an independent test of the averages, run by a model.
 - **How it showed:** After `recover --version 2` and `model revert --to 1`, one dropout gave that site's update to
   1e-5. So did a revert to a version that repeats a lost one.
 - **Cause:** Sites matched lost bases by version number and by digest. A revert shifts the numbers, and a repetition has another digest.

@@ -1,6 +1,6 @@
 # SEC-33: A key that both backups lack was not revoked
 
-- **Found by:** An independent test of the operator tools, run by a model (`control/replace-confirms-no-revocation`).
+- **Found by:** An independent test of the operator tools, run by a model.
 - **Symptom:** After a restore of the cluster and the authority, `coordinator replace` and `revoke --operator` succeeded
   while a later key still worked.
 - **Cause:** A revocation named one key, and no record of that key was left.

@@ -1,6 +1,6 @@
 # SEC-34: A second revert published one site's update
 
-- **Found by:** an independent test of the sites and adapters (`sites/second_revert_exposes_site`), run by a model.
+- **Found by:** an independent test of the sites and adapters, run by a model.
 - **Symptom:** With one earlier dropout, two reverts published a version that gave that site's update to 1e-5.
 - **Cause:** Sites kept applying the first revert's shift, and so reported the set of an unrelated base. The rule permitted
   any set that equalled a reported one, although it differed from the true one by one site.

@@ -1,6 +1,6 @@
 # SEC-36: without a quorum, etcd accepted a revoked key
 
-**Found by.** An independent test of the operator's tools, run by a model (`operator-revoked-key-without-quorum`).
+**Found by.** An independent test of the operator's tools, run by a model.
 
 **How it showed.** A second replica failed just after a revocation. A minute later the revoked key still read every record from the third's etcd.
 

@@ -1,6 +1,6 @@
 # SEC-39: `recover --version` counted the wrong sets as revealed
 
-- **Found by:** an independent test of the sites and adapters (`sites/recover_counts_wrong_sets`), run by a model.
+- **Found by:** an independent test of the sites and adapters, run by a model.
 - **Symptom:** After a recovery to the head of a revert, the rule left out one live site, and two versions gave its update to 1.5e-5.
   In a variant, every attempt aborted with all sites live.
 - **Cause:** `recover` and `restore` took the lost successor's survivors as a sum on the head, although a revert had given it another

@@ -1,6 +1,6 @@
 # SEC-41 and HANG-66: The history took a diverged model for a repetition
 
-- **Found by:** an independent test of the retry rule (`retry/history_demotes_true_set`, `retry/diverged_history_replays_sets`), run by a model.
+- **Found by:** an independent test of the retry rule, run by a model.
 - **Symptom:** After a wrong learning rate and a revert, the rule replayed the survivor sets of the diverged versions. It left out a live site,
   which gave that site's update to 3.1e-5, or stopped training for a sum on a model 1,269 steps away.
 - **Cause:** The leader took two averages of nearly the same survivors on one base as equivalent, whatever their values. The false set then

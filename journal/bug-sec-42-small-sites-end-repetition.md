@@ -1,6 +1,6 @@
 # SEC-42: Three small absent sites turned the retry rule off
 
-- **Found by:** an independent test of the retry rule (`retry/small_sites_end_repetition`), run by a model.
+- **Found by:** an independent test of the retry rule, run by a model.
 - **Symptom:** The first version after a revert lacked three small sites, and was 0.002 steps from the old one. One dropout in the next round
   gave a large site's update to 0.12%.
 - **Cause:** The leader counted differing sites to decide whether a version repeats another, and so asked for no comparison.

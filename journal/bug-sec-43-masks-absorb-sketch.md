@@ -1,6 +1,6 @@
 # SEC-43: Attention masks absorbed the sketch
 
-- **Found by:** an independent test of the retry rule's fixes (`retry/masks_blind_sketch`), run by a model.
+- **Found by:** an independent test of the retry rule's fixes, run by a model.
 - **Symptom:** With 12 constant masks of -3.4e38, the sites found no similar model after a recovery, and two versions gave one
   site's update to 2.7e-5.
 - **Cause:** A float64 sum that holds 3.4e38 loses every trained value, so all steps were zero.

@@ -1,6 +1,6 @@
 # SEC-45: An old request made a node's key valid after a revocation by time
 
-- **Found by:** An independent test of backups and restores, run by a model (`storage-old-request-undoes-revocation`).
+- **Found by:** An independent test of backups and restores, run by a model.
 - **Symptom:** A key that both backups lacked was revoked by `coordinator replace --enroll`. `authority approve` then
   accepted its old request file, and the key connected again.
 - **Cause:** `approve` compared only key digests, and the new certificate was later than `issued_before_ns`.

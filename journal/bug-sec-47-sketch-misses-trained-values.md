@@ -1,6 +1,6 @@
 # SEC-47: The sketch missed the trained values, which turned the retry rule off
 
-- **Found by:** An independent test of the clients' records, run by a model (`record4-sketch-misses-trained-rows`).
+- **Found by:** An independent test of the clients' records, run by a model.
 - **Symptom:** Nine sites trained only the last 16 rows of a table. After a revert, or a replacement with appended rows, two sums
   differed by one stopped site and gave its update.
 - **Cause:** The sketch sampled none of those values. Every step was zero, and then no model is similar.

@@ -7,6 +7,6 @@
 - **Fix:** A site that replaces its stored roster translates its sets by site ID. A site without an index gets a placeholder from the hash of its ID,
   until it returns. The rule counts it as absent and as no further organization, and the leader adopts such sets. Site IDs in `guard.bin` were
   rejected, because that file is written in every run.
-- **Test:** `tests/site/test_roster_indexes.py` and `test_set_with_an_index_beyond_the_roster_is_adopted`. Both of the tester's cases pass.
+- **Test:** `tests/site/test_roster_indexes.py` and `test_set_with_an_index_beyond_the_roster_is_adopted`. Both of the original cases pass.
 - **Cost:** A site that has also lost `roster.bin` keeps its old indexes. If a site is approved again while the base is unchanged, the leader can hold
   both forms of a set, and a waiver may have to be repeated.

@@ -1,6 +1,6 @@
 # SEC-5: A restored authority confirmed a revocation and revoked nothing
 
-- **Found by:** An independent test of control, run by a model (`control/restored_authority_revokes_nothing`).
+- **Found by:** An independent test of the control tools, run by a model.
 - **Symptom:** `Revoked replica-3.` was printed while its successor kept running, and a later operator could not be
   revoked.
 - **Cause:** Only the authority's own state recorded the keys of nodes and operators.

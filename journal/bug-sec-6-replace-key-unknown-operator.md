@@ -1,6 +1,6 @@
 # SEC-6: `add-operator --replace-key` confirmed a revocation that did not happen
 
-- **Found by:** An independent test of control, run by a model (`control/replace_key_confirms_no_revocation`).
+- **Found by:** An independent test of the control tools, run by a model.
 - **Symptom:** `Alice` for `alice` created a second operator, and the old key kept working.
 - **Cause:** An unknown name skipped the revocation, but not the message.
 - **Fix:** `--replace-key` needs a recorded key, and a name that differs only by case is refused. `approve

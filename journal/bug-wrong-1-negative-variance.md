@@ -1,7 +1,7 @@
 # WRONG-1: positive variances were published as negative
 
-- **Found by:** an independent test of `average`, run by a model.
-- **How it showed:** `average/negative_variance`: beside a revenue's variance of 1e6, variances of 0.01 became
+- **Found by:** an independent test of the averages, run by a model.
+- **How it showed:** Beside a revenue's variance of 1e6, variances of 0.01 became
   0 or -0.75.
 - **Cause:** A tensor has one step, so every value gets noise of about 1e-6 of the largest update.
 - **Fix:** Blinded flags in the trailer give the signs that any survivor returned, and the decoder keeps

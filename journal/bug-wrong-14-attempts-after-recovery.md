@@ -1,6 +1,6 @@
 # WRONG-14: after `recover`, `status` showed old attempts
 
-**Found by.** An independent test of recovery, run by a model: `recovery/status_frozen_after_recover`.
+**Found by.** An independent test of recovery, run by a model.
 
 **Symptom.** With 1,000 earlier attempts, `status` named no failing site any longer.
 

@@ -1,6 +1,6 @@
 # WRONG-15: one start with a wrong clock misdated all later records
 
-**Found by.** An independent test of platform, run by a model: `platform/wrong_clock_is_permanent`.
+**Found by.** An independent test of the platform, run by a model.
 
 **Symptom.** Every later manifest and command was dated 30 days ahead.
 

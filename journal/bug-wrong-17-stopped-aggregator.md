@@ -1,6 +1,6 @@
 # WRONG-17: a killed aggregator vanished from a `healthy` status
 
-**Found by.** An independent test of control, run by a model: `control/stopped_aggregator_is_healthy`.
+**Found by.** An independent test of the control tools, run by a model.
 
 **Symptom.** The node was no longer listed, and no problem named it.
 

@@ -1,8 +1,7 @@
 # WRONG-2: A module that tied two different tensors replaced one of them
 
 - **Found by:** an independent test of the adapters, run by a model.
-- **Symptom:** With one such site of four, an embedding fell from 1.0 to -1.28 in three versions
-  (`adapters/tied_module_untied_model`).
+- **Symptom:** With one such site of four, an embedding fell from 1.0 to -1.28 in three versions.
 - **Cause:** The comparison after loading skipped every tensor that shared a storage with another one. With flat storage that
   also hid load hooks.
 - **Fix:** Every value is compared exactly, except those that two tensors share in a partial overlap. `save_model` stores

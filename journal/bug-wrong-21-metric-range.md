@@ -1,6 +1,6 @@
 # WRONG-21: very small and very large metrics were wrong
 
-- **Found by:** an independent test of `sites`, run by a model.
+- **Found by:** an independent test of the sites, run by a model.
 - **How it showed:** A metric of 3.7e-30 was published as 0, and one site's perplexity of exp(45) was left out
   of the mean.
 - **Cause:** The field had 64 integer and 64 fraction bits.

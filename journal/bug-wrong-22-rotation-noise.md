@@ -1,6 +1,6 @@
 # WRONG-22: rotation changed untouched values without a narrow survivor
 
-- **Found by:** an independent test of `sites`, run by a model.
+- **Found by:** an independent test of the sites, run by a model.
 - **How it showed:** After the slow site restarted, a tenth of a rotated tensor's untouched values changed.
 - **Cause:** Undoing the rotation spread the noise, and only a narrow survivor or a slow download caused a
   dead zone.

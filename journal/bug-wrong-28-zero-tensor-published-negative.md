@@ -1,6 +1,6 @@
 # WRONG-28: a tensor of zeros was published with negative values
 
-- **Found by:** an independent test of `average`, run by a model (`average/zero_tensor_published_negative`).
+- **Found by:** an independent test of the averages, run by a model.
 - **How it showed:** All sites reset an accumulator, and 3,701 of its 20,000 values were published as negative.
 - **Cause:** `restrict_signs` treated a tensor with neither sign like one with both.
 - **Fix:** Such a tensor is published as zeros.

@@ -1,6 +1,6 @@
 # WRONG-30: a buffer hid an update below a tensor's least limit
 
-- **Found by:** an independent test of `average`, run by a model (`average/outlier_below_least_limit`).
+- **Found by:** an independent test of the averages, run by a model.
 - **How it showed:** A 30,000-fold update added noise of deviation 0.05 to weights of deviation 0.02.
 - **Cause:** The least limit permitted a change of every value by 4 times the largest one, and a buffer dominated
   the whole norm.

@@ -1,6 +1,6 @@
 # WRONG-31: `status` was healthy after a detected loss
 
-**Found by.** An independent test of the control tools, run by a model: `control/healthy-after-detected-loss`.
+**Found by.** An independent test of the control tools, run by a model.
 
 **Symptom.** A request made all three replicas quarantine the model of version 0, and `status --check` still passed.
 

@@ -1,7 +1,7 @@
 # WRONG-4: a large buffer hid an absurd update
 
-- **Found by:** an independent test of `average`, run by a model.
-- **How it showed:** `average/buffer_hides_outlier`: a 1,000,000-fold update of the weights was published, and
+- **Found by:** an independent test of the averages, run by a model.
+- **How it showed:** A 1,000,000-fold update of the weights was published, and
   no site was named.
 - **Cause:** One norm covered all floating-point tensors.
 - **Fix:** Each tensor has a limit too; see [tensor-limits.md](tensor-limits.md).

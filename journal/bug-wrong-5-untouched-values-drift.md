@@ -1,7 +1,7 @@
 # WRONG-5: with a slow site, untouched values changed
 
-- **Found by:** an independent test of `average`, run by a model.
-- **How it showed:** `average/narrow_untouched_values`: counts of items without records became negative, and
+- **Found by:** an independent test of the averages, run by a model.
+- **How it showed:** Counts of items without records became negative, and
   13% of untouched float64 values changed.
 - **Cause:** A narrow site rounds after masking, which puts noise on zeros. Integers had no dead zone. That of
   floats was half a delta step, which was rounded down, and gave way when the total count fell.

@@ -1,6 +1,6 @@
 # WRONG-7: an aggregator served a discarded version
 
-**Found by.** An independent test of scale, run by a model: `scale/aggregator_serves_discarded_version`.
+**Found by.** An independent test of scale, run by a model.
 
 **Symptom.** After `recover --version`, a running aggregator returned the discarded manifest under the reused number.
 

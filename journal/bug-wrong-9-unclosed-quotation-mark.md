@@ -1,6 +1,6 @@
 # WRONG-9: An unclosed quotation mark dropped the rest of a roster
 
-- **Found by:** An independent test of control, run by a model (`control/roster_rows_dropped`).
+- **Found by:** An independent test of the control tools, run by a model.
 - **Symptom:** `init` created 3 of 5 sites and exited with 0.
 - **Cause:** Only the two known columns were checked for a cell that had swallowed lines.
 - **Fix:** A record with a line break is parsed again in the `csv` module's strict mode. Two ditto marks are valid CSV

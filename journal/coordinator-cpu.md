@@ -80,7 +80,7 @@ The likely trigger, not bisected, is that granted turns began to count as a thir
 
 The first change alone was the guessed fix, and is not enough: nothing slowed the arrivals once a checkpoint was late.
 
-An independent review found the cost of the wait. A site leaves a node that commits nothing only after its upload is complete, and now it could not
+An independent review by a model found the cost of the wait. A site leaves a node that commits nothing only after its upload is complete, and now it could not
 begin until half of the window had passed. With one replica's commits made to hang and the limit scaled down, a 60 s round took 34 instead of 11 s, and a 17 s round
 cut off up to 5 of 30 sites. The wait therefore ends once a complete upload is older than a fortieth of the round, or 15 s. Those rounds now take 11.7 against 10.7 s,
 and 10.9 against 10.5 s without a cut-off. Refusing the site as unavailable fixed only the longer round, and would also move sites away from a node that is merely slow.

@@ -99,7 +99,7 @@ The unchanged case, with three simulations at once on each pair of cores, 27 run
 
 The larger probes cost up to 8% of the model's size instead of 2%, once for each site process. By calculation, the three that the shares phase
 may await take 1.7 instead of 0.8 s here, and 7.5 instead of 3.1 s for 80 MB at 2.7 Mbps. The alliance's 2 Mbps sites keep the small size.
-A first version stopped after three large probes to save bytes. An independent review showed that four stalls in a row then left a fast link at 0.002 of its rate.
+A first version stopped after three large probes to save bytes. An independent review by a model showed that four stalls in a row then left a fast link at 0.002 of its rate.
 
 ## A leader deposed while it published a large model
 
@@ -213,7 +213,7 @@ One record after the last fault would have been simpler, but would miss the time
 `tests/faults/test_outage_records.py` inserts both delays, and plants a publication in an outage by making the partition ineffective.
 The check compares the cluster clock with the wall clock. Over 1,000 versions the former lagged by less than 0.07 s.
 
-An independent review found that these records hid a publication that spans the start of a third fault. The checker now merges adjacent intervals.
+An independent review by a model found that these records hid a publication that spans the start of a third fault. The checker now merges adjacent intervals.
 
 The short soak of the test suite had the same race, and another: with two or three samples in a quarter, the sites and pooled connections
 that come and go moved the median of open files by up to 35, against a limit of 10.
@@ -221,11 +221,11 @@ that come and go moved the median of open files by up to 35, against a limit of 
 | Rule for open files in a short run | Verdict |
 | --- | --- |
 | The busy second quarter against the idle end (caadff7) | Rejected: it misses a leak of a few dozen sockets |
-| The idle start against the idle end, on all replicas | It caught a planted leak in an independent review, but start-up connections added about 15 to the limit |
+| The idle start against the idle end, on all replicas | It caught a planted leak in an independent review by a model, but start-up connections added about 15 to the limit |
 | **The same, from 65 s after the first version** | Chosen. Memory, disk and the long run keep their original rule |
 
 A long soak of 097f753 (seed 5, beside the fault matrix) then failed that original rule, with quarter medians of 187, 177, 181 and 190. Using the idle rule for long runs too
-was tried, and an independent review rejected it: it missed a planted leak that idleness releases, as two earlier leaks did, and its effective limit is about 19. The rule is unchanged.
+was tried, and an independent review by a model rejected it: it missed a planted leak that idleness releases, as two earlier leaks did, and its effective limit is about 19. The rule is unchanged.
 
 Three diagnostic runs (seeds 5, 11 and 17) sampled the replica's descriptors every second from about version 450 on. For each 100 versions, the median of those that
 are not sockets stayed at 46 to 49, and that of the sockets moved between 114 and 141 without a common trend. The idle cluster ended at most 9 above its start. This points to noise, but the

@@ -32,7 +32,7 @@ the trailer's masks, then the vector's. The trailer's secret is the hash of the 
 commitment serves both, and a new leader needs only the second reveal. The leader removes pairwise
 masks while it waits for the second.
 
-## What an independent review of the design changed
+## What a model's independent review of the design changed
 
 - The check after the trailer compared with exactly 10,000, so noise decided: a 10,000-fold count beside
   a large healthy site was published in 50% of 40,000 simulated trials. It now has a margin.

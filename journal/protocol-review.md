@@ -79,7 +79,7 @@ Finding 6 in `independent-promise-check.md` reversed this choice: every line is 
 
 ## The delta disclosed the exact total sample count
 
-A later independent review read the code against the specification. It found no reuse of a key, nonce
+A later independent review by a model read the code against the specification. It found no reuse of a key, nonce
 or mask across retries, failovers, restarts or calibrations, and no missing binding or site check. It
 found one leak to sites under an *honest* coordinator.
 

@@ -55,7 +55,7 @@ several scaled runs. The allowance is now 25%, and no later run lost one.
 ## A link that recovers
 
 The leader cuts off a site for its reported rate, and only transfers measured that rate. So a site whose link was once too slow never measured
-again, and stayed excluded until it restarted. No scenario showed it, because a simulated link keeps its rate. An independent review found it
+again, and stayed excluded until it restarted. No scenario showed it, because a simulated link keeps its rate. An independent review by a model found it
 while throttling real connections with `tbf` and `htb` between network namespaces (one replica, 6 sites, 4 MB, `round_seconds=40` unless noted).
 
 | Condition | Before | Change | After |
