@@ -24,6 +24,8 @@ EXPORTS = {
     "title_row": 'Roster, 3" binder;;\n\nSite-ID;Organization;\n;;\n007;Müller;\n\nb;Café;\n',
     "other_columns": 'notes,organization,site_id\n"a,\nb",Müller,007\n,Café,b\n',
     "decomposed_accents": HEADER + "007,Mu\u0308ller\nb\u200b,Cafe\u0301\n",
+    "wrapped_header": 'Region,"Store\nnumber",Site ID,Organization,Notes\n'
+    "North,101,007,Müller,\nSouth,102,b,Café,\n",
     "repeated_header": HEADER + "007,Müller\n" + HEADER + "b,Café\n",
 }
 
@@ -51,9 +53,13 @@ def test_spreadsheet_export_is_read(tmp_path, text):
         ('site_id,organization,"note\na,X,\n', "row 1 has an unclosed quotation mark"),
         ('site_id,notes,organization\na,",X\nb,",Y\n', "a cell of row 2 contains the line"),
         ('notes,site_id,organization\n",a,X\n",b,Y\n', "a cell of row 2 contains the line"),
+        ('"Title\n' + HEADER + "a,X\n", "or a quotation mark before them is unclosed"),
+        ('"Title\n' + HEADER + "a,X\n" * 40_000, "a quotation mark before them is unclosed"),
+        ('"Two\nlines"\n' + HEADER + "../a,X\n", "row 3: site_id='../a' is invalid"),
         ("site_id,name\na,X\n", "no header row"),
         ("site_id,organization,organisation\na,X,Y\n", "no header row"),
     ],
+    ids=lambda text: text[:80],
 )
 def test_invalid_roster_is_refused(text, expected_message):
     with pytest.raises(ConfigurationError, match=re.escape(expected_message)):
@@ -82,6 +88,19 @@ def test_written_roster_is_read_back(organization, delimiter):
         [("site_id", "organization"), ("a", organization)]
     )
     assert parse_roster(file.getvalue()) == [RosterRow("a", organization)]
+
+
+@settings(derandomize=True, max_examples=200, deadline=None)
+@given(
+    st.permutations(["Site\nID", "Organization", "Store\nnumber", "City, state", "Notes"]),
+    st.sampled_from(",;\t|"),
+)
+def test_quoted_header_cells_do_not_shift_columns(header, delimiter):
+    file = io.StringIO()
+    writer = csv.DictWriter(file, header, delimiter=delimiter)
+    writer.writeheader()
+    writer.writerow({"Site\nID": "a", "Organization": "X", "Store\nnumber": "101"})
+    assert parse_roster(file.getvalue()) == [RosterRow("a", "X")]
 
 
 @settings(derandomize=True, max_examples=200, deadline=None)

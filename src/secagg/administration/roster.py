@@ -1,5 +1,6 @@
 """Roster rows, and the CSV file in which a spreadsheet exports them."""
 
+import contextlib
 import csv
 import io
 import re
@@ -24,6 +25,14 @@ class RosterRow:
     organization: str
     row_number: int | None = field(default=None, compare=False)
     """The row in the spreadsheet, for error messages."""
+
+
+@dataclass(frozen=True)
+class _Header:
+    cells: list[str]
+    delimiter: str
+    line_index: int
+    row_number: int
 
 
 def create_numbered_rows(site_count: int) -> list[RosterRow]:
@@ -107,13 +116,24 @@ def read_roster(path: Path) -> list[RosterRow]:
 def parse_roster(text: str) -> list[RosterRow]:
     """Parse CSV text. Rows above the header, empty rows and other columns are ignored."""
     lines = io.StringIO(text, newline=None).readlines()
-    for line_index, line in enumerate(lines):
-        for delimiter in DELIMITERS:
-            if sorted(_find_columns(line.split(delimiter)).values()) == [0, 1]:
-                return normalize_rows(_parse_rows(lines, line_index, delimiter))
-    raise ConfigurationError(
-        "no header row has exactly one column site_id and one column organization"
-    )
+    headers = [header for delimiter in DELIMITERS if (header := _find_header(lines, delimiter))]
+    if not headers:
+        raise ConfigurationError(
+            "no header row has exactly one column site_id and one column organization, "
+            "or a quotation mark before them is unclosed"
+        )
+    return normalize_rows(_parse_rows(lines, min(headers, key=lambda header: header.line_index)))
+
+
+def _find_header(lines: list[str], delimiter: str) -> _Header | None:
+    """Search records, because a quoted cell can span lines."""
+    reader, line_index = csv.reader(lines, delimiter=delimiter, skipinitialspace=True), 0
+    with contextlib.suppress(csv.Error):  # An unclosed cell can exceed the field size limit.
+        for row_number, cells in enumerate(reader, start=1):
+            if sorted(_find_columns(cells).values()) == [0, 1]:
+                return _Header(cells, delimiter, line_index, row_number)
+            line_index = reader.line_num
+    return None
 
 
 def _find_columns(cells: Sequence[str]) -> dict[int, int]:
@@ -126,12 +146,12 @@ def _find_columns(cells: Sequence[str]) -> dict[int, int]:
     }
 
 
-def _read_records(lines: list[str], start_index: int, delimiter: str) -> Iterator[list[str]]:
+def _read_records(lines: list[str], header: _Header) -> Iterator[list[str]]:
     """Refuse an unclosed quotation mark in any column, which would swallow the following rows."""
-    lines = lines[start_index:]
+    lines, delimiter = lines[header.line_index :], header.delimiter
     reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
-    columns, line_index = _find_columns(lines[0].split(delimiter)), 0
-    for row_number, cells in enumerate(reader, start=start_index + 1):
+    columns, line_index = _find_columns(header.cells), 0
+    for row_number, cells in enumerate(reader, start=header.row_number):
         record_lines, line_index = lines[line_index : reader.line_num], reader.line_num
         if any("\n" in cell for cell in cells) and (
             any("\n" in cell and delimiter in cell for cell in _select_cells(cells, columns))
@@ -139,7 +159,7 @@ def _read_records(lines: list[str], start_index: int, delimiter: str) -> Iterato
         ):
             raise csv.Error(f"row {row_number} has an unclosed quotation mark")
         for line in record_lines[1:]:
-            if _is_ambiguous_line(line, lines[0].split(delimiter), delimiter):
+            if _is_ambiguous_line(line, header.cells, delimiter):
                 raise csv.Error(
                     f"a cell of row {row_number} contains the line {line.strip()!r}, which looks "
                     "like a row; close the cell's quotation mark, or remove its line break"
@@ -171,21 +191,19 @@ def _resembles_row(cells: Sequence[str], columns: dict[int, int]) -> bool:
     return len(cells) > max(columns) and bool(NAME_PATTERN.fullmatch(cells[site_column].strip()))
 
 
-def _parse_rows(lines: list[str], header_index: int, delimiter: str) -> list[RosterRow]:
-    reader = _read_records(lines, header_index, delimiter)
+def _parse_rows(lines: list[str], header: _Header) -> list[RosterRow]:
+    reader = _read_records(lines, header)
+    columns, column_count = _find_columns(header.cells), len(header.cells)
+    site_column, organization_column = sorted(columns, key=columns.__getitem__)
     rows = []
     try:
-        header = next(reader)
-        columns = _find_columns(header)
-        if len(columns) != 2:
-            raise csv.Error("the quotation marks of the header are unbalanced")
-        site_column, organization_column = sorted(columns, key=columns.__getitem__)
-        for row_number, raw_cells in enumerate(reader, start=header_index + 2):
-            cells = [_normalize_text(cell) for cell in raw_cells] + [""] * len(header)
-            if any(cells[len(header) :]):
+        next(reader)  # Checks the quotation marks of the header.
+        for row_number, raw_cells in enumerate(reader, start=header.row_number + 1):
+            cells = [_normalize_text(cell) for cell in raw_cells] + [""] * column_count
+            if any(cells[column_count:]):
                 raise csv.Error(
                     f"row {row_number} has more cells than the header; "
-                    f"enclose a value that contains {delimiter!r} in quotation marks"
+                    f"enclose a value that contains {header.delimiter!r} in quotation marks"
                 )
             if any(cells) and _find_columns(cells) != columns:
                 rows.append(RosterRow(cells[site_column], cells[organization_column], row_number))
