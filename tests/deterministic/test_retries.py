@@ -214,20 +214,23 @@ def test_held_upload_counts_after_its_site_has_left():
         assert world.checker.survivor_sets[-1] == ALL_SITES
 
 
+SMALL_STAGING_LAYOUT = dataclasses.replace(LAYOUT, replica_count=1, parameter_count=2**14)
+
+
+def get_limited_free_size(staging):
+    sizes = (path.stat().st_size for path in staging._directory.rglob("*.part"))
+    return 10 * SMALL_STAGING_LAYOUT.parameter_count - sum(sizes)  # The budget holds one upload.
+
+
+async def fail_late(result):
+    await asyncio.sleep(30)
+    return await faults.raise_error(result)
+
+
 @pytest.mark.parametrize(("failing_sites", "expected_count"), [([], 8), ([0], 5)])
 def test_held_uploads_do_not_block_a_small_staging_area(monkeypatch, failing_sites, expected_count):
-    layout = dataclasses.replace(LAYOUT, replica_count=1, parameter_count=2**14)
-
-    def get_free_size(staging):
-        sizes = (path.stat().st_size for path in staging._directory.rglob("*.part"))
-        return 10 * layout.parameter_count - sum(sizes)  # The budget holds one upload.
-
-    async def fail_late(result):
-        await asyncio.sleep(30)
-        return await faults.raise_error(result)
-
-    monkeypatch.setattr(Staging, "get_free_size", get_free_size)
-    with open_reverted_world(layout=layout) as world:
+    monkeypatch.setattr(Staging, "get_free_size", get_limited_free_size)
+    with open_reverted_world(layout=SMALL_STAGING_LAYOUT) as world:
         world.workload.bugs_by_site = dict.fromkeys(failing_sites, fail_late)
 
         world.wait_for_version(3, 200)
@@ -499,6 +502,27 @@ def test_survivors_on_an_unrecognized_replacement_differ_from_every_earlier_set(
 
         *earlier_sets, survivors = world.checker.survivor_sets
         assert min(len(item ^ survivors) for item in earlier_sets if item) == 3
+
+
+@pytest.mark.parametrize("restarts_leader", [False, True])
+@pytest.mark.parametrize(("failing_sites", "expected_count"), [([], 8), ([0], 5), ([0, 1], 5)])
+def test_dropout_after_an_early_release_exposes_no_site(
+    monkeypatch, failing_sites, expected_count, restarts_leader
+):
+    monkeypatch.setattr(Staging, "get_free_size", get_limited_free_size)
+    with open_world(0, SMALL_STAGING_LAYOUT) as world:
+        world.wait_for_version(2, 200)
+        world.workload.bugs_by_site = dict.fromkeys(failing_sites, fail_late)
+        replace_by_edited_version(world, 1, lambda values: 0.3 * values[1:] + 100)
+        if restarts_leader:
+            wait_for_deferred_sites(world)
+            world.run_for(5)
+            faults.crash(world, world.leader, 1)
+
+        world.wait_for_version(3, 300)
+
+        assert len(world.checker.survivor_sets[-1]) == expected_count
+        assert list_abort_reasons(world) == [AbortReason.RETRY_RULE] * bool(failing_sites)
 
 
 @pytest.mark.parametrize(("repeated_count", "extends_head"), [(0, False), (1, False), (1, True)])

@@ -30,7 +30,7 @@ class Leader:
         self._planned_at = now
         self.certificate_expiries: dict[int, int] = {}
         """`Report.certificate_expires_at` by roster index. It outlasts the site's connection."""
-        self.planner = self._create_planner(now)
+        self.planner = self._create_planner(now, is_resumed=True)
 
     @property
     def collection(self) -> PhaseCollection | None:
@@ -40,14 +40,14 @@ class Leader:
     def should_flush(self) -> bool:
         return self.planner is not None and self.planner.should_flush
 
-    def _create_planner(self, now: float) -> PhasePlanner | None:
+    def _create_planner(self, now: float, *, is_resumed: bool = False) -> PhasePlanner | None:
         if (run := self.view.run) is None:
             return None
         match run.state.phase:
             case Phase.KEYS | Phase.SHARES:
                 return SetupPlanner(run, self.presence, self._generator, now)
             case Phase.UPLOAD:
-                return UploadPlanner(run, self.presence, now)
+                return UploadPlanner(run, self.presence, now, is_resumed=is_resumed)
             case Phase.CONFIRM:
                 return ConfirmPlanner(run, self.presence, now)
             case Phase.REVEAL | Phase.PUBLISH:

@@ -126,6 +126,13 @@ class RetryRule:
             minimum.organization_count - len(self.get_organizations(difference)),
         )
 
+    def list_close_flags(self, survivors: Set[int]) -> list[bool]:
+        """Return for each possible set whether `survivors` differs from it by too few sites."""
+        return [
+            0 < len(item.known_set ^ survivors) < item.site_count
+            for item in self.possible_differences
+        ]
+
     def list_exposed_sites(self, survivors: Set[int]) -> list[str]:
         """Return the site IDs that the sum over `survivors` would newly expose."""
         return [

@@ -60,7 +60,7 @@ class Run(Document, frozen=True, kw_only=True):
     group_key_offsets: BlobRef | None = None
     """None unless the encoding names metrics."""
     possible_sets: tuple[bytes, ...] = ()
-    """Those of `KeysAnswer`. Each run ranks them again, and none makes it abort."""
+    """Those of `KeysAnswer`. Each run ranks them again, and none makes a round wait."""
     deferred: bytes = b""
     """Participants whose uploads nodes hold but do not add; see `survivor_search`."""
     revealed_positions: bytes = b""

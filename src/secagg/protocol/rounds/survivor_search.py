@@ -105,7 +105,7 @@ def select_survivors(
         shortfall = max((rule.compute_shortfall(item, survivors) for item in minimums), default=0)
         possible = rule.possible_differences
         # Enough sites come first, because a roster may lack the organizations for any difference.
-        is_close = [0 < len(item.known_set ^ survivors) < item.site_count for item in possible]
+        is_close = rule.list_close_flags(survivors)
         shortfalls = (rule.compute_shortfall(item, survivors) for item in possible)
         remaining = (
             0 if close else count for close, count in zip(is_close, shortfalls, strict=True)

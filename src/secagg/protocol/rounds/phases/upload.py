@@ -36,8 +36,12 @@ def _schedule_calibration(previous: ClusterState, abort: Proposal) -> Proposal:
 
 
 class UploadPlanner(PhasePlanner):
-    def __init__(self, run: RunView, presence: Presence, now: float) -> None:
+    def __init__(self, run: RunView, presence: Presence, now: float, *, is_resumed: bool) -> None:
         super().__init__(run, presence, now)
+        self._initially_deferred = set(
+            list_positions(run.participants if is_resumed else run.undecided)
+        )
+        """A leader that resumes the phase cannot tell which uploads its predecessor released."""
         self._sufficient_since: float | None = None
         self._flushing_since: float | None = None
         self._failed_search: object = None
@@ -63,6 +67,8 @@ class UploadPlanner(PhasePlanner):
         survivors = self._select_survivors(view, committed, held)
         if survivors is None:
             return self._abort_without_survivors(view, committed | held, now)
+        if abort := self._abort_avoidable_exposure(view, survivors, committed | held, now):
+            return abort
         exclusions = collection.list_exclusions(now)
         if run.undecided.any():
             exclusions |= dict.fromkeys(held, Exclusion.RETRY_RULE)
@@ -111,6 +117,42 @@ class UploadPlanner(PhasePlanner):
         survivors = self._select_survivors(view, expected - undecided, expected & undecided)
         left_out = dict.fromkeys(blocking - (survivors or expected), Exclusion.RETRY_RULE)
         return transitions.release_uploads(view.state, run, left_out, undecided - blocking)
+
+    def _abort_avoidable_exposure(
+        self, view: StateView, survivors: set[int], available: set[int], now: float
+    ) -> Proposal | None:
+        """Abort if `survivors` is close to a possible set only because of an earlier release."""
+        run = self.collection.view
+        if not run.state.possible_sets or run.context.descriptor.kind is RunKind.CALIBRATION:
+            return None
+        rule = RetryRule(run.context, view.state.known_sums, run.state.possible_sets)
+        close_flags = rule.list_close_flags(self._get_indexes(survivors))
+        if not any(close_flags) or view.state.signed_waivers:
+            return None
+        uploaded = available | {
+            item for item, reason in run.state.exclusions.items() if reason is Exclusion.RETRY_RULE
+        }
+        alternative = self._select_survivors(
+            view, uploaded - self._initially_deferred, uploaded & self._initially_deferred
+        )
+        if rule.list_close_flags(self._get_indexes(alternative or survivors)) >= close_flags:
+            return None
+        message = (
+            "the survivors may expose a site together with a sum on an earlier model, and the "
+            "uploads to leave out are already committed. If the retries abort too, free disk "
+            "space for held uploads on the nodes"
+        )
+        exclusions = self._list_missing_uploads(available, now)
+        return transitions.abort_attempt(
+            view.state, run, AbortReason.RETRY_RULE, message, now, exclusions=exclusions
+        )
+
+    def _list_missing_uploads(self, available: set[int], now: float) -> dict[int, Exclusion]:
+        return {
+            position: reason
+            for position, reason in self.collection.list_exclusions(now).items()
+            if position not in available
+        }
 
     def _is_calibration_ready(self, now: float) -> bool:
         run = self.collection.view
@@ -187,11 +229,7 @@ class UploadPlanner(PhasePlanner):
         self, view: StateView, available: set[int], now: float
     ) -> Proposal | None:
         collection, run = self.collection, self.collection.view
-        exclusions = {
-            position: reason
-            for position, reason in collection.list_exclusions(now).items()
-            if position not in available
-        }
+        exclusions = self._list_missing_uploads(available, now)
         outlier_count = list(exclusions.values()).count(Exclusion.OUTLIER)
         validation_error = self._find_validation_error(available)
         if validation_error and 2 * outlier_count > run.participants.sum():
