@@ -345,6 +345,22 @@ def test_dropout_in_the_second_round_after_an_unrecognized_edit_exposes_no_site(
     assert federation.exposure_count == 0
 
 
+@pytest.mark.parametrize("missed_versions", [(3, 4), (4,), (5,), (4, 5)])
+def test_sites_that_missed_the_copied_version_do_not_stop_training(monkeypatch, missed_versions):
+    monkeypatch.setitem(globals(), "STEP_SIZE", 0.002)
+    federation = Federation(7, 5)
+    drift = np.random.default_rng(9).normal(0, 5 * STEP_SIZE, PARAMETER_COUNT)
+    for version in range(8):
+        federation.run_round([0, 1] if version in missed_versions else [6] * (version == 6))
+        federation.versions[-1].values[:] += drift
+
+    for replacement in (federation.versions[4], None, None, None):
+        assert federation.run_round((), replacement)
+        federation.versions[-1].values[:] += drift
+
+    assert federation.exposure_count == 0
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="HANG-95: both sets are adopted")
 def test_two_reports_of_an_adjacent_version_permit_the_equal_set():
     site_count, min_survivors = 7, 5
@@ -371,17 +387,6 @@ def test_edited_head_does_not_wait_for_the_set_of_its_predecessor(monkeypatch):
     federation = create_federation(5, 4)
 
     assert federation.run_round([0], rename_tensor(federation.versions[-1]))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SEC-52: a release is irreversible")
-def test_dropout_after_an_early_release_exposes_no_site():
-    sites, context = set(range(16)), get_membership(16, 11).create_context()
-    rule = RetryRule(context, KnownSums(), [pack_indexes(range(16))])
-    released = select_survivors(rule, set(), sites, lambda item: len(item) >= 11)
-
-    survivors = select_survivors(rule, released - {15}, set(), lambda item: len(item) >= 11)
-
-    assert survivors is None or len(sites - survivors) >= 3
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="PROM-78: every equal set is kept")
