@@ -250,17 +250,7 @@ def test_new_initialization_with_close_steps_repeats_no_version():
     assert federation.run_round([0])
 
 
-@pytest.mark.parametrize(
-    ("site_count", "min_survivors"),
-    [
-        (9, 6),
-        pytest.param(
-            5,
-            4,
-            marks=pytest.mark.xfail(strict=True, reason="SEC-11: a restored head has no origin"),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("site_count", "min_survivors"), [(9, 6), (5, 4)])
 def test_restore_to_before_a_renaming_exposes_no_site(site_count, min_survivors):
     federation = create_federation(site_count, min_survivors)
     federation.run_round((), rename_tensor(federation.versions[-1]))
@@ -269,6 +259,28 @@ def test_restore_to_before_a_renaming_exposes_no_site(site_count, min_survivors)
     federation.run_round([0])
 
     assert federation.exposure_count == 0
+
+
+@pytest.mark.parametrize("repeated_count", range(4))
+@pytest.mark.parametrize("edit", ["renamed", "transposed", "removed_rows"])
+def test_restored_head_waits_only_while_it_repeats_its_edited_copy(edit, repeated_count):
+    federation = create_federation(5, 4)
+    for replacement in (EDITS[edit](federation.versions[-1]), None, None):
+        federation.run_round((), replacement)
+    del federation.versions[-3:]
+    federation._is_head_repeated = True  # As `ClusterState.may_repeat_version` after a restore.
+    for _ in range(repeated_count):
+        assert federation.run_round()
+
+    assert (federation.run_round([0]) is None) == (repeated_count < 3)
+
+
+def test_restore_to_before_an_unrelated_replacement_does_not_wait_for_a_dropout():
+    federation = create_federation(5, 4)
+    federation.run_round((), Federation(5, 4, 1).versions[0])
+    federation.versions.pop()
+
+    assert federation.run_round([0])
 
 
 @pytest.mark.parametrize("edit", ["renamed", "reset_rows", "noise"])

@@ -28,6 +28,7 @@ from secagg.site.base_records import (
     create_sketched_record,
     find_similar_digests,
     get_record,
+    insert_record,
     merge_record_sums,
 )
 from secagg.site.model_sketch import (
@@ -130,6 +131,18 @@ def _rank_models(records: Sequence[BaseRecord], base: BaseRecord) -> tuple[list[
     return sorted(ranked, key=lambda item: _compute_relative_distance(base, item)), False
 
 
+def _list_edited_copies(records: Sequence[BaseRecord], head: BaseRecord) -> list[BaseRecord]:
+    """Return the replacements of the unsigned `head` that copy it. A restore undoes them."""
+    copies = []
+    for item in records if head.has_sketch else ():
+        is_replacement = item.has_sketch and item.origin_digest and not item.predecessor
+        if is_replacement and item.base.version == head.base.version and item.base != head.base:
+            ranked, is_copy = _rank_models(insert_record(records, head), item)
+            if is_copy and ranked[0].base == head.base:
+                copies.append(item)
+    return copies
+
+
 def _is_repeated_step(step: Step, earlier: Step) -> bool:
     """An edit cancels out of a step, so an edited model repeats the steps of its original."""
     change, earlier_change = (
@@ -186,6 +199,8 @@ def create_compared_record(
         steps = (step for step in _iterate_steps(records) if step[1].base.model_digest not in used)
         origins = [step[1] for step in steps if _is_repeated_step((start, record), step)]
         origins = [item for item in origins if not _is_shifted_version((start, record), item)]
+    if not signed_base and not origins:
+        origins = _list_edited_copies(records, record)
     return replace(record, origin_digest=origins[0].base.model_digest) if origins else record
 
 
@@ -257,8 +272,10 @@ def find_related_sums(
             )
     else:
         copies = (item for item in records if item.base.model_digest == base.model_digest)
+        edited_copies = [] if signed_base else _list_edited_copies(records, record)
         origin_sums = merge_sums(
             {item.origin_digest for item in copies if item.origin_digest and item.predecessor}
+            | {item.base.model_digest for item in edited_copies}
         )
     # A base without a recorded sum takes an entry too, or every site would report its own sets.
     entries = dict.fromkeys(
