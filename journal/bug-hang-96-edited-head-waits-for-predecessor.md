@@ -6,6 +6,8 @@
 
 **Cause.** No site has a record of the head, so the edit looks like a copy of its predecessor.
 
-**Open.** No fix was tried. Ignoring a set that the policy does not admit would expose a site if the replacement does copy the predecessor. Sites need a record of the head.
+**Open.** A prototype made the origin's set only possible if the origin has no recorded successor. In 100 simulated histories of 5 sites with steps of 1e-4, the rounds that waited after
+an edit of the head fell from 43 to 8. But after an edit of its predecessor, the histories that leak rose from 1 to 42, so it was not added. Sites need a record of the head; that was not tried.
+On real processes, `secagg status` names `secagg retry allow` as the remedy.
 
 **Test.** `test_edited_head_does_not_wait_for_the_set_of_its_predecessor`.

@@ -6,6 +6,12 @@
 
 **Cause.** Up to 60 sites, the leader defers every participant outside any possible set.
 
-**Open.** No fix was tried. Deferring fewer sites gives the search fewer sets, which can expose a site of a small sample.
+**Open.** Two prototypes ran on 100 simulated histories with a dropout in 70% of the rounds, and then a scaled or quantized replacement. Neither was added.
+
+| Prototype | Sites | Mean held uploads before, after | Histories that leak before, after |
+| --- | --- | --- | --- |
+| Keep equality reachable only for the first two possible sets, and those without spare sites | 12 | 7.4, 7.4 | 0, 0 |
+| Stop deferring near half of the sample | 12 | 7.4, 5.0 | 0, 0 |
+| | 9 | 6.3, 3.5 | 10, 13 |
 
 **Test.** `test_possible_sets_defer_at_most_half_of_a_small_sample`.

@@ -24,8 +24,31 @@ count as new: the leader's inference from equal survivors covered them, but caus
 An edited copy of such a version, or of one from before 0.3.0, had no possible sets. The leader now
 supplies those of the last 64 versions, which covers the first round if sites can be spared.
 That test's own case still failed in one of two runs. If one of its 9 sites also misses the newest version, only a set of 5 would be safe for both sums, and `min_survivors` is 6.
-Only recognizing the original helps there. The leader could compare the stored models; that was not tried.
+Only recognizing the original helps there. The leader could compare the stored models; see the prototypes below.
 `test_edit_without_records_exposes_no_site_that_also_missed_the_newest_version` is its expected failure.
+
+**A restore to a head that an edited copy replaced.** The copy's sums were only possible sets. Sites now report them as binding, and take the copy as the head's origin.
+On real processes with 5 sites, an update followed to 4e-6; now the round waits for the missing site. `test_restored_head_waits_only_while_it_repeats_its_edited_copy` shows it.
+The table counts simulated histories of 5 sites, 100 for each row, with a dropout in half of the 4 rounds after the restore.
+
+| The lost replacement | Leak before, after | Rounds that wait before, after |
+| --- | --- | --- |
+| The head with renamed or moved values | 92, 0 | 1, 159 |
+| The head with any ordinary edit, noise included | 84, 23 | 18, 118 |
+| An older version with any ordinary edit | 14, 14 | 1, 1 |
+| Unrelated | 0, 0 | 1, 1 |
+
+One history in each of the first two rows now stalls with every site live, until `secagg retry allow`. That of the first row was checked, and leaked before.
+
+**Prototypes for the open parts**, in the same harness. None was added, and none stalled a history.
+
+| Part | Prototype | Histories that leak before, after | Why it was not added |
+| --- | --- | --- | --- |
+| Later rounds on moved values | Keep the possible sets for 4 rounds | Random trainer: 80, 83 of 100 at 5 sites, and 1, 0 at 9. A site that stays absent: 44, 21 of 50 at 9. | It is worse at 5 sites, leaves out 80% more live sites at 9, and needs a counter in the state. |
+| | If no step matches, take the successor of a related origin | Random trainer: 80, 73, and 1, 0. Absent site: 44, 39. | Most leaks remain, and twice as many rounds wait at 5 sites. |
+| Edits of versions without records | Build records from the stored versions, as a leader could | 92, 1 of 100 at 5 sites, and 5, 0 at 9 | It works, but is not small: the leader would have to fetch and sketch each stored model before the round. The prototype gave those records to the sites' code. It remains the fix to build. |
+
+For the absent site, a leak is a close set at the same number of rounds after the copied version, although the two models differ by the dropout.
 
 **Removed rows.** An independent test (`record4-removed-row-exposes-site`) removed row 4,000 of 5,000, which shifts every later value,
 and got a site's update. [Cropping](bug-sec-47-sketch-misses-trained-values.md) would need the earlier model, which a site does not keep. A sketch

@@ -53,7 +53,7 @@ An independent test of this change, run by a model, found six leaks and two stal
 | "Undoing replacement exposes site" | Beside records of another layout, a revert gets an origin too. |
 | "Absent site exposed in second round" | The sets on other layouts are possible whenever the base may repeat a version. That covers one round after a changed step, and needs spare sites. The sampled section, which had been deleted, covered more for appended rows, so it is back with [a guard](bug-hang-84-sampled-sketch-matches-falsely.md). |
 | "Unsampled site ignores repeated version" | Sites had ignored a base's predecessors, but that link crosses a revert that the site missed. They count again. |
-| "Restore before replacement exposes site" | The sampled section, and the possible sets of other layouts. After a renaming, a sample without spare sites stays exposed. |
+| "Restore before replacement exposes site" | The sampled section, and the possible sets of other layouts. A small sample [waits after a renaming](bug-sec-11-retry-rule-forgets-sums.md) of the head. |
 | "Fresh initialization stalls second round" | Steps are compared by position only if they start at related models. |
 | "Revert to descendant loses origin" | A signed base inherits the origin of a record with its digest. |
 | "Edited head waits for revoked site" | The origin's set is not binding if it has a revoked site and the replacement may copy the unrecorded head. |

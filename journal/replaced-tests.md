@@ -178,3 +178,8 @@ The state and the command log now have a second copy. No other model has checked
 | --- | --- |
 | Six tests in `test_state_rebuild.py`, a second case of `test_training_continues_from_a_rebuilt_state`, and `test_corrupt_command_record_costs_no_other_command`, damage the copy too | One damaged row is now repaired, so they would not reach their subject. Their assertions are unchanged, and new tests require the repair. |
 | `test_rebuild_from_the_copies_keeps_the_settings` also writes the setting to the state, and has a case with a corrupt copy of the state | Its earlier input was a command record without its effect, which no transaction writes. |
+
+## Author's notes on SEC-52
+
+The expected failure `test_dropout_after_an_early_release_exposes_no_site` called only the search, and the fix is in the upload planner. A test with that name in
+`tests/deterministic/test_retries.py` replaces it. It runs a federation, and also requires publication after one abort. No other model has checked this change yet.

@@ -275,6 +275,21 @@ def test_restored_head_waits_only_while_it_repeats_its_edited_copy(edit, repeate
     assert (federation.run_round([0]) is None) == (repeated_count < 3)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="SEC-11: only a copy of the head is its origin"
+)
+def test_restore_to_before_a_renaming_of_an_older_version_exposes_no_site():
+    federation = create_federation(5, 4)
+    for replacement in (rename_tensor(federation.versions[3]), None):
+        federation.run_round((), replacement)
+    del federation.versions[-2:]
+    federation._is_head_repeated = True
+
+    federation.run_round([0])
+
+    assert federation.exposure_count == 0
+
+
 def test_restore_to_before_an_unrelated_replacement_does_not_wait_for_a_dropout():
     federation = create_federation(5, 4)
     federation.run_round((), Federation(5, 4, 1).versions[0])
