@@ -61,6 +61,7 @@ class StructureRollback:
         entries = ModuleEntries(module, exclude)
         self._excluded_names = set(entries.excluded)
         self._names = set(entries.state)
+        self._dtypes = {name: tensor.dtype for name, tensor in entries.federated.items()}
         self._snapshots = {name: _AttributeSnapshot(item) for name, item in module.named_modules()}
 
     def undo_failed_call(self) -> None:
@@ -69,6 +70,15 @@ class StructureRollback:
             if (earlier := self._snapshots.get(owner_name)) and earlier.has_changed_hooks():
                 earlier.restore_attributes()
         self._restore_submodules(lost_names & self._excluded_names)
+        self._restore_dtypes()
+        self._module.zero_grad(set_to_none=False)  # A trainer may hold views of the gradients.
+
+    def _restore_dtypes(self) -> None:
+        """Of federated tensors, whose values the base then replaces."""
+        for name, tensor in (*self._module.named_parameters(), *self._module.named_buffers()):
+            if tensor.dtype != self._dtypes.get(name, tensor.dtype):
+                tensor.grad = None
+                tensor.data = tensor.data.to(self._dtypes[name])
 
     def _restore_submodules(self, lost_names: set[str]) -> None:
         """A new submodule with all saved entries stays, because an optimizer may refer to it."""
