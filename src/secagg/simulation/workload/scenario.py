@@ -28,7 +28,7 @@ FaultPhase = Literal["keys", "shares", "upload", "confirm", "reveal", "vector_re
 DROPOUT_PHASES: tuple[DropoutPhase, ...] = get_args(DropoutPhase)
 FAULT_PHASES: tuple[FaultPhase, ...] = get_args(FaultPhase)
 _OUTLIER_RATIO, _MIN_OUTLIER_SAMPLE_SIZE = 10_000, 10
-"""P7 promises nothing about a smaller error or a smaller sample."""
+"""The check of P7 covers no smaller error and no smaller sample."""
 _PARAMETER_BY_ACTION = {"throttle": "mbps", "slow_disk": "fsync_seconds", "hang": "process"}
 
 
