@@ -65,3 +65,16 @@ def test_unknown_storage_is_a_problem_and_confirms_no_copy(tmp_path, is_reported
     else:
         with pytest.raises(ConfigurationError, match=r"holds version\(s\) 0, and nothing"):
             check_without_second_replica()
+
+
+def test_refusal_names_accept_loss_for_a_discarded_version(tmp_path):
+    federation = create_small_federation(tmp_path, replica_count=3)
+    replica = ReportingReplica(federation.node_directories[0])
+    replica.repair = create_status(1)
+
+    async def check_after_restore(client):
+        client.watermark.record_version(2)
+        return await check_remaining_copies(client, "replica-3")
+
+    with pytest.raises(ConfigurationError, match=r"has seen version 2; .*`secagg accept-loss`"):
+        run_operation(federation, [replica], check_after_restore, 5)

@@ -56,10 +56,15 @@ async def check_remaining_copies(client: ClusterClient, name: str) -> bool:
         request_all(endpoints, poll_replica, client.timeout_seconds), wait_until_confirmed()
     )
     if heads and (unconfirmed := list_unconfirmed()):
+        remedy = "if those files are lost for good, pass --allow-loss"
+        if seen_version > max(heads.values()):
+            remedy += (
+                f". This directory has seen version {seen_version}; if `restore` or `recover` "
+                "discarded it, run the `secagg accept-loss` that it printed instead"
+            )
         raise ConfigurationError(
             f"no replica other than {name} has shown that it holds {', '.join(unconfirmed)}, and "
             f"nothing was changed. Keep the disk of {name}, start the other replicas, and wait "
-            "until `secagg status` has no warning about them; if those files are lost for good, "
-            "pass --allow-loss"
+            f"until `secagg status` has no warning about them; {remedy}"
         )
     return bool(heads)
