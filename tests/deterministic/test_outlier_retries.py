@@ -60,6 +60,24 @@ def test_listed_outlier_does_not_abort_the_retry():
 
 
 @pytest.mark.parametrize(
+    "outlier_ratio",
+    [
+        2e4,
+        pytest.param(
+            1e8, marks=pytest.mark.xfail(strict=True, reason="PROM-73: it sets the retry's steps")
+        ),
+    ],
+)
+def test_common_jump_beside_a_listed_outlier_costs_one_attempt(outlier_ratio):
+    norms = [[1] * 6, *([rate] * 5 + [rate * outlier_ratio] for rate in (1, 1e5))]
+    with open_world_with_norms(norms) as world:
+        world.wait_for_version(3, 900)
+
+        assert world.checker.survivor_sets[2] == set(range(5))
+        assert list_abort_reasons(world) == [AbortReason.UPDATE_SCALE_CHANGED]
+
+
+@pytest.mark.parametrize(
     ("large_norm", "outlier_norm"),
     [
         (0.5, 20),
@@ -74,3 +92,26 @@ def test_outliers_are_excluded_if_they_and_large_sites_are_a_majority(large_norm
         world.wait_for_version(4, 900)
 
         assert set().union(*world.checker.survivor_sets[2:]) == set(range(6))
+
+
+@pytest.mark.xfail(strict=True, reason="HANG-99: the site keeps the update that a trailer holds")
+def test_training_continues_after_one_diverged_call_in_a_small_sample():
+    healthy_norms = [0.001] * 4 + [0.4] * 2
+    norms = [[*healthy_norms, norm] for norm in (0.001, 0.001, 20)]
+    with open_world_with_norms(norms) as world:
+        assert world.run_for(900, lambda: AbortReason.POSSIBLE_OUTLIER in list_abort_reasons(world))
+        norms.pop()
+
+        assert world.run_for(600, lambda: len(world.checker.survivor_sets) >= 3)
+
+
+@pytest.mark.xfail(strict=True, reason="PROM-83: a listed outlier removes the room for a jump")
+@pytest.mark.parametrize("healthy_ratios", [[1] * 5 + [500], [1] * 4 + [400] * 2])
+def test_common_jump_beside_a_listed_outlier_excludes_no_healthy_site(healthy_ratios):
+    rates = ((0.001, 1), (0.001, 1), (0.001, 1e6), (0.001, 1e6), (0.008, 1e6))
+    norms = [[rate * ratio for ratio in (*healthy_ratios, last)] for rate, last in rates]
+    with open_world_with_norms(norms) as world:
+        world.wait_for_version(5, 900)
+
+        assert world.checker.survivor_sets[2:5] == [set(range(6))] * 3
+        assert not list_abort_reasons(world)

@@ -197,3 +197,21 @@ def test_calibration_hides_the_count_of_the_only_site_within_the_limit():
     total = aggregation.compute_totals(aggregation.create_calibration_format()).sizes[0]
 
     assert total.get_untrimmed_limit(1.0, is_included=False) != pytest.approx(1237, rel=0.3)
+
+
+@pytest.mark.xfail(strict=True, reason="SEC-54: the magnitudes differ by multiples of the count")
+def test_new_result_of_one_site_in_an_equal_set_does_not_give_its_count():
+    base = {f"layer_{index}.weight": np.ones(2, np.float32) for index in range(4)}
+
+    def create_result(change, sample_count):
+        items = enumerate(base.items(), start=1)
+        model = {name: values + np.float32(index * change) for index, (name, values) in items}
+        return TrainResult(model, sample_count)
+
+    def sum_magnitudes(change):
+        results = [create_result(change, 1237), *[create_result(0.0123, 1000)] * 6]
+        aggregation = Aggregation(base, results)
+        totals = aggregation.compute_totals(aggregation.create_format(aggregation.compute_scales()))
+        return np.rint(np.array(totals.magnitudes) * totals.sample_count * 2**23).astype(np.int64)
+
+    assert np.gcd.reduce(sum_magnitudes(0.0456) - sum_magnitudes(0.0078)) % 1237

@@ -604,6 +604,25 @@ def test_unequal_minority_is_left_out_if_the_other_counts_fall_in_the_same_round
     assert publish_changes(federation, rows.__getitem__, 3) == [0, 1]
 
 
+@pytest.mark.parametrize(
+    ("site_count", "factor"),
+    [(10, 12_000), (12, 11_000), (15, 12_000)]
+    + [
+        pytest.param(site_count, 11_000, marks=pytest.mark.xfail(strict=True, reason=reason))
+        for site_count, reason in (
+            (6, "WRONG-48: the small sites are no majority"),
+            (7, "WRONG-39: a calibration's noise can hide the cluster"),
+            (9, "WRONG-39: a calibration's noise can hide the cluster"),
+        )
+    ],
+)
+def test_healthy_counts_near_the_limit_do_not_hide_an_outlier(site_count, factor):
+    large_count = site_count // 3
+    factors = [factor] + [6000] * large_count + [1] * (site_count - large_count - 1)
+    for _ in range(20):
+        assert publish_factors("sample_count", [factors] * 2) == [[0]] * 2
+
+
 @pytest.mark.xfail(strict=True, reason="WRONG-39: the sums determine only three clusters")
 def test_tiny_and_large_counts_do_not_hide_an_outlier():
     factors = [12_000] + [1] * 6 + [0.0005] + [500] * 4

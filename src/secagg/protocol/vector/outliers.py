@@ -55,6 +55,10 @@ _REFUSED_CLUSTER_NORM_RATIO = 7000.0
 """Below `_REFUSED_RATIO`, because mid-sized sites raise `typical_other_size`."""
 _REFUSED_CLUSTER_COUNT_RATIO = 9200.0
 """Flags bound a healthy count of 6,000 typical ones by 8,520."""
+_MAX_MIXED_CLUSTER_RATIO = 11_000.0
+"""Above this, a cluster's size shows no healthy counts beside outliers, even with the noise."""
+_MIXED_CLUSTER_LIMIT_FACTOR = 1.1
+"""A run needs a cluster above `MAX_CLUSTER_FRACTION`, so the limit exceeds its noisy size."""
 _MIN_UNCHANGED_FRACTION = 0.75
 """If the small sites' counts fall below this, the previous run no longer clears the large sites."""
 _NOISE_BITS, _CALIBRATION_NOISE_BITS = 0.25, 0.36
@@ -331,6 +335,16 @@ def _get_calibrated_limits(
     return limit, min(limit, included_limit)
 
 
+def _get_max_count_limit(total: SizeTotal) -> float:
+    """Healthy counts near the limit and an outlier can together be too many for `upper_cluster`."""
+    cluster = None if total.upper_cluster else total.fit_minority_cluster()
+    if cluster is None or cluster.size >= _MAX_MIXED_CLUSTER_RATIO * cluster.typical_other_size:
+        return math.inf
+    return max(
+        _COUNT_RATIO * cluster.typical_other_size, _MIXED_CLUSTER_LIMIT_FACTOR * cluster.size
+    )
+
+
 def derive_typical_sizes(
     previous: TypicalSizes,
     totals: Sequence[SizeTotal],
@@ -363,6 +377,9 @@ def derive_typical_sizes(
             limit, included_limit = total.get_limits(rule.ratio, may_jump=may_jump and not is_count)
             if is_calibration:
                 limit, included_limit = _get_calibrated_limits(total, rule, calibration_limit)
+            if is_count:
+                max_limit = _get_max_count_limit(total)
+                limit, included_limit = min(limit, max_limit), min(included_limit, max_limit)
             trimmed_limit = _get_trimmed_limit(total, rule, is_count=is_count)
             if (
                 not is_count

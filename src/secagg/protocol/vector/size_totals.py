@@ -184,6 +184,20 @@ class SizeTotal:
         max_count = self.max_cluster_fraction * self.site_count
         return self._fit_two_clusters(imputation_factor * max_count)
 
+    def fit_minority_cluster(self) -> UpperCluster | None:
+        """Return a cluster with `_MIN_TOP_RATIO` times the size of over half of the sample."""
+        if not self.power_sums or self.omitted_count:
+            return None
+        if not (nodes := _fit_two_nodes((self.root_sum, *self.power_sums))):
+            return None
+        low, high = nodes
+        if low.root <= 0 or high.root < compute_root(_MIN_TOP_RATIO) * low.root:
+            return None
+        sample_size = self.site_count * self.max_cluster_fraction / MAX_CLUSTER_FRACTION
+        if 2 * round(low.weight / low.root) <= round(sample_size):
+            return None
+        return UpperCluster(compute_power(high.root), compute_power(low.root))
+
     def _fit_two_clusters(self, max_count: float) -> UpperCluster | None:
         """Each root is weighted by itself, so that tiny sizes do not take one of the nodes."""
         if not (nodes := _fit_two_nodes((self.root_sum, *self.power_sums))):
