@@ -19,7 +19,20 @@
 
   Versions without a healthy site rose from 799 to 841. The retry can abort once (PROM-73).
 - **Open:** The main run's fit is unchanged, so it still clears such outliers if they are within their limits. Norms often are, in the room for a jump.
-  Counts can be, mostly if the large sites have 300 to 500 times the others' size. A fit without the bound was not tried: it would take
-  a healthy majority beside tiny sites for outliers (HANG-81).
+  Counts can be, mostly if the large sites have 300 to 500 times the others' size.
+- **Why no rule on sizes separates them:** The open test has norms of 0.001 (four sites), 2 (two) and 12 (three, which had 0.001 before). A healthy federation has the same
+  sizes and history if seven sites were nearly idle and three of them begin to train: none exceeds 6 times the median. Every site sends the same values in both,
+  so even a rule that saw each size must count both or refuse both. Refusing leaves out a third of the healthy sites for good. This holds whenever the median
+  is a large site. It is no proof for exactly half of the sample.
+- **Tried:** Three fits with a higher bound, on 300 federations as in the second sweep, and 300 healthy ones in which a third to under half of the sites have
+  a 300th to a 5,000th of the usual size, and the others 1 to 20 times it. Each trades wrong versions for healthy stalls (HANG-81), so none was chosen.
+
+  | Option | Buggy: wrong versions | Buggy: stalls | Healthy: versions without a site | Healthy: stalls |
+  | --- | --- | --- | --- | --- |
+  | Unchanged | 159 | 15 | 153 | 60 |
+  | The upper two of three clusters may each hold 36% | 22 | 31 | 231 | 81 |
+  | That, only above 10,000 times a lowest cluster of 40% | 75 | 24 | 187 | 66 |
+  | The upper of two clusters may hold 60% from 5,000 times on | 153 | 16 | 155 | 72 |
+
 - **Test:** In `tests/deterministic/test_outlier_retries.py`, `test_retry_excludes_listed_outliers_beside_large_sites` and
   `test_outliers_are_excluded_if_they_and_large_sites_are_a_majority`, whose second case is an expected failure. The finder's case passes on real processes.
