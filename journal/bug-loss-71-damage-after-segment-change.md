@@ -8,4 +8,7 @@
 - **Fix:** Only a snapshot with a valid checksum counts. If etcd still exits, the database gets a new log, as in LOSS-69. The database alone
   would lose the writes that etcd had not flushed to it, so those are copied from the last segment.
 - **Test:** `test_override_keeps_every_write_soon_after_a_segment_change`, on etcd 3.4.23 and 3.5.30. Both of the original cases pass.
-- **Cost:** Two more starts of etcd on such a disk. `recover` still fails if the database lacks an entry of the damaged segment itself.
+- **Cost:** Two more starts of etcd on such a disk.
+
+`recover` then still failed if the database lacked an intact entry of the damaged segment. Such entries are now copied too, which
+`test_override_reads_unapplied_entries_of_a_damaged_segment` shows. An entry that is itself unreadable is part of LOSS-77.

@@ -1,7 +1,11 @@
-# LOSS-76: `recover` ignores a running peer that has lost its log files (open)
+# LOSS-76: `recover` ignored a running peer that had lost its log files
 
 - **Found by:** An independent test of the operator's tools, run by a model.
-- **Symptom:** `recover` ignores a running peer that has lost all of its `.wal` files, and that peer then deletes its newer database. Run `recover` on that peer instead.
-- **Cause:** `GuardedDisk.has_unranked_log` and `discard_log` both require a log file.
-- **Tried:** Nothing yet. Both could accept a database with an applied index. That changes the ranking of disks, and there was no time to test it.
-- **Test:** `test_recover_refuses_beside_a_later_database_without_a_log`, which is expected to fail.
+- **Symptom:** `recover` on an older disk exited with 0 beside a peer without `.wal` files, and that peer then deleted its newer database.
+- **Cause:** A peer without a log position counted as empty, unless it had a log file that it could read. The same held for a peer whose disk
+  answered with `EIO` or whose address had changed. A peer whose log scan failed or took over 3 s counted as unreachable.
+- **Fix:** Each such peer is compared by the version keys in its files, and causes a refusal if it cannot read them. A rejoin moves a database
+  without a log to `etcd.discarded`.
+- **Test:** `test_recover_refuses_beside_a_later_database_without_a_log`, and the first two tests of `test_damaged_disks.py`, which inject `EIO`
+  with a mock. The tester's case passes.
+- **Cost:** `restore` refuses beside any such peer, and `recover` beside an unreadable one, until the operator stops it.

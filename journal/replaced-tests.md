@@ -183,3 +183,9 @@ The state and the command log now have a second copy. No other model has checked
 
 The expected failure `test_dropout_after_an_early_release_exposes_no_site` called only the search, and the fix is in the upload planner. A test with that name in
 `tests/deterministic/test_retries.py` replaces it. It runs a federation, and also requires publication after one abort. No other model has checked this change yet.
+
+## With the fix of LOSS-74
+
+`test_recover_spreads_no_corrupt_record[3]` required the original value after two flipped bits with every peer stopped, when no copy is
+reachable. `test_recover_refuses_an_uncorrectable_record_beside_an_intact_disk` replaces it: the peer runs, and the command log must be whole
+afterwards. No independent check of this replacement is recorded yet.

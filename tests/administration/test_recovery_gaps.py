@@ -13,7 +13,7 @@ from secagg.cluster.etcd_database import get_database_path
 from secagg.cluster.guarded_disk import GuardedDisk
 from secagg.cluster.override import StoreSummary, check_override
 from secagg.cluster.receipts import HeadReceipts
-from secagg.errors import ConfigurationError, UnavailableError
+from secagg.errors import ConfigurationError
 from secagg.protocol.rounds.state import get_version_key
 from tests.cluster.test_etcd_wal import flush_database
 from tests.support.commands import run_command
@@ -54,7 +54,6 @@ def test_restored_successor_serves_despite_a_flipped_bit_in_its_tag(tmp_path):
     assert not asyncio.run(HeadReceipts(node).find_rollback())
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="LOSS-76")
 def test_recover_refuses_beside_a_later_database_without_a_log(tmp_path):
     with create_replicas(tmp_path) as replicas:
         newer, older, _ = replicas
@@ -74,7 +73,6 @@ def test_recover_refuses_beside_a_later_database_without_a_log(tmp_path):
             asyncio.run(check_override(older.directory, None, StoreSummary(0, False)))
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="LOSS-77")
 def test_override_survives_a_zeroed_sector_of_the_database(tmp_path):
     with create_replicas(tmp_path) as replicas:
         chosen = replicas[0]

@@ -71,3 +71,26 @@ def test_peer_with_an_equal_log_precedes_a_rebuilt_state(
         refusal = find_override_refusal(replicas[0].directory, [peer], None, summary)
 
     assert bool(refusal) == is_refused
+
+
+@pytest.mark.parametrize(
+    ("peer_index", "expected_text"),
+    [(49, "may lack its latest writes"), (50, "which has the same log"), (51, "more recent disk")],
+)
+def test_refusal_for_a_corrupt_record_names_the_disk_to_recover(
+    tmp_path, monkeypatch, peer_index, expected_text
+):
+    monkeypatch.setattr("secagg.cluster.override.read_log_position", lambda _: (2, 50))
+    peer = Report(
+        name="replica-1",
+        state=GuardState(),
+        condition=DiskCondition.PRESENT,
+        log_position=(2, peer_index),
+    )
+    empty_peer = Report(name="replica-2", state=GuardState(), condition=DiskCondition.UNUSABLE)
+    summary = StoreSummary(5, is_damaged=False, corrupt_keys=["secagg/audit/1"])
+
+    with create_replicas(tmp_path) as replicas:
+        node = replicas[0].directory
+        assert expected_text in find_override_refusal(node, [peer, empty_peer], None, summary)
+        assert find_override_refusal(node, [empty_peer], None, summary) is None

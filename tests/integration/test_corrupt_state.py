@@ -5,9 +5,11 @@ import re
 
 import pytest
 
+from secagg.administration.restore import recover_from_disk
 from secagg.cluster.data_replacement import stage_replacement
 from secagg.cluster.guarded_disk import GuardedDisk
 from secagg.cluster.offline_store import copy_store, open_staged_store, override_with_own_log
+from secagg.errors import ConfigurationError
 from secagg.protocol.rounds.state import STATE_KEY, get_audit_key, get_version_key
 from secagg.storage.store import ChecksumError
 from tests.administration.test_state_rebuild import corrupt_record, corrupt_record_and_copy
@@ -92,7 +94,10 @@ def test_recover_keeps_every_version_of_an_etcd_disk_with_corrupt_records(create
 
 
 @pytest.mark.parametrize("damaged_value", [b"earlier state", b"newest state"])
-def test_override_keeps_the_newest_state_after_a_bit_flips_in_its_key(tmp_path, damaged_value):
+@pytest.mark.parametrize("damaged_key", [b"data/secagg/statd", b"\xe4ata/sec\0gg/state"])
+def test_override_keeps_the_newest_state_after_a_bit_flips_in_its_key(
+    tmp_path, damaged_value, damaged_key
+):
     with create_replicas(tmp_path) as replicas:
         chosen = replicas[0]
         start_replicas(*replicas)
@@ -101,8 +106,8 @@ def test_override_keeps_the_newest_state_after_a_bit_flips_in_its_key(tmp_path, 
         chosen.call_gateway(lambda gateway: gateway.call_method("maintenance/hash", {}))  # Flushes.
         kill_replicas(*replicas)
         path = GuardedDisk(chosen.directory).etcd_directory / "member/snap/db"
-        pattern = rb"(?s)secagg/state(?=.{,24}%b)" % damaged_value
-        content, match_count = re.subn(pattern, b"secagg/statd", path.read_bytes())
+        pattern = rb"(?s)data/secagg/state(?=.{,24}%b)" % damaged_value
+        content, match_count = re.subn(pattern, damaged_key, path.read_bytes())
         assert match_count
         path.write_bytes(content)
 
@@ -112,16 +117,7 @@ def test_override_keeps_the_newest_state_after_a_bit_flips_in_its_key(tmp_path, 
         assert_all_are_voters(replicas, {STATE_KEY: b"newest state", "secagg/statd": None})
 
 
-@pytest.mark.parametrize(
-    "flipped_bits",
-    [
-        1,
-        pytest.param(
-            3, marks=pytest.mark.xfail(strict=True, raises=ChecksumError, reason="LOSS-74")
-        ),
-    ],
-)
-def test_recover_spreads_no_corrupt_record(create_deployment, flipped_bits):
+def test_recover_spreads_no_corrupt_record(create_deployment):
     async def read_staged_value(staged):
         async with open_staged_store(damaged.directory, staged) as store:
             return (await store.get(key)).value
@@ -137,13 +133,68 @@ def test_recover_spreads_no_corrupt_record(create_deployment, flipped_bits):
     path = GuardedDisk(damaged.directory).etcd_directory / "member/snap/db"
     content = path.read_bytes()
     assert value in content
-    path.write_bytes(content.replace(value, value[:-1] + bytes([value[-1] ^ flipped_bits])))
+    path.write_bytes(content.replace(value, value[:-1] + bytes([value[-1] ^ 1])))
 
     run_command("coordinator", "recover", damaged.path, "--yes")
 
     with stage_replacement(damaged.directory) as staged:
         copy_store(damaged.directory, staged)
         assert asyncio.run(read_staged_value(staged)) == value
+
+
+def corrupt_first_records(cluster, *prefixes):
+    """Stop the cluster, and flip two bits in the first record of each prefix on replica-1."""
+    replica = Replica(cluster.nodes["replica-1"].path)
+    records = replica.call_store(lambda store: store.list_range("", "~", limit=1000))
+    replica.call_gateway(lambda gateway: gateway.call_method("maintenance/hash", {}))  # Flushes.
+    cluster.stop_nodes(*cluster.nodes)
+    path = GuardedDisk(replica.directory).etcd_directory / "member/snap/db"
+    for prefix in prefixes:
+        record = next(record for record in records if record.key.startswith(prefix))
+        pattern = b"(?s)%b.{,32}%b" % (re.escape(record.key.encode()), re.escape(record.value))
+        content = bytearray(path.read_bytes())
+        offsets = [match.end() - 1 for match in re.finditer(pattern, content)]
+        assert offsets
+        for offset in offsets:
+            content[offset] ^= 3
+        path.write_bytes(content)
+
+
+def test_recover_refuses_an_uncorrectable_record_beside_an_intact_disk(create_deployment):
+    deployment = create_deployment(replica_count=3)
+    cluster = deployment.cluster
+    damaged, intact = (Replica(cluster.nodes[name].path) for name in ("replica-1", "replica-2"))
+    deployment.change_settings(max_versions=7)
+    expected_records = read_json_output("audit", deployment.path, "--timeout", 90)
+    intact.read_value("absent")  # The member applies the command before it answers.
+    corrupt_first_records(cluster, "secagg/audit/")
+    cluster.start_nodes("replica-2")
+    intact.wait_for_reason("unreachable")
+
+    with pytest.raises(ConfigurationError, match=r"nothing was changed.*replica-2"):
+        asyncio.run(recover_from_disk(damaged.directory))
+    cluster.stop_nodes("replica-2")
+    run_command("coordinator", "recover", intact.path, "--yes")
+
+    cluster.start_all_nodes()
+    assert read_json_output("audit", deployment.path, "--timeout", 90) == expected_records
+
+
+def test_last_disk_serves_despite_uncorrectable_roster_and_attempt(create_deployment, tmp_path):
+    deployment = create_deployment(replica_count=3, max_versions=1)
+    cluster, node = deployment.cluster, deployment.cluster.nodes["replica-1"]
+    deployment.start_training()
+    deployment.wait_for_version(1)
+    deployment.wait_until_complete("replica-1")
+    corrupt_first_records(cluster, "secagg/rosters/", "secagg/attempts/")
+
+    run_command("coordinator", "recover", node.path, "--yes")
+
+    cluster.start_all_nodes()
+    records = Replica(node.path).call_store(lambda store: store.list_range("", "~", limit=1000))
+    assert any(record.key.startswith("secagg/rosters/") for record in records)
+    deployment.wait_for_status(lambda status: status.head_version == 1, "it serves")
+    run_command("backup", deployment.path, tmp_path / "backup", "--timeout", 90)
 
 
 def test_successor_of_a_single_replica_waits_for_a_restore(create_deployment, tmp_path):

@@ -21,6 +21,7 @@ from msgspec.structs import asdict, replace
 from secagg.administration.backup import Backup, BackupIndex
 from secagg.administration.backup_verification import verify_backup
 from secagg.administration.client import EncodedManifest
+from secagg.administration.corrupt_records import resolve_corrupt_records
 from secagg.administration.launcher import validate_node
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.administration.renewals import (
@@ -226,12 +227,17 @@ async def recover_from_disk(node: NodeDirectory, version: int | None = None) -> 
             is_truncated = truncate_at_invalid_record(staged.path / etcd_path)
             async with open_staged_store(node, staged, await fetch_peer_generation(node)) as store:
                 stored_state = await _read_intact_state(store)
-                if runs_etcd_member(node.config):
-                    await correct_value_bits(store)
+                is_etcd = runs_etcd_member(node.config)
+                corrupt_keys = await correct_value_bits(store) if is_etcd else []
                 state = stored_state or await _rebuild_state(node, store, genesis)
                 items = await _rewrite_state(node, store, state, version, created_at)
+                if corrupt_keys:
+                    blobs = BlobStore(node.blob_directory)
+                    corrupt_keys = await resolve_corrupt_records(store, blobs, state.roster)
             is_damaged = is_truncated or not read_disk_order(staged)
-            summary = StoreSummary(state.head_manifest.version, is_damaged, stored_state is None)
+            summary = StoreSummary(
+                state.head_manifest.version, is_damaged, stored_state is None, corrupt_keys
+            )
             peers = await check_override(node, None, summary)
             await load_revocations(node).add_entries(read_unsent_revocations(node))
             replaced_path = commit_replacement(node, [path.name for path in list_store_paths(node)])

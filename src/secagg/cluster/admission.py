@@ -119,7 +119,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """Why each node counts as lost, according to this replica's children."""
     log_position: LogPosition | None = None
     has_unranked_log: bool = False
-    """The disk has a log, but no guard state or no readable entry. Only `override.py` reads it."""
+    """The disk may hold writes that no `log_position` ranks. Only `override.py` reads it."""
     override_names: frozenset[str] = frozenset()
     """Every member that its own override has had, from `OverrideRecord`. Empty means unknown."""
 

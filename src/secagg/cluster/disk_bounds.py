@@ -34,10 +34,11 @@ def _iterate_versions(path: Path) -> Iterator[int]:
 
 
 def read_disk_bounds(etcd_directory: Path) -> DiskBounds:
-    """A missing directory or a failed read raises `OSError`."""
+    """A failed read raises `OSError`."""
     versions = (
         version
         for name, suffix in (("snap", "db"), ("wal", ".wal"))
+        if (etcd_directory / "member" / name).exists()
         for path in (etcd_directory / "member" / name).iterdir()
         if path.name.endswith(suffix)
         for version in _iterate_versions(path)

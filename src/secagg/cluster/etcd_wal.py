@@ -13,6 +13,7 @@ Segments are not memory-mapped: etcd may truncate one at any time, which would r
 import contextlib
 import hashlib
 import itertools
+import mmap
 import os
 import re
 from collections.abc import Iterator, Sequence
@@ -56,7 +57,7 @@ class _LogEnd:
     is_torn: bool = False
 
 
-def _decode_varint(data: bytes, offset: int) -> tuple[int, int]:
+def decode_varint(data: bytes | mmap.mmap, offset: int) -> tuple[int, int]:
     value = shift = 0
     while data[offset] & 0x80:
         value |= (data[offset] & 0x7F) << shift
@@ -79,7 +80,7 @@ def _decode_message(data: bytes) -> tuple[dict[int, int], bytes]:
     offset = 0
     while offset < len(data):
         tag = data[offset]
-        value, offset = _decode_varint(data, offset + 1)
+        value, offset = decode_varint(data, offset + 1)
         if tag & 7:
             return fields, data[offset : offset + value]
         fields[tag >> 3] = value
@@ -227,28 +228,45 @@ def truncate_at_invalid_record(etcd_directory: Path) -> bool:
     return False
 
 
+def _iterate_records_backward(etcd_directory: Path) -> Iterator[bytes]:
+    """Yield the records from the end of the log to the last invalid one."""
+    next_checksum = None
+    for path in reversed(_list_segments(etcd_directory)):
+        with path.open("rb") as file:
+            if next_checksum is None:
+                end = _scan_segment(path)
+            elif (end := _scan_frames(file, path.stat().st_size)).checksum != next_checksum:
+                return  # A damaged frame header hides the end of this segment.
+            for offset, previous_checksum in reversed(end.frames[1:]):
+                data = file.read(_read_frame_header(file, offset)[0])
+                if _is_record_invalid(data, previous_checksum):
+                    return
+                yield data
+        # The first frame only carries over the checksum of the previous segment.
+        next_checksum = end.frames[1][1] if end.frames[1:] else end.checksum
+
+
 def read_unapplied_requests(etcd_directory: Path, applied_index: int) -> list[bytes] | None:
-    """Return the data of each entry after `applied_index`, or None if the last segment lacks one.
+    """Return the data of each entry after `applied_index`, or None if one is unreadable.
 
     The data is empty unless it changes the store: another cluster would not know the members.
     """
     requests: list[bytes] = []
     _, index = read_log_position(etcd_directory) or (0, 0)
-    end = _scan_segment(path := _list_segments(etcd_directory)[-1])
-    with path.open("rb") as file:
-        # Backwards, because an entry replaces any earlier one with its index.
-        for offset, previous_checksum in reversed(end.frames[1:]):
-            data = file.read(_read_frame_header(file, offset)[0])
-            if index <= applied_index or _is_record_invalid(data, previous_checksum):
-                break
-            record, payload = _decode_message(data)
-            fields, request = _decode_message(payload)
-            if record[1] == _ENTRY_RECORD and fields[3] == index:
-                if index == end.snapshot_position[1] and fields[2] != end.snapshot_position[0]:
-                    break  # The leader's snapshot has replaced this entry.
-                is_write = request and not fields[1] and request[0] >> 3 in _STORE_REQUEST_FIELDS
-                requests.append(request if is_write else b"")
-                index -= 1
+    snapshot_position = _scan_segment(_list_segments(etcd_directory)[-1]).snapshot_position
+    for data in _iterate_records_backward(etcd_directory):
+        if index <= applied_index:
+            break
+        record, payload = _decode_message(data)
+        fields, request = _decode_message(payload)
+        if record[1] == _SNAPSHOT_RECORD:
+            snapshot_position = max(snapshot_position, (fields[2], fields[1]))
+        elif record[1] == _ENTRY_RECORD and fields[3] == index:
+            if index == snapshot_position[1] and fields[2] != snapshot_position[0]:
+                break  # The leader's snapshot has replaced this entry.
+            is_write = request and not fields[1] and request[0] >> 3 in _STORE_REQUEST_FIELDS
+            requests.append(request if is_write else b"")
+            index -= 1
     return requests[::-1] if index <= applied_index else None
 
 

@@ -7,11 +7,13 @@ import os
 import shutil
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
 from secagg.cluster.admission import DiskCondition, DiskOrder, GuardState
+from secagg.cluster.etcd_database import get_database_path
 from secagg.cluster.etcd_process import get_peer_url, runs_etcd_member
 from secagg.cluster.etcd_wal import LogPosition, has_log, read_log_position
 from secagg.cluster.override_record import OverrideRecord
@@ -33,6 +35,10 @@ def lock_node_directory(directory: NodeDirectory) -> contextlib.AbstractContextM
     return lock_directory(directory.path, message)
 
 
+def _has_log_or_database(etcd_directory: Path) -> bool:
+    return has_log(etcd_directory) or get_database_path(etcd_directory).exists()
+
+
 class _ReleasedState(msgspec.Struct, frozen=True):
     is_forced: bool = False
     """How 0.1.0 and 0.2.0 marked the disk of an override until a majority had joined it."""
@@ -51,13 +57,13 @@ class GuardedDisk:
         self.condition = DiskCondition.UNUSABLE
         self.loaded_log_position: LogPosition | None = None
         """From `load_state`. Whoever starts etcd resets it."""
-        self._has_log_without_entries = False
+        self._may_have_store = False
 
     @property
     def has_unranked_log(self) -> bool:
-        if self._has_log_without_entries and self.condition is DiskCondition.UNUSABLE:
-            return self.state.version_count > 0
-        return self.state.is_lost and bool(self.loaded_log_position)
+        """Whether the disk may hold writes, although no member can start on it."""
+        is_learner = self.state.is_unchecked_copy and not self.state.peer_url
+        return self.condition is DiskCondition.UNUSABLE and self._may_have_store and not is_learner
 
     def load_state(self) -> None:
         """Set `state` and `condition` from the files."""
@@ -66,13 +72,11 @@ class GuardedDisk:
         try:
             self.state = self.read_state()
             self.loaded_log_position = read_log_position(self.etcd_directory)
-            self._has_log_without_entries = not self.loaded_log_position and has_log(
-                self.etcd_directory
-            )
+            self._may_have_store = _has_log_or_database(self.etcd_directory)
         except OSError as error:
             if error.errno != errno.EIO:
                 raise
-            self.condition = DiskCondition.UNUSABLE
+            self.condition, self._may_have_store = DiskCondition.UNUSABLE, True
             return
         has_entries = self.loaded_log_position is not None
         if self.state.is_new:
@@ -151,8 +155,10 @@ class GuardedDisk:
     def discard_log(self) -> None:
         """Move the etcd directory to `etcd.discarded`, where no unchecked copy replaces a log."""
         discarded_directory = self.path / "etcd.discarded"
-        keeps_earlier_log = self.state.is_unchecked_copy and has_log(discarded_directory)
-        if has_log(self.etcd_directory) and not keeps_earlier_log:
+        keeps_earlier_log = self.state.is_unchecked_copy and _has_log_or_database(
+            discarded_directory
+        )
+        if _has_log_or_database(self.etcd_directory) and not keeps_earlier_log:
             shutil.rmtree(discarded_directory, ignore_errors=True)
             self.etcd_directory.rename(discarded_directory)
         shutil.rmtree(self.etcd_directory, ignore_errors=True)

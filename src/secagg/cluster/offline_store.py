@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import shutil
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 
 from secagg.cluster.data_replacement import commit_replacement, stage_replacement
 from secagg.cluster.etcd_database import get_database_path, read_applied_index
+from secagg.cluster.etcd_database_repair import repair_derived_fields, search_mod_revisions
 from secagg.cluster.etcd_process import (
     MIN_ELECTION_MILLISECONDS,
     build_etcd_command,
@@ -25,6 +27,7 @@ from secagg.cluster.etcd_wal import (
     delete_obsolete_segments,
     has_log,
     has_snapshot,
+    read_log_position,
     read_unapplied_requests,
 )
 from secagg.cluster.guarded_disk import GuardedDisk, accept_local_state
@@ -39,11 +42,13 @@ from secagg.configuration import NodeDirectory, encode_config
 from secagg.errors import UnavailableError
 from secagg.protocol.rounds.state import STATE_KEY
 from secagg.storage.etcd_gateway import EtcdGateway
-from secagg.storage.etcd_store import correct_key_bit
+from secagg.storage.etcd_store import KEY_PREFIX, correct_keys, read_mod_revisions
 from secagg.storage.files import TEMPORARY_SUFFIX
 from secagg.storage.sqlite_repair import repair_database
 from secagg.storage.store import ChecksumError, Store
 from secagg.transport.loopback_ports import LOOPBACK_HOST, allocate_loopback_address
+
+logger = logging.getLogger(__name__)
 
 _START_TIMEOUT_SECONDS = 120.0
 
@@ -114,6 +119,65 @@ async def override_with_own_log(node: NodeDirectory) -> None:
 
 
 async def _start_member(
+    node: NodeDirectory, staged: NodeDirectory, stack: contextlib.AsyncExitStack
+) -> EtcdGateway:
+    """Run etcd until `stack` closes, with a repaired database if it exits on the existing one."""
+    try:
+        return await _start_with_database(node, staged, stack)
+    except UnavailableError:
+        source, target = GuardedDisk(node).etcd_directory, GuardedDisk(staged).etcd_directory
+        # `restore` opens a new store, which has no guard state.
+        if not (GuardedDisk(staged).read_state().peer_url and _has_intact_log_end(node)):
+            raise
+        for repair in (repair_derived_fields, _delete_applied_state):
+            shutil.rmtree(target)
+            await asyncio.to_thread(shutil.copytree, source, target)
+            if not await asyncio.to_thread(repair, target):
+                continue
+            with contextlib.suppress(UnavailableError):
+                async with contextlib.AsyncExitStack() as repair_stack:
+                    gateway = await repair_stack.enter_async_context(_run_etcd(node, staged))
+                    await _verify_repair(node, gateway)
+                    stack.push_async_exit(repair_stack.pop_all())
+                    logger.warning("repaired the copy of %s", get_database_path(source))
+                    return gateway
+        raise
+
+
+def _has_intact_log_end(node: NodeDirectory) -> bool:
+    """Return whether the log reaches the database and the checkpoint, so it has every write."""
+    disk = GuardedDisk(node)
+    min_index = max(1, read_applied_index(disk.etcd_directory), disk.read_state().log_index)
+    return (read_log_position(disk.etcd_directory) or (0, 0))[1] >= min_index
+
+
+def _delete_applied_state(etcd_directory: Path) -> bool:
+    """Make etcd replay its log from index 1. Return False if the log lacks an entry."""
+    if read_unapplied_requests(etcd_directory, 0) is None:
+        return False
+    shutil.rmtree(get_database_path(etcd_directory).parent, ignore_errors=True)
+    return True
+
+
+async def _verify_repair(node: NodeDirectory, gateway: EtcdGateway) -> None:
+    """Raise `UnavailableError` if the damaged database has a later write than the repaired one.
+
+    A log that an earlier override has padded does not reproduce its database.
+    """
+    disk = GuardedDisk(node)
+    expected = await asyncio.to_thread(search_mod_revisions, disk.etcd_directory)
+    actual = await read_mod_revisions(gateway)
+    actual.setdefault(KEY_PREFIX + STATE_KEY.encode(), 0)  # Any other key may have been deleted.
+    if (
+        not expected
+        or any(revision < expected.get(key, 0) for key, revision in actual.items())
+        or (await gateway.get_status(_START_TIMEOUT_SECONDS)).revision < max(expected.values())
+        or await count_versions(gateway) < disk.read_state().version_count
+    ):
+        raise UnavailableError(f"the repaired database lacks writes of {disk.etcd_directory}")
+
+
+async def _start_with_database(
     node: NodeDirectory, staged: NodeDirectory, stack: contextlib.AsyncExitStack
 ) -> EtcdGateway:
     """Run etcd until `stack` closes, with a new log if it cannot use the existing one."""
@@ -192,5 +256,5 @@ async def _run_etcd(
         await Maintenance(gateway).disarm_space_alarm()
         await update_own_peer_url(gateway, config)
         await delete_removal_claim(gateway)
-        await correct_key_bit(gateway, STATE_KEY)
+        await correct_keys(gateway, STATE_KEY)
         yield gateway

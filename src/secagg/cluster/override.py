@@ -1,7 +1,10 @@
 """What the peers must not hold when an operator makes one disk or a backup the cluster's state."""
 
-from collections.abc import Collection, Mapping
+import asyncio
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
+
+from msgspec.structs import replace
 
 from secagg.cluster.admission import DiskOrder, GuardState, Report, get_quorum_size
 from secagg.cluster.disk_bounds import DiskBounds
@@ -29,6 +32,8 @@ class StoreSummary:
     is_damaged: bool
     """The store may lack writes of its log or of its checkpoint."""
     is_state_rebuilt: bool = False
+    corrupt_keys: Sequence[str] = ()
+    """Of the records that could be neither corrected nor rebuilt."""
 
 
 def find_serving_majority(config: NodeConfig, reports: Collection[Report]) -> str | None:
@@ -143,7 +148,7 @@ def _get_min_log_position(
 
 
 def _describe_unranked_log(peer: Report) -> str:
-    return "has lost its guard.json" if peer.state.is_lost else "cannot read its log"
+    return "has lost its guard.json" if peer.state.is_lost else "cannot use its log"
 
 
 def _compare_store(
@@ -204,6 +209,31 @@ def _compare_disk(node: NodeDirectory, peer: Report, backup_version: int | None)
     return finding and f"{finding}, and the backup {backup_version}"
 
 
+def _describe_corrupt_records(node: NodeDirectory, store: StoreSummary, peer: Report) -> str:
+    """`peer` is the most recent one, and no more recent than `node`."""
+    name, order = node.config.name, read_disk_order(node)
+    finding = (
+        f"this disk has {len(store.corrupt_keys)} corrupt record(s), such as "
+        f"key={store.corrupt_keys[0]!r}, and {peer.name} may have an intact copy. This disk has "
+        f"version {store.head_version}"
+    )
+    has_same_log = (
+        not (store.is_damaged or peer.has_unranked_log)
+        and order == (peer.state.generation, peer.log_position)
+        and peer.log_position == read_log_position(GuardedDisk(node).etcd_directory)
+    )
+    remedy = "stop every replica and repeat this command, which gives up those records"
+    if has_same_log:
+        return (
+            f"{finding}. Leave {name} stopped, stop {peer.name}, which has the same log, and run "
+            f"`secagg coordinator recover` there. If that fails, {remedy}"
+        )
+    return (
+        f"{finding}, and {peer.name} may lack its latest writes. To keep those writes, save a copy "
+        f"of data/consensus on {peer.name}, then {remedy}"
+    )
+
+
 def find_override_refusal(
     node: NodeDirectory,
     reports: Collection[Report],
@@ -217,7 +247,8 @@ def find_override_refusal(
             f"{majority}, and would lose their data. Start {node.config.name}, which catches up "
             "by itself; to discard their data, stop them first"
         )
-    for peer in _list_candidate_disks(node, reports):
+    candidates = _list_candidate_disks(node, reports)
+    for peer in candidates:
         if store is None:
             if finding := _compare_disk(node, peer, backup_version):
                 return (
@@ -237,6 +268,8 @@ def find_override_refusal(
                 "or either if they are equal. If it fails, or to discard its data, repeat this "
                 "command while both are stopped"
             )
+    if store and store.corrupt_keys and candidates:
+        return _describe_corrupt_records(node, store, candidates[0])
     return None
 
 
@@ -254,9 +287,13 @@ async def _fetch_peer_reports(node: NodeDirectory) -> dict[str, Report]:
     peers = PeerClient(node.config, create_peer_client_context(node))
     try:
         names = [replica.name for replica in node.config.replicas]
-        return await peers.fetch_reports(names, with_log_position=True)
+        reports, log_reports = await asyncio.gather(
+            peers.fetch_reports(names), peers.fetch_reports(names, with_log_position=True)
+        )
     finally:
         await peers.close()
+    # A peer whose disk fails or stalls answers only the request that does not read its log.
+    return {name: replace(r, has_unranked_log=True) for name, r in reports.items()} | log_reports
 
 
 def _get_max_generation(reports: Collection[Report]) -> int:

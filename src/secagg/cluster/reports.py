@@ -44,8 +44,11 @@ class ReportExchange:
         is_removed = self.observed_condition is DiskCondition.REMOVED
         if condition is DiskCondition.PRESENT or (condition is DiskCondition.COPIED and is_removed):
             condition = self.observed_condition
+        has_unranked_log = self._disk.has_unranked_log
         if with_log_position and condition is not DiskCondition.UNUSABLE:
             log_position = self._disk.loaded_log_position or await self._log_reader.read_position()
+            # A running member can lose its log files after `load_state`.
+            has_unranked_log = log_position is None and self._disk.state.version_count > 0
         is_corrupt = self.failure_count >= MAX_FAILURE_COUNT
         return Report(
             name=self._name,
@@ -58,7 +61,7 @@ class ReportExchange:
             reachable_names=frozenset(self.reports),
             degradations=self._get_degradations(),
             log_position=log_position,
-            has_unranked_log=self._disk.has_unranked_log,
+            has_unranked_log=has_unranked_log,
             override_names=OverrideRecord(self._config, self._disk.state.generation).read_names(),
         )
 

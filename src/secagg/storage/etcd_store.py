@@ -1,7 +1,6 @@
 """The store of a replicated cluster, on the JSON gateway of the local etcd member."""
 
 import base64
-import logging
 import ssl
 import zlib
 from collections.abc import Mapping, Sequence
@@ -16,8 +15,6 @@ from secagg.storage.store import (
     validate_transaction,
 )
 
-logger = logging.getLogger(__name__)
-
 KEY_PREFIX = b"data/"
 """Separates the application's keys from the supervisors' keys."""
 
@@ -25,6 +22,7 @@ MAX_PAGE_BYTES = 2 << 20
 """The target size of a reply. The gateway of etcd 3.4.16 refuses replies above 4 MiB."""
 FIRST_PAGE_SIZE = 16
 MAX_PAGE_SIZE = 1024
+_KEY_PAGE_SIZE = 8192
 _RESOURCE_EXHAUSTED = 8
 _VALUE_FORMAT = b"\x01"
 _VALUE_HEADER_BYTES = 5
@@ -72,29 +70,42 @@ def decode_records(reply: Reply) -> list[Record]:
     return records
 
 
-async def correct_key_bit(gateway: EtcdGateway, key: str) -> None:
-    """Undo one flipped bit in a stored revision's `key`, which the value's checksum identifies.
+async def read_mod_revisions(gateway: EtcdGateway) -> dict[bytes, int]:
+    """Return the revision of every key. etcd exits if its database lacks one that it indexed."""
+    revisions: dict[bytes, int] = {}
+    start = b"\0"
+    while True:
+        request = {"key": start, "range_end": b"\0", "limit": _KEY_PAGE_SIZE, "keys_only": True}
+        reply = await gateway.call_method("kv/range", {**request, "serializable": True})
+        keys = [base64.b64decode(pair.get("key", "")) for pair in reply.get("kvs", ())]
+        for key, pair in zip(keys, reply.get("kvs", ()), strict=True):
+            revisions[key] = int(pair.get("mod_revision", 0))
+        if not reply.get("more") or keys[-1] < start:
+            return revisions
+        start = keys[-1] + b"\0"
 
-    etcd indexes such a revision under another key, and returns the previous one for `key`.
+
+async def correct_keys(gateway: EtcdGateway, key: str) -> None:
+    """Undo damage to a stored `key`, or to any `KEY_PREFIX`, which the value's checksum identifies.
+
+    etcd indexes such a revision under another key, and returns the previous one for the original.
     There must be no concurrent writer.
     """
-
-    async def read_pairs(stored_key: bytes) -> list[Reply]:
-        reply = await gateway.call_method("kv/range", {"key": stored_key, "serializable": True})
-        return list(reply.get("kvs", ()))
-
-    encoded_key = _encode_key(key)
-    for bit_index in range(8 * len(encoded_key)):
-        flipped_key = (int.from_bytes(encoded_key) ^ 1 << bit_index).to_bytes(len(encoded_key))
-        for pair in await read_pairs(flipped_key):
-            stored_value = base64.b64decode(pair.get("value", ""))
+    revisions = await read_mod_revisions(gateway)
+    for stored_key in sorted(filter(None, revisions), key=revisions.__getitem__):
+        candidates = {stored_key[len(KEY_PREFIX) :].decode(errors="replace"), key}
+        for candidate in candidates:
+            encoded_key = _encode_key(candidate)
+            if encoded_key == stored_key or len(encoded_key) != len(stored_key):
+                continue
+            reply = await gateway.call_method("kv/range", {"key": stored_key, "serializable": True})
+            stored_value = base64.b64decode(reply.get("kvs", [{}])[0].get("value", ""))
             value = stored_value[_VALUE_HEADER_BYTES:]
             if stored_value[:_VALUE_HEADER_BYTES] != _compute_value_header(encoded_key, value):
                 continue
-            operations = [{"request_delete_range": {"key": flipped_key}}]
-            revisions = [int(item["mod_revision"]) for item in await read_pairs(encoded_key)]
-            if int(pair["mod_revision"]) > max(revisions, default=0):
-                operations.append(_encode_put(key, value))
+            operations = [{"request_delete_range": {"key": stored_key}}]
+            if revisions[stored_key] > revisions.get(encoded_key, 0):
+                operations.append(_encode_put(candidate, value))
             await gateway.call_method("kv/txn", {"success": operations})
 
 
@@ -112,22 +123,26 @@ def _find_original_value(error: CorruptRecordError) -> bytes | None:
     return None
 
 
-async def correct_value_bits(store: Store) -> None:
-    """Rewrite each etcd record that has one flipped bit. There must be no concurrent writer."""
+async def correct_value_bits(store: Store) -> list[str]:
+    """Rewrite each etcd record that has one flipped bit, and return the other corrupt keys.
+
+    There must be no concurrent writer.
+    """
     start = ""
+    corrupt_keys: list[str] = []
     while True:
         try:
             if not (page := await store.list_range(start, chr(0x10FFFF), limit=MAX_PAGE_SIZE)):
-                return
+                return corrupt_keys
             key = page[-1].key
         except CorruptRecordError as error:
             key = error.key
             if (value := _find_original_value(error)) is None:
-                logger.warning("%s, and cannot be corrected", error)
+                corrupt_keys.append(key)
             else:
                 await store.commit({}, {key: value})
             if key < start:  # The key itself is corrupt, so it gives no position.
-                return
+                return corrupt_keys
         start = key + "\0"
 
 

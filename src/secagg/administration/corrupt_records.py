@@ -1,0 +1,41 @@
+"""What `recover` does with the etcd records that it cannot correct."""
+
+import contextlib
+import logging
+
+from secagg.protocol import wire
+from secagg.protocol.rounds.state import get_attempt_key, get_roster_key
+from secagg.storage.blobs import BlobStore
+from secagg.storage.etcd_store import correct_value_bits
+from secagg.storage.store import Store
+
+logger = logging.getLogger(__name__)
+
+
+def _find_roster_blob(blobs: BlobStore, key: str) -> wire.BlobRef | None:
+    with contextlib.suppress(ValueError, OSError):
+        digest = bytes.fromhex(key.removeprefix(get_roster_key(b"")))
+        blob = wire.create_blob_ref(0, blobs.get_path(0, digest).read_bytes())
+        return blob if get_roster_key(blob.digest) == key else None
+    return None
+
+
+async def resolve_corrupt_records(
+    store: Store, blobs: BlobStore, current_roster: wire.BlobRef
+) -> list[str]:
+    """Rebuild each corrupt roster record from its file, and return the other corrupt keys.
+
+    A corrupt attempt record is deleted, because it would fail every list of the attempts.
+    """
+    lost_keys = []
+    for key in await correct_value_bits(store):
+        if roster := _find_roster_blob(blobs, key):
+            # A rebuilt state takes the roster of the latest revision.
+            rosters = (roster, current_roster)
+            await store.commit({}, {get_roster_key(r.digest): wire.encode(r) for r in rosters})
+            continue
+        logger.warning("the record of key=%r is corrupt, and cannot be corrected", key)
+        lost_keys.append(key)
+        if key.startswith(get_attempt_key(0).rstrip("0")):
+            await store.commit({}, {}, [key])
+    return lost_keys
