@@ -9,6 +9,6 @@
   results, and each tensor's weighted magnitude differs by a multiple of its sample count. In 30 random federations of seven sites, the greatest common divisor gave
   the count, up to a power of two, 24 times with 2 tensors and 30 times with 4 or 8. Larger federations, which now leave three sites out, would leak it too.
   Not chosen: a leak is worse than a wait that an operator can end.
-- **Reasoned, not built:** Noise in the magnitudes would hide that divisor. If the count itself diverged by a round factor, the difference of the total counts would still give it.
+- **Also tried:** Noise in the magnitudes hides that divisor, but leaves the count known within about 5% (SEC-54). If the count itself diverged by a round factor, the difference of the total counts would still give it.
 - **Ways out:** A restart of the site, after which the finder's run counted all seven, has that leak (SEC-54). So has `secagg retry allow`. A signed `max_update_norm` prevents the abort.
 - **Test:** `test_training_continues_after_one_diverged_call_in_a_small_sample` in `tests/deterministic/test_outlier_retries.py` is an expected failure.
