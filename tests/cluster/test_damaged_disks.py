@@ -152,7 +152,7 @@ def assert_override_keeps_values(replicas, expected_values):
     replicas[0].override_cluster()
     for _ in range(2):
         start_replicas(*replicas)
-        assert_all_are_voters(replicas, expected_values)
+        assert_all_are_voters(sorted(replicas, key=lambda replica: replica.path), expected_values)
         kill_replicas(*replicas)
 
 
