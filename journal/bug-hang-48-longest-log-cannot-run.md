@@ -1,6 +1,6 @@
 # HANG-48: the replica with the longest log cannot run etcd (open)
 
-**Found by.** An independent test of the disk guard, run by a model (`guard/longest_log_cannot_run`).
+**Found by.** An independent test of the disk guard, run by a model.
 
 **How it showed.** After a power loss, A had one entry more than B and C, and its etcd could not run. No leader was elected, and no reason named a step.
 

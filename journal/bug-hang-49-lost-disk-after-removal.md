@@ -1,6 +1,6 @@
 # HANG-49: after a removal, lost disks need an override (fixed for three replicas, open for five)
 
-**Found by.** An independent test of the disk guard, run by a model (`guard/removed_replica_then_lost_disk`).
+**Found by.** An independent test of the disk guard, run by a model.
 
 **How it showed.** C was down for 75 s, B lost its disk, and both returned. The cluster waited, where 0.2.0 healed.
 

@@ -1,6 +1,6 @@
 # HANG-50: an upgrade stops a cluster that has one replica down (open)
 
-**Found by.** An independent test of the disk guard, run by a model (`guard/upgrade_with_absent_replica`).
+**Found by.** An independent test of the disk guard, run by a model.
 
 **How it showed.** With C down on 0.2.0, A and B waited for it after their upgrade.
 

@@ -7,5 +7,5 @@
 - **Fix:** Each such peer is compared by the version keys in its files, and causes a refusal if it cannot read them. A rejoin moves a database
   without a log to `etcd.discarded`.
 - **Test:** `test_recover_refuses_beside_a_later_database_without_a_log`, and the first two tests of `test_damaged_disks.py`, which inject `EIO`
-  with a mock. The tester's case passes.
+  with a mock. The original case passes.
 - **Cost:** `restore` refuses beside any such peer, and `recover` beside an unreadable one, until the operator stops it.

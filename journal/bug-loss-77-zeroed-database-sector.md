@@ -7,7 +7,7 @@
 - **Fix:** Only if etcd exits, an override tries two repairs on its private copy. The first rewrites each page header, revision and branch key from the
   items. The second deletes the database and replays a log that is complete from index 1. A result counts only if it has the latest write
   of each key that the damaged file still shows, because a log that an earlier override has padded does not reproduce its database.
-- **Test:** `test_override_survives_a_zeroed_sector_of_the_database` and `test_damaged_disks.py`. Both testers' cases pass.
+- **Test:** `test_override_survives_a_zeroed_sector_of_the_database` and `test_damaged_disks.py`. Both original cases pass.
 - **Cost:** Each override lists all keys once. On a damaged disk it starts etcd up to two more times.
 
 ## What stays open

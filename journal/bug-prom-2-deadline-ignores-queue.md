@@ -1,7 +1,7 @@
 # PROM-2: Trainers that returned by the deadline were cut off in the queue
 
 - **Found by:** an independent test of the sites, run by a model.
-- **Symptom:** 14 to 20 of 20 sites missed every first attempt (`sites/deadline_ignores_upload_queue`).
+- **Symptom:** 14 to 20 of 20 sites missed every first attempt.
 - **Cause:** Each site reserved only its own transfer, so all began at the same moment.
 - **Fix:** Each site also reserves the queue of the whole sample; see journal/trainer-deadline.md.
 - **Test:** `tests/site/test_trainer_deadline.py`: `test_deadline_reserves_the_queue_of_the_sample`,

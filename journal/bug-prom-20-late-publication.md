@@ -1,6 +1,6 @@
 # PROM-20: an attempt can be published after its deadline (open, inherent)
 
-**Found by.** An independent test of storage, run by a model: `storage/late_publication`.
+**Found by.** An independent test of storage, run by a model.
 
 **Symptom.** etcd lost its majority while the publishing commit was in its leader's log. The version appeared when the
 majority returned, after the deadline.

@@ -1,6 +1,6 @@
 # PROM-32: the only site that fed a batch normalization was an outlier
 
-- **Found by:** an independent test of `average`, run by a model (`average/healthy_batch_norm_outlier`).
+- **Found by:** an independent test of the averages, run by a model.
 - **How it showed:** A healthy site was excluded from every version, and 3 sites published nothing. The fix of
   WRONG-4 caused it.
 - **Cause:** A tensor's least limit came from its values or from the weights. A statistic has the scale of its

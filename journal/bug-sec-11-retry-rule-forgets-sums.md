@@ -9,11 +9,11 @@ cleared all.
 **Fix.** Nothing is evicted: a full list permits only equal sets. Sites report their sets with their keys, which covers what a backup or a
 disk lacks, and the versions that repeat lost ones. Sets of an upgraded state get their records. A waiver names its sets and its base.
 Sites find a replacement that nearly equals an earlier model by [a sketch](retry-design.md#which-bases-are-equal). The first sketch sampled
-positions modulo a tensor's size, so an independent test of the sites (`sites/grown_model_exposes_site`) got an update to 2.7e-5 after
+positions modulo a tensor's size, so an independent test of the sites got an update to 2.7e-5 after
 appending 1% of rows. Positions no longer depend on the size, and that case passes.
 
 **Edits that the sketch missed.** A replacement that renames tensors had no bucket in common with its original. Neither was a rounded copy similar if an
-adjacent step was below twice the rounding error: an independent test (`retry/small_step_hides_rounded_copy`) got an update to 0.6% that way. Another, run by a model,
+adjacent step was below twice the rounding error: an independent test got an update to 0.6% that way. Another, run by a model,
 got updates in the second round after an appended column, and from an extended model of zeros.
 [Possible sets and origins](decision-edited-replacements.md) close these and the next case, on real processes too. The retry after a scale abort now
 [calibrates](bug-hang-89-retry-calibration-readmits-outlier.md).
@@ -50,7 +50,7 @@ One history in each of the first two rows now stalls with every site live, until
 
 For the absent site, a leak is a close set at the same number of rounds after the copied version, although the two models differ by the dropout.
 
-**Removed rows.** An independent test (`record4-removed-row-exposes-site`) removed row 4,000 of 5,000, which shifts every later value,
+**Removed rows.** An independent test removed row 4,000 of 5,000, which shifts every later value,
 and got a site's update. [Cropping](bug-sec-47-sketch-misses-trained-values.md) would need the earlier model, which a site does not keep. A sketch
 without positions was tried on that table: 64 sums of sin(w x + p) over all values, with random w and p. A match needs a distance below 0.5 steps.
 

@@ -20,7 +20,7 @@ stop a federation of up to 8 until `retry allow`.
 **Attempt.** One fix was built, and dropped because it excluded healthy sites.
 
 **Proof that every fix does, or stops training.** Let R be opened on a model, with site x's update u. After a revert to it, x has new data and computes u',
-while the others repeat their results. The next version averages some set S of updates on that model (REV-2), and x no longer has u (PRV-13). Sending u again would also
+while the others repeat their results. The next version averages some set S of updates on that model, and x no longer has u. Sending u again would also
 undo a revert whose purpose was to remove it.
 
 | S | The two sums give |
@@ -30,5 +30,5 @@ undo a revert whose purpose was to remove it.
 | Differs by three or more | Nothing about one site, but healthy sites are left out |
 
 With fewer than `min_survivors` + 3 sites, as by default up to 8, the last row is impossible. Every version then leaks, and the only safe behavior is never to publish,
-so new data at one site would stop training, against P7 and REV-2. A larger federation could take the last row, but only x knows that its result changed. It cannot tell whether the
+so new data at one site would stop training, against P7 and the promise that a revert continues training. A larger federation could take the last row, but only x knows that its result changed. It cannot tell whether the
 others changed too, as with random trainers, so every such site would have to withdraw, and each repeated round would lose an attempt. That was not built again.

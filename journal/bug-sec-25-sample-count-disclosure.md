@@ -23,8 +23,8 @@
   | --- | --- | --- |
   | 1e-2 | 100 | 0 |
   | 1e-4 | 100 | 100 |
-- **Proof, for the search with limits:** A site above a limit must be left out and named (RND-20), and the limit must follow the others' hidden
-  sizes (RND-21). For any false limit, some honest federation has that limit, and gives the site the same view. It must therefore answer
+- **Proof, for the search with limits:** A site above a limit must be left out and named, and the limit must follow the others' hidden
+  sizes. For any false limit, some honest federation has that limit, and gives the site the same view. It must therefore answer
   in both, and each answer halves the range of its count.
 - **Open:** Single-site tensors, metrics with few digits, a colluder who tells the key, and the search with limits.
 - **Test:** `tests/protocol/test_group_key.py`, and `test_metric_of_one_site_does_not_give_the_coordinator_its_count` in

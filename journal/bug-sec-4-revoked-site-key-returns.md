@@ -1,6 +1,6 @@
 # SEC-4: An old request enrolled a revoked site key again
 
-- **Found by:** An independent test of control, run by a model (`control/revoked_site_key_returns`).
+- **Found by:** An independent test of the control tools, run by a model.
 - **Symptom:** `approve requests/ --replace-key` admitted the revoked key and locked out its successor.
 - **Cause:** Only the site's current roster entry was compared, and the replacement had overwritten it.
 - **Fix:** The signed roster lists `replaced_keys`, which no site ID can use. A restored authority adopts them with the
@@ -11,7 +11,7 @@
 - **Cost:** 34 bytes of roster for each replaced key, and one download of every roster after an upgrade. A key that an
   earlier release replaced and that is in no remaining roster cannot be told from a new key, because no record of it exists.
 - **Corrections after an independent test:** A key that the cluster's newest roster still had, because 0.2.0 replaced it
-  offline, was not recorded (`guard/earlier_site_key_returns`). It is now.
+  offline, was not recorded. It is now.
 - **Old request files:** `approve --replace-key` enrolled a key that is in no roster again from its old file. A site's request now has a
   marker, and one without it replaces no key (`test_request_file_of_an_earlier_release_replaces_no_site_key`). A replacement that is pending
   at the upgrade needs `site request` again.

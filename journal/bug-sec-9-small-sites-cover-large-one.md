@@ -1,6 +1,6 @@
 # SEC-9: two small sites covered a large one
 
-**Found by** an independent test of scale, run by a model (`scale/retry_difference_is_one_site`). Two sums gave the large site's update
+**Found by** an independent test of scale, run by a model. Two sums gave the large site's update
 within 0.5%.
 
 **Cause.** The leader chose the smallest permitted difference, of 3 sites, and cannot know their weights.

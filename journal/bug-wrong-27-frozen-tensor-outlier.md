@@ -1,6 +1,6 @@
 # WRONG-27: a large buffer hid the destruction of a frozen tensor
 
-- **Found by:** an independent test of `average`, run by a model (`average/buffer_hides_frozen_tensor`).
+- **Found by:** an independent test of the averages, run by a model.
 - **How it showed:** One site raised a frozen backbone's deviation from 0.02 to 99.8, and was not named.
 - **Cause:** A tensor that fewer than 3 sites change had no limit.
 - **Fix:** Its limit follows from its values and from the other tensors' limits per value. A constant tensor has no
