@@ -31,3 +31,33 @@ def test_next_call_has_no_stale_gradient_or_cast(dtype_name, failed_input, tmp_p
         run_call()
 
     assert {name: array.tolist() for name, array in run_call().model.items()} == expected
+
+
+class LinearWithOverride(torch.nn.Linear):
+    def zero_grad(self):
+        super().zero_grad()
+
+
+def create_inference_gradient(weight):
+    with torch.inference_mode():
+        return torch.ones_like(weight)
+
+
+@pytest.mark.parametrize(
+    "create_gradient", [torch.ones_like, create_inference_gradient, lambda weight: (weight + 1).T]
+)
+def test_any_gradient_is_cleared(create_gradient, tmp_path):
+    failures = [OSError("unreadable batch")]
+
+    def fit(module, context):
+        if failures:
+            module.weight.grad = create_gradient(module.weight)
+            raise failures.pop()
+        return 1
+
+    run_call = start_trainer(module := LinearWithOverride(2, 2), tmp_path, fit, exclude=())
+    with pytest.raises(OSError, match="unreadable batch"):
+        run_call()
+    run_call()
+
+    assert module.weight.grad is None or not module.weight.grad.any()

@@ -71,7 +71,16 @@ class StructureRollback:
                 earlier.restore_attributes()
         self._restore_submodules(lost_names & self._excluded_names)
         self._restore_dtypes()
-        self._module.zero_grad(set_to_none=False)  # A trainer may hold views of the gradients.
+        self._clear_gradients()
+
+    def _clear_gradients(self) -> None:
+        """In place where PyTorch permits it, because a trainer may hold views of them."""
+        for _, parameter in self._module.named_parameters():
+            gradient = parameter.grad
+            if gradient is None or gradient.requires_grad or gradient.is_inference():
+                parameter.grad = None
+            else:
+                gradient.zero_()
 
     def _restore_dtypes(self) -> None:
         """Of federated tensors, whose values the base then replaces."""
