@@ -11,6 +11,8 @@
 - **The same mistake elsewhere:** Ctrl-C and the interruption by a stopped site could be lost in a call. Every `secagg` command imports NumPy late
   and could lose Ctrl-C there, and `simulate` SIGTERM. All use the guard. A running node and `site run` stop through their event loop or
   the signal's default action, which no exception carries.
+- **A regression:** An independent test showed that, after a trainer had caught the exception of its own SIGALRM handler, its `sys.exit` ended the site.
+  Now only a recorded exit or the handler's own exception does.
 - **Not chosen:** Repeating every `KeyboardInterrupt` would stop a site whose trainer catches `_thread.interrupt_main` as its own timeout.
   It is repeated only after SIGTERM, or after SIGINT during an import.
 - **Test:** `tests/site/test_lost_signal_exits.py` and `tests/cli/test_interrupted_import.py`, of which 21 cases fail without the fix; in `tests/site/test_trainer_channel.py`,

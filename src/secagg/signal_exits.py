@@ -67,8 +67,8 @@ class SignalExitGuard:
     """
 
     def __init__(self, exit_types: tuple[type[BaseException], ...] = (SystemExit,)) -> None:
-        self.has_handler_raised = False
-        """Whether a handler raised anything other than an `Exception`."""
+        self._last_handler_error: BaseException | None = None
+        self._has_recorded_exit = False
         self._exit_types = exit_types
         self._exit: BaseException | None = None
         self._finished = threading.Event()
@@ -101,6 +101,9 @@ class SignalExitGuard:
             if self._exit is not None:
                 raise self._exit
 
+    def is_caused_by_handler(self, error: BaseException) -> bool:
+        return self._has_recorded_exit or error is self._last_handler_error
+
     def _install_handler(self, signal_number: int, handler: object) -> object:
         return _unwrap_handler(_set_handler(signal_number, self._wrap_handler(handler)))
 
@@ -111,14 +114,14 @@ class SignalExitGuard:
     def _record_exit(self, error: BaseException, signal_number: int) -> None:
         if os.getpid() != self._process_id:  # A forked worker inherits the wrappers.
             return
-        self.has_handler_raised = True
+        self._last_handler_error = error
         is_importing = _count_import_frames() > self._outer_import_frame_count
         if self._exit is None and (
             isinstance(error, self._exit_types)
             or signal_number == signal.SIGTERM
             or (signal_number == signal.SIGINT and is_importing)
         ):
-            self._exit = error
+            self._exit, self._has_recorded_exit = error, True
             # It stays installed, because a signal may be in transit when the block ends.
             _set_handler(_REPEAT_SIGNAL, self._raise_lost_exit)
             threading.Thread(target=self._repeat_signal, name="secagg-exit", daemon=True).start()

@@ -147,6 +147,26 @@ def test_trainer_may_catch_the_interrupt_of_its_own_timeout(signal_number):
         pytest.fail("the host raised a KeyboardInterrupt that the trainer had caught")
 
 
+def test_exit_after_a_caught_timeout_fails_one_call():
+    class QueryTimeout(BaseException):
+        pass
+
+    def raise_timeout(signal_number, frame):
+        raise QueryTimeout
+
+    def exit_after_timeout():
+        try:
+            signal.raise_signal(signal.SIGUSR2)
+        except QueryTimeout:
+            sys.exit("the query timed out")
+
+    signal.signal(signal.SIGUSR2, raise_timeout)
+    try:
+        serve_one_call(exit_after_timeout)
+    except SystemExit:
+        pytest.fail("the trainer's own sys.exit ended the host")
+
+
 def test_trainer_and_script_see_their_own_handlers():
     def replace_handler():
         handlers.append(signal.getsignal(signal.SIGINT))

@@ -72,7 +72,7 @@ def _is_stop_request(error: BaseException, guard: SignalExitGuard) -> bool:
     """`sys.exit` in a trainer fails one call, unless a signal handler or Ctrl-C caused it."""
     interruptions = KeyboardInterrupt | CallInterrupted
     return not isinstance(error, Exception) and (
-        guard.has_handler_raised
+        guard.is_caused_by_handler(error)
         or any(isinstance(item, interruptions) for item in (error, error.__context__))
     )
 
