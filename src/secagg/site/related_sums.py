@@ -95,17 +95,20 @@ def _list_other_layouts(records: Sequence[BaseRecord], base: BaseRecord) -> list
     return [item for item in sketched if not has_equal_layout(base.model_sketch, item.model_sketch)]
 
 
+def _has_replacement(records: Sequence[BaseRecord], base: BaseRecord) -> bool:
+    """Whether `records` show a replacement. If so, any of them may be an edited copy of `base`."""
+    return any(item.origin_digest for item in records) or bool(_list_other_layouts(records, base))
+
+
 def _is_related_model(base: BaseRecord, other: BaseRecord) -> bool:
     is_near = _compute_relative_distance(base, other) < _MAX_RELATED_DISTANCE
     return is_near or has_common_values(base.histogram, other.histogram)
 
 
-def _may_undo_edit(records: Sequence[BaseRecord], base: BaseRecord, revert: SignedBase) -> bool:
-    """Whether a related model replaced the target of `revert`, or any record has another layout."""
+def _may_undo_edit(records: Sequence[BaseRecord], base: BaseRecord) -> bool:
+    """Whether a model related to `base` has an origin, or any record has another layout."""
     return bool(_list_other_layouts(records, base)) or any(
-        item.base.version == revert.source_version
-        and item.base.model_digest != base.base.model_digest
-        and _is_related_model(base, item)
+        item.base.model_digest != base.base.model_digest and _is_related_model(base, item)
         for item in records
         if item.has_sketch and item.origin_digest
     )
@@ -188,9 +191,7 @@ def create_compared_record(
         if item.base.model_digest == base.model_digest and item.origin_digest:
             return replace(record, origin_digest=item.origin_digest)
     origins: list[BaseRecord] = []
-    if signed_base and (
-        signed_base.source_version is None or _may_undo_edit(records, record, signed_base)
-    ):
+    if signed_base and (signed_base.source_version is None or _may_undo_edit(records, record)):
         origins, _ = _rank_models(records, record)
     elif record.predecessor and (start := get_record(records, record.predecessor)).origin_digest:
         # Each earlier step is repeated once at most, so that an oscillation ends the sequence.
@@ -253,12 +254,12 @@ def find_related_sums(
     digests = find_similar_digests(records, base)
     similar_sums = merge_sums(digests)
     possible = [item for item in others if item.origin_digest in digests]
-    other_layouts = _list_other_layouts(records, record) if record.has_sketch else []
-    possible += _rank_models(other_layouts, record)[0]
+    if record.has_sketch and _has_replacement(records, record):
+        possible += _rank_models(records, record)[0]
     # No site has trained on a head that was replaced, so a revert to it has no similar record.
     is_unknown_model = signed_base and (
         signed_base.source_version is None
-        or (record.has_sketch and not similar_sums and _may_undo_edit(records, record, signed_base))
+        or (record.has_sketch and not similar_sums and _may_undo_edit(records, record))
     )
     if is_unknown_model and record.has_sketch:
         possible, is_copy = _rank_models(records, record)
