@@ -7,7 +7,8 @@ import shutil
 
 import pytest
 
-from secagg.cluster.etcd_database import get_database_path
+from secagg.cluster.etcd_database import find_bucket_offset, get_database_path, read_meta_page
+from secagg.cluster.etcd_database_repair import restore_element_counts
 from secagg.cluster.guarded_disk import GuardedDisk
 from secagg.cluster.override import StoreSummary, check_override
 from secagg.errors import ConfigurationError, UnavailableError
@@ -204,7 +205,6 @@ def test_override_survives_a_zeroed_sector_without_a_complete_log(replicas):
     assert_override_keeps_values(replicas, EXPECTED_VALUES | {"early": b"e" * 4000})
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="LOSS-77")
 def test_override_keeps_the_items_after_a_lowered_element_count(replicas):
     damage_item(write_expected_values(replicas), "element_count")
 
@@ -213,6 +213,55 @@ def test_override_keeps_the_items_after_a_lowered_element_count(replicas):
     start_replicas(*replicas)
     if replicas[0].read_value("key7") is None:
         pytest.fail("the override has lost key7")
+
+
+def test_only_a_lowered_element_count_is_rewritten(replicas):
+    path, etcd_directory = write_expected_values(replicas), get_etcd_directory(replicas[0])
+    intact = path.read_bytes()
+    assert restore_element_counts(etcd_directory) == 0
+    assert path.read_bytes() == intact
+
+    page_size, root_page = read_meta_page(intact)
+    bucket_offsets = [find_bucket_offset(intact, name) for name in (b"key", b"meta", b"alarm")]
+    for page_offset in (root_page * page_size, *bucket_offsets):
+        for bit_index in range(32 * 8):  # The header and the first element.
+            damaged = bytearray(intact)
+            damaged[page_offset + bit_index // 8] ^= 1 << bit_index % 8
+            path.write_bytes(damaged)
+            is_lowered = bit_index // 8 in (10, 11) and damaged < intact
+
+            assert restore_element_counts(etcd_directory) == is_lowered
+            assert path.read_bytes() == (intact if is_lowered else damaged)
+
+
+def lower_branch_element_count(path):
+    content = bytearray(path.read_bytes())
+    content[find_bucket_offset(content, b"key") + 10] -= 1
+    path.write_bytes(content)
+
+
+def test_override_keeps_the_last_child_of_a_branch_with_a_lowered_count(replicas):
+    lower_branch_element_count(write_expected_values(replicas))
+
+    assert_override_keeps_values(replicas, EXPECTED_VALUES)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="LOSS-77")
+def test_override_keeps_the_items_after_etcd_rewrites_a_damaged_page(replicas, monkeypatch):
+    lower_branch_element_count(write_expected_values(replicas))
+    with monkeypatch.context() as patch:  # Run etcd on that page, without an intact peer.
+        patch.setattr("secagg.cluster.offline_store.restore_element_counts", lambda _: 0)
+        replicas[0].override_cluster()
+    start_replicas(*replicas)
+    replicas[0].write_value("later", b"1")
+    flush_database(replicas[0])
+    kill_replicas(*replicas)
+
+    replicas[0].override_cluster()
+
+    start_replicas(*replicas)
+    if replicas[0].read_value("key19") is None:
+        pytest.fail("the override has lost key19")
 
 
 @pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="PROM-82")

@@ -18,7 +18,7 @@ BRANCH_ELEMENT = struct.Struct("=IIQ")
 """The key's offset from the element, the key's size and the child page."""
 LEAF_ELEMENT = struct.Struct("=4xIII")
 """The key's offset from the element, the key's size and the size of the value that follows it."""
-_BUCKET_HEADER = struct.Struct("=Q8x")
+BUCKET_HEADER = struct.Struct("=Q8x")
 BRANCH_FLAG = 1
 MAX_TREE_DEPTH = 16
 PARSE_ERRORS = (LookupError, ValueError, OverflowError, struct.error)
@@ -46,8 +46,13 @@ def find_bucket_offset(data: mmap.mmap, name: bytes) -> int:
     """Return the offset of the bucket's root page."""
     page_size, root_page = read_meta_page(data)
     offset = _find_value_offset(data, page_size, root_page * page_size, name)
-    (bucket_page,) = _BUCKET_HEADER.unpack_from(data, offset)
-    return int(bucket_page * page_size or offset + _BUCKET_HEADER.size)
+    return read_bucket_root_offset(data, page_size, offset)
+
+
+def read_bucket_root_offset(data: mmap.mmap, page_size: int, offset: int) -> int:
+    """Return the offset of the root page of the bucket whose value is at `offset`."""
+    (bucket_page,) = BUCKET_HEADER.unpack_from(data, offset)
+    return int(bucket_page * page_size or offset + BUCKET_HEADER.size)
 
 
 def _compute_fnv1a(data: bytes) -> int:

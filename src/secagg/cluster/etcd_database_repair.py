@@ -1,4 +1,4 @@
-"""Reads and repairs the redundant fields of an etcd database on which etcd exits.
+"""Reads and repairs the redundant fields of a damaged etcd database.
 
 In the bucket `key`, an item's key is its revision: 8 bytes, "_", 8 bytes that count the writes of
 one transaction, and "t" for a deletion. Its value is a protobuf `KeyValue{1: key,
@@ -16,11 +16,13 @@ from pathlib import Path
 from secagg.cluster.etcd_database import (
     BRANCH_ELEMENT,
     BRANCH_FLAG,
+    BUCKET_HEADER,
     LEAF_ELEMENT,
     MAX_TREE_DEPTH,
     PARSE_ERRORS,
     find_bucket_offset,
     get_database_path,
+    read_bucket_root_offset,
     read_meta_page,
 )
 from secagg.cluster.etcd_wal import decode_varint
@@ -28,6 +30,10 @@ from secagg.cluster.etcd_wal import decode_varint
 _PAGE_HEADER = struct.Struct("=QHHI")
 """The page number, the flags, the element count and the count of overflow pages."""
 _LEAF_FLAG = 2
+_ELEMENT_BY_FLAGS = {BRANCH_FLAG: BRANCH_ELEMENT, _LEAF_FLAG: LEAF_ELEMENT}
+_BUCKET_FLAGS = struct.pack("=I", 1)
+"""The first field of a leaf's element whose value is a bucket."""
+_EMPTY_BUCKET_SIZE = BUCKET_HEADER.size + _PAGE_HEADER.size
 _REVISION = struct.Struct(">QcQ")
 _PUT_PATTERN = re.compile(rb"(?s)_\0{7}.\x0a")
 
@@ -117,3 +123,61 @@ def repair_derived_fields(etcd_directory: Path) -> bool:
         _TreeRepair(data, page_size).repair_page(find_bucket_offset(data, b"key"))
         return True
     return False
+
+
+def _restore_element_count(data: mmap.mmap, page_offset: int) -> bool:
+    """Return whether the header's element count was too low.
+
+    The first key follows the last element, so its offset gives the count. If that offset is the
+    damaged field, the keys are not contiguous, and the header stays unchanged.
+    """
+    page_number, flags, element_count, overflow_count = _PAGE_HEADER.unpack_from(data, page_offset)
+    element, start = _ELEMENT_BY_FLAGS[flags], page_offset + _PAGE_HEADER.size
+    end = start + element.unpack_from(data, start)[0]
+    offsets = range(start, end, element.size)
+    if len(offsets) <= element_count:
+        return False
+    for offset in offsets:
+        key_offset, key_size, child_or_size = element.unpack_from(data, offset)
+        if offset + key_offset != end:
+            return False
+        end += key_size + (0 if flags == BRANCH_FLAG else child_or_size)
+    data[page_offset:start] = _PAGE_HEADER.pack(page_number, flags, len(offsets), overflow_count)
+    return True
+
+
+def _list_child_offsets(data: mmap.mmap, page_size: int, page_offset: int) -> list[int]:
+    """Return the offsets of a branch's children, or of the roots of a leaf's nonempty buckets."""
+    _, flags, element_count, _ = _PAGE_HEADER.unpack_from(data, page_offset)
+    element, start = _ELEMENT_BY_FLAGS[flags], page_offset + _PAGE_HEADER.size
+    children = []
+    for offset in range(start, start + element_count * element.size, element.size):
+        key_offset, key_size, child_or_size = element.unpack_from(data, offset)
+        if flags == BRANCH_FLAG:
+            children.append(child_or_size * page_size)
+        elif data[offset : offset + 4] == _BUCKET_FLAGS and child_or_size != _EMPTY_BUCKET_SIZE:
+            value_offset = offset + key_offset + key_size
+            children.append(read_bucket_root_offset(data, page_size, value_offset))
+    return children
+
+
+def restore_element_counts(etcd_directory: Path) -> int:
+    """Restore each lowered element count in place, and return the number of such pages.
+
+    etcd would start without the last items of such a page. An intact file is only read.
+    """
+    repaired_count = 0
+    with (
+        contextlib.suppress(FileNotFoundError, *PARSE_ERRORS),
+        get_database_path(etcd_directory).open("r+b") as file,
+        mmap.mmap(file.fileno(), 0) as data,
+    ):
+        page_size, root_page = read_meta_page(data)
+        pending_offsets, visited_offsets = {root_page * page_size}, set()
+        while pending_offsets:
+            visited_offsets.add(offset := pending_offsets.pop())
+            with contextlib.suppress(*PARSE_ERRORS):
+                repaired_count += _restore_element_count(data, offset)
+                child_offsets = _list_child_offsets(data, page_size, offset)
+                pending_offsets |= set(child_offsets) - visited_offsets
+    return repaired_count

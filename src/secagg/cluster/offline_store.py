@@ -11,7 +11,11 @@ from msgspec.structs import replace
 
 from secagg.cluster.data_replacement import commit_replacement, stage_replacement
 from secagg.cluster.etcd_database import get_database_path, read_applied_index
-from secagg.cluster.etcd_database_repair import repair_derived_fields, search_mod_revisions
+from secagg.cluster.etcd_database_repair import (
+    repair_derived_fields,
+    restore_element_counts,
+    search_mod_revisions,
+)
 from secagg.cluster.etcd_process import (
     MIN_ELECTION_MILLISECONDS,
     build_etcd_command,
@@ -216,6 +220,8 @@ async def _run_etcd(
 ) -> AsyncIterator[EtcdGateway]:
     disk, config = GuardedDisk(staged), staged.config
     disk.path.mkdir(exist_ok=True)
+    if page_count := await asyncio.to_thread(restore_element_counts, disk.etcd_directory):
+        logger.warning("restored the element count of %d page(s) of etcd's database", page_count)
     flags = format_join_flags({config.name: get_peer_url(config.address)}, "new")
     applied_index, is_log_padded = read_applied_index(disk.etcd_directory), False
     if has_log(disk.etcd_directory):
