@@ -9,3 +9,7 @@
 - **Test:** `test_recover_refuses_beside_a_later_database_without_a_log`, and the first two tests of `test_damaged_disks.py`, which inject `EIO`
   with a mock. The original case passes.
 - **Cost:** `restore` refuses beside any such peer, and `recover` beside an unreadable one, until the operator stops it.
+
+An independent test of that fix, run by a model, still lost a confirmed command. At equal versions such a peer ranked by its checkpoint, which is up to 1 s
+behind its database. Within one generation, `recover` now also compares the applied indexes of both databases.
+`test_recover_refuses_beside_a_database_that_is_ahead_of_its_checkpoint` shows both directions, and the original case passes.

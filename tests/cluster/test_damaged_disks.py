@@ -109,6 +109,27 @@ def test_earlier_database_without_a_log_permits_recover_and_is_not_deleted(repli
     assert get_database_path(discarded_directory).read_bytes() == database
 
 
+def test_recover_refuses_beside_a_database_that_is_ahead_of_its_checkpoint(replicas):
+    newer, lost, older = sort_leader_first(replicas)
+    state_path = GuardedDisk(newer.directory).path / "guard.json"
+    wait_until(lambda: GuardedDisk(newer.directory).read_state().log_index, "it has a checkpoint")
+    checkpoint = state_path.read_bytes()
+    older.write_value(get_version_key(0), b"0")
+    older.kill()
+    newer.write_value("command", b"1")
+    flush_database(newer)
+    kill_replicas(newer, lost)
+    shutil.rmtree(get_etcd_directory(newer) / "member/wal")
+    state_path.write_bytes(checkpoint)
+    start_waiting_replica(newer)
+
+    with pytest.raises(ConfigurationError, match="and a longer log"):
+        check_recovery(older, 0)
+    newer.kill()
+    start_waiting_replica(older)
+    check_recovery(newer, 0, is_damaged=True)
+
+
 def write_expected_values(replicas):
     """Stop the replicas afterwards, and return the database's path on the first one."""
     for key, value in EXPECTED_VALUES.items():

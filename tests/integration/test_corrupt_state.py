@@ -180,6 +180,49 @@ def test_recover_refuses_an_uncorrectable_record_beside_an_intact_disk(create_de
     assert read_json_output("audit", deployment.path, "--timeout", 90) == expected_records
 
 
+def test_accepted_loss_of_a_record_causes_no_later_refusal(create_deployment):
+    deployment = create_deployment(replica_count=3)
+    cluster = deployment.cluster
+    chosen, peer = (Replica(cluster.nodes[name].path) for name in ("replica-1", "replica-2"))
+    deployment.change_settings(max_versions=7)
+    corrupt_first_records(cluster, "secagg/audit/")
+    run_command("coordinator", "recover", chosen.path, "--yes")
+    cluster.start_nodes("replica-2")
+    peer.wait_for_reason("unreachable")
+
+    asyncio.run(recover_from_disk(chosen.directory))
+
+
+@pytest.mark.xfail(strict=True, raises=ChecksumError, reason="LOSS-74")
+@pytest.mark.parametrize(
+    ("pattern", "bit_mask"),
+    [
+        pytest.param(rb"data/secagg/rosters/.", 1, id="roster_key"),
+        pytest.param(rb"(?s)data/secagg/(rosters/\w+|state).{30}", 3, id="roster_and_state"),
+    ],
+)
+def test_recover_repairs_the_roster_record_of_the_last_disk(create_deployment, pattern, bit_mask):
+    async def list_staged_records(staged):
+        async with open_staged_store(replica.directory, staged) as store:
+            return await store.list_range("", "~", limit=1000)
+
+    deployment = create_deployment(replica_count=3)
+    deployment.change_settings(max_versions=7)
+    replica = Replica(deployment.cluster.nodes["replica-1"].path)
+    corrupt_first_records(deployment.cluster)  # Without a prefix, it only flushes and stops.
+    path = GuardedDisk(replica.directory).etcd_directory / "member/snap/db"
+    content = bytearray(path.read_bytes())
+    for match in re.finditer(pattern, bytes(content)):
+        content[match.end() - 1] ^= bit_mask
+    path.write_bytes(content)
+
+    asyncio.run(recover_from_disk(replica.directory))
+
+    with stage_replacement(replica.directory) as staged:
+        copy_store(replica.directory, staged)
+        assert asyncio.run(list_staged_records(staged))
+
+
 def test_last_disk_serves_despite_uncorrectable_roster_and_attempt(create_deployment, tmp_path):
     deployment = create_deployment(replica_count=3, max_versions=1)
     cluster, node = deployment.cluster, deployment.cluster.nodes["replica-1"]

@@ -7,9 +7,11 @@ from secagg.protocol import wire
 from secagg.protocol.rounds.state import get_attempt_key, get_roster_key
 from secagg.storage.blobs import BlobStore
 from secagg.storage.etcd_store import correct_value_bits
-from secagg.storage.store import Store
+from secagg.storage.store import ChecksumError, Store
 
 logger = logging.getLogger(__name__)
+
+_LOSS_MARKER_PREFIX = "secagg/lost/"
 
 
 def _find_roster_blob(blobs: BlobStore, key: str) -> wire.BlobRef | None:
@@ -20,10 +22,25 @@ def _find_roster_blob(blobs: BlobStore, key: str) -> wire.BlobRef | None:
     return None
 
 
+async def _write_loss_marker(store: Store, key: str) -> bool:
+    """Return False if an earlier `recover` has accepted the same corrupt value of `key`."""
+    content = key.encode()
+    try:
+        await store.get(key)
+    except ChecksumError as error:
+        content += error.unverified_value
+    marker_key = _LOSS_MARKER_PREFIX + wire.compute_digest(content).hex()
+    with contextlib.suppress(ChecksumError):
+        if await store.get(marker_key):
+            return False
+    await store.commit({}, {marker_key: key.encode()})
+    return True
+
+
 async def resolve_corrupt_records(
     store: Store, blobs: BlobStore, current_roster: wire.BlobRef
 ) -> list[str]:
-    """Rebuild each corrupt roster record from its file, and return the other corrupt keys.
+    """Rebuild each corrupt roster record from its file, and return the newly lost keys.
 
     A corrupt attempt record is deleted, because it would fail every list of the attempts.
     """
@@ -35,7 +52,9 @@ async def resolve_corrupt_records(
             await store.commit({}, {get_roster_key(r.digest): wire.encode(r) for r in rosters})
             continue
         logger.warning("the record of key=%r is corrupt, and cannot be corrected", key)
-        lost_keys.append(key)
         if key.startswith(get_attempt_key(0).rstrip("0")):
             await store.commit({}, {}, [key])
+        elif not await _write_loss_marker(store, key):
+            continue
+        lost_keys.append(key)
     return lost_keys

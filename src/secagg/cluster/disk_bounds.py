@@ -10,6 +10,7 @@ from pathlib import Path
 
 import msgspec
 
+from secagg.cluster.etcd_database import read_applied_index
 from secagg.cluster.etcd_wal import LogPosition, read_log_position
 from secagg.protocol.rounds.state import get_version_key
 
@@ -23,6 +24,8 @@ class DiskBounds(msgspec.Struct, frozen=True):
     max_version: int | None = None
     """None means unknown."""
     log_position: LogPosition | None = None
+    applied_index: int = 0
+    """Of the database. 0 means unknown."""
 
 
 def _iterate_versions(path: Path) -> Iterator[int]:
@@ -43,4 +46,8 @@ def read_disk_bounds(etcd_directory: Path) -> DiskBounds:
         if path.name.endswith(suffix)
         for version in _iterate_versions(path)
     )
-    return DiskBounds(max(versions, default=None), read_log_position(etcd_directory))
+    return DiskBounds(
+        max(versions, default=None),
+        read_log_position(etcd_directory),
+        read_applied_index(etcd_directory),
+    )

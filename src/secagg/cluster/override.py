@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from secagg.cluster.admission import DiskOrder, GuardState, Report, get_quorum_size
 from secagg.cluster.disk_bounds import DiskBounds
+from secagg.cluster.etcd_database import read_applied_index
 from secagg.cluster.etcd_process import runs_etcd_member
 from secagg.cluster.etcd_wal import LogPosition, read_log_position
 from secagg.cluster.guarded_disk import GuardedDisk
@@ -176,6 +177,13 @@ def _compare_store(
     )
     # At the same version, the longer log may have later commands. A backup has no position.
     has_longer_log = own_position and peer_position and peer_position > own_position
+    if own_position and peer.state.generation == state.generation:
+        # Without a log, a position is the checkpoint's, which can be behind the database.
+        applied_index = read_applied_index(disk.etcd_directory)
+        if log_position is None and peer_position and applied_index > peer_position[1]:
+            has_longer_log = False  # This database has every committed entry of that log.
+        own_index = max(own_position[1], applied_index)
+        has_longer_log = has_longer_log or bounds.applied_index > own_index
     min_later_version = store.head_version + (0 if has_longer_log else 1)
     if peer.state.version_count > min_later_version:
         return f"has a more recent disk than {node.config.name}"
