@@ -94,3 +94,20 @@ def test_reverts_without_a_replacement_create_no_origin(seed):
         assert run_step(federation, step.replace("reset", "revert"))
 
     assert not any(item.origin_digest for items in federation._records.values() for item in items)
+
+
+@pytest.mark.parametrize(("site_count", "min_survivors"), [(5, 4), (9, 6)])
+@pytest.mark.parametrize("repeated_count", range(2))
+def test_edit_that_undoes_training_keeps_its_origin(repeated_count, site_count, min_survivors):
+    federation = Federation(site_count, min_survivors)
+    for _ in range(8):
+        federation.run_round()
+    values = federation.versions[4].values.copy()
+    values[RESET_VALUE_COUNT:] -= 3 * (federation.versions[5].values - values)[RESET_VALUE_COUNT:]
+    edited = dataclasses.replace(federation.versions[4], values=values)
+    for replacement in (edited, *[None] * repeated_count):
+        assert federation.run_round((), replacement)
+
+    federation.run_round([0])
+
+    assert federation.exposure_count == 0

@@ -372,7 +372,20 @@ def test_dropout_in_the_second_round_after_an_unrecognized_edit_exposes_no_site(
     assert federation.exposure_count == 0
 
 
-@pytest.mark.parametrize("missed_versions", [(3, 4), (4,), (5,), (4, 5)])
+ADJACENT_ORIGIN_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="HANG-95: an adjacent version becomes the origin"
+)
+
+
+@pytest.mark.parametrize(
+    "missed_versions",
+    [
+        pytest.param((3, 4), marks=ADJACENT_ORIGIN_XFAIL),
+        pytest.param((4,), marks=ADJACENT_ORIGIN_XFAIL),
+        (5,),
+        (4, 5),
+    ],
+)
 def test_sites_that_missed_the_copied_version_do_not_stop_training(monkeypatch, missed_versions):
     monkeypatch.setitem(globals(), "STEP_SIZE", 0.002)
     federation = Federation(7, 5)

@@ -184,12 +184,3 @@ def compute_step_distance(
         for start, end in (first, second)
     ]
     return math.dist(*changes)
-
-
-def compute_projected_distance(
-    step: tuple[bytes, bytes], other: bytes, buckets: NDArray[np.bool_]
-) -> float:
-    """Return the distance from the end of `step` to `other` along the direction of `step`."""
-    start, end, target = (np.array(_select_values(item, buckets)) for item in (*step, other))
-    length = compute_sketch_distance(*step, buckets)
-    return abs(float((end - start) @ (target - end))) / length if length else 0.0

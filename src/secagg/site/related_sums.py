@@ -32,7 +32,6 @@ from secagg.site.base_records import (
     merge_record_sums,
 )
 from secagg.site.model_sketch import (
-    compute_projected_distance,
     compute_sketch_distance,
     compute_sketch_norm,
     compute_step_distance,
@@ -50,8 +49,6 @@ from secagg.site.value_histogram import (
 Step = tuple[BaseRecord, BaseRecord]
 _MAX_RELATED_DISTANCE = 1 / 2
 """Of a sketch's norm. Independent models are about 1.4 norms apart."""
-_MIN_PARALLEL_COSINE = 0.7
-"""Independent directions have a cosine of about 1/8 in a sketch."""
 
 
 class RelatedSums(NamedTuple):
@@ -165,21 +162,6 @@ def _is_repeated_step(step: Step, earlier: Step) -> bool:
     return distance < SIMILAR_STEP_FRACTION * compute_sketch_distance(*earlier_pair, buckets)
 
 
-def _is_shifted_version(step: Step, other: BaseRecord) -> bool:
-    """Whether training, rather than an edit, separates `other` from the end of `step`.
-
-    A site that lacks the record of the repeated version finds an adjacent one with a close step.
-    """
-    start, end = step
-    pair = start.model_sketch, end.model_sketch
-    buckets = find_dense_buckets(end.model_sketch, other.model_sketch, pair)
-    step_size = compute_sketch_distance(*pair, buckets) / (end.base.version - start.base.version)
-    distance = compute_sketch_distance(end.model_sketch, other.model_sketch, buckets)
-    return compute_projected_distance(pair, other.model_sketch, buckets) > max(
-        SIMILAR_STEP_FRACTION * step_size, _MIN_PARALLEL_COSINE * distance
-    )
-
-
 def create_compared_record(
     records: Sequence[BaseRecord], base: BaseId, model: Model, signed_base: SignedBase | None
 ) -> BaseRecord:
@@ -199,7 +181,6 @@ def create_compared_record(
         used = {key for item in ancestors for key in (item.origin_digest, item.base.model_digest)}
         steps = (step for step in _iterate_steps(records) if step[1].base.model_digest not in used)
         origins = [step[1] for step in steps if _is_repeated_step((start, record), step)]
-        origins = [item for item in origins if not _is_shifted_version((start, record), item)]
     if not signed_base and not origins:
         origins = _list_edited_copies(records, record)
     return replace(record, origin_digest=origins[0].base.model_digest) if origins else record
