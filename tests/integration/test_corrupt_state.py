@@ -223,6 +223,36 @@ def test_recover_repairs_the_roster_record_of_the_last_disk(create_deployment, p
         assert asyncio.run(list_staged_records(staged))
 
 
+@pytest.mark.parametrize(("command", "damaged_index"), [("recover", 0), ("restore", 1)])
+def test_log_bit_costs_no_other_command(create_deployment, tmp_path, command, damaged_index):
+    """The database has the first command, and only the log has the second."""
+    deployment = create_deployment(replica_count=3)
+    cluster, replica = deployment.cluster, Replica(deployment.cluster.nodes["replica-1"].path)
+    member_path = GuardedDisk(replica.directory).etcd_directory / "member"
+    run_command("backup", deployment.path, tmp_path / "backup", "--timeout", 90)
+    deployment.change_settings(max_versions=7)
+    corrupt_first_records(cluster)  # Without a prefix, it only flushes and stops.
+    database = (member_path / "snap/db").read_bytes()
+    cluster.start_all_nodes()
+    deployment.change_settings(max_versions=8)
+    expected_records = read_json_output("audit", deployment.path, "--timeout", 90)
+    corrupt_first_records(cluster)
+    (member_path / "snap/db").write_bytes(database)  # etcd flushes it after the log.
+    (log_path,) = member_path.glob("wal/*.wal")
+    content = log_path.read_bytes()
+    key = sorted(set(re.findall(rb"secagg/audit/\d{20}", content)))[damaged_index]
+    log_path.write_bytes(content.replace(key, b"r" + key[1:], 1))
+
+    if command == "recover":
+        run_command("coordinator", "recover", replica.path, "--yes")
+    else:
+        run_command("restore", tmp_path / "backup", replica.path, "--yes")
+        expected_records = [min(expected_records, key=lambda record: record["sequence_number"])]
+
+    cluster.start_all_nodes()
+    assert read_json_output("audit", deployment.path, "--timeout", 90) == expected_records
+
+
 def test_last_disk_serves_despite_uncorrectable_roster_and_attempt(create_deployment, tmp_path):
     deployment = create_deployment(replica_count=3, max_versions=1)
     cluster, node = deployment.cluster, deployment.cluster.nodes["replica-1"]

@@ -223,8 +223,7 @@ async def recover_from_disk(node: NodeDirectory, version: int | None = None) -> 
                 raise ConfigurationError(conflict)
         with stage_replacement(node) as staged:
             copy_store(node, staged, is_recovery=True)
-            etcd_path = GuardedDisk(node).etcd_directory.relative_to(node.path)
-            is_truncated = truncate_at_invalid_record(staged.path / etcd_path)
+            is_truncated = _truncate_staged_log(node, staged)
             async with open_staged_store(node, staged, await fetch_peer_generation(node)) as store:
                 stored_state = await _read_intact_state(store)
                 is_etcd = runs_etcd_member(node.config)
@@ -254,6 +253,12 @@ async def recover_from_disk(node: NodeDirectory, version: int | None = None) -> 
         incomplete_versions,
         is_state_rebuilt=stored_state is None,
     )
+
+
+def _truncate_staged_log(node: NodeDirectory, staged: NodeDirectory) -> bool:
+    """Return whether the copied log had an invalid record, at which etcd would exit."""
+    etcd_path = GuardedDisk(node).etcd_directory.relative_to(node.path)
+    return truncate_at_invalid_record(staged.path / etcd_path)
 
 
 async def _read_intact_state(store: Store) -> ClusterState | None:
@@ -572,6 +577,7 @@ async def _read_own_store(node: NodeDirectory, version: int) -> tuple[list[Audit
     if list_store_paths(node):
         with stage_replacement(node) as staged, contextlib.suppress(SecaggError, OSError):
             copy_store(node, staged, is_recovery=not runs_etcd_member(node.config))
+            _truncate_staged_log(node, staged)
             async with open_staged_store(node, staged) as store:
                 with contextlib.suppress(ChecksumError):
                     start, end = get_version_key(version + 1), get_version_key(_MAX_KEY_NUMBER)

@@ -187,12 +187,13 @@ async def _start_with_database(
     """Run etcd until `stack` closes, with a new log if it cannot use the existing one."""
     etcd_directory = GuardedDisk(staged).etcd_directory
     applied_index = read_applied_index(etcd_directory)
+    truncated_requests = _read_truncated_requests(node, staged, applied_index)
     requests: list[bytes] | None = None
     if not applied_index or can_extend_log(etcd_directory):
         if applied_index:
             requests = read_unapplied_requests(etcd_directory, applied_index)
         try:
-            return await stack.enter_async_context(_run_etcd(node, staged))
+            return await stack.enter_async_context(_run_etcd(node, staged, truncated_requests))
         except UnavailableError:
             if requests is None:
                 raise
@@ -201,7 +202,18 @@ async def _start_with_database(
         source_path = get_database_path(GuardedDisk(node).etcd_directory)
         shutil.copy2(source_path, get_database_path(etcd_directory))
     await _replace_unusable_log(node, staged)
-    return await stack.enter_async_context(_run_etcd(node, staged, requests or ()))
+    return await stack.enter_async_context(_run_etcd(node, staged, requests or truncated_requests))
+
+
+def _read_truncated_requests(
+    node: NodeDirectory, staged: NodeDirectory, applied_index: int
+) -> list[bytes]:
+    """Return the intact unapplied entries of `node` if the log of `staged` ends before them."""
+    source = GuardedDisk(node).etcd_directory
+    _, staged_index = read_log_position(GuardedDisk(staged).etcd_directory) or (0, 0)
+    if not applied_index or staged_index > applied_index or not read_log_position(source):
+        return []
+    return read_unapplied_requests(source, applied_index) or []
 
 
 async def _replace_unusable_log(node: NodeDirectory, staged: NodeDirectory) -> None:
