@@ -45,3 +45,4 @@ Each case has a test in `test_damaged_disks.py` that is expected to fail.
 | Items are destroyed, and the log is not complete: etcd keeps two segments of 64 MB, and a replica that joined from a snapshot has no earlier entries | A database of only the intact items was considered and not built. It would silently lack unknown records, such as the newest state or a revealed set. The log cannot supply them, because it does not record which transactions succeeded. |
 | A page's element count is lowered, and etcd rewrites that page before the override | The new page is consistent without its last items, so the loss is silent. Freed pages may still hold them, but also hold records that were deleted on purpose. The test reaches this state through an override with the repair disabled. |
 | An entry is unreadable in an earlier log segment before etcd has flushed it to the database, which takes about 100 ms | The disk has no other copy of that write. `recover` works without the `.wal` files, and then loses the unflushed writes. |
+| A record's value has a zeroed sector or several flipped bits, and the log is complete | etcd starts, so the log is not replayed, and `recover` fails for the record of an earlier version. An independent test of the repairs, run by a model, found this. No fix was tried, for lack of time. Its test is in `test_corrupt_state.py`. |

@@ -253,6 +253,17 @@ def test_log_bit_costs_no_other_command(create_deployment, tmp_path, command, da
     assert read_json_output("audit", deployment.path, "--timeout", 90) == expected_records
 
 
+@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="LOSS-77")
+def test_recover_replays_a_complete_log_for_an_uncorrectable_version(create_deployment):
+    deployment = create_deployment(replica_count=3, max_versions=1)
+    deployment.start_training()
+    deployment.wait_for_version(1)
+    deployment.wait_until_complete("replica-1")
+    corrupt_first_records(deployment.cluster, get_version_key(0))
+
+    asyncio.run(recover_from_disk(Replica(deployment.cluster.nodes["replica-1"].path).directory))
+
+
 def test_last_disk_serves_despite_uncorrectable_roster_and_attempt(create_deployment, tmp_path):
     deployment = create_deployment(replica_count=3, max_versions=1)
     cluster, node = deployment.cluster, deployment.cluster.nodes["replica-1"]
