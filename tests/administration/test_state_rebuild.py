@@ -132,6 +132,8 @@ def test_wrong_row_id_in_the_index_costs_no_record(tmp_path, damaged_row_id):
     read_stored_state(node)
     set_row_id(node, STATE_KEY, 0x7000)
     set_row_id(node, get_version_key(HEAD_VERSION), 0x7001)
+    with contextlib.closing(open_database(node.sqlite_path)) as connection:
+        connection.execute(CORRUPT_STATE.replace("records", "record_copies"), (STATE_KEY,))
     expected_keys, key = read_row_ids(node).keys(), STATE_KEY.encode()
     replace_bytes(node, key + b"\x70\x00", key + damaged_row_id.to_bytes(2))
 
