@@ -296,3 +296,21 @@ def test_possible_set_without_spare_sites_can_be_repeated():
     rule = create_rule(list(map(str, sites)), [], possible_sets=[possible_set])
 
     assert choose_survivors(rule, random.Random(0), sites, set(range(401)), 400) == possible_set
+
+
+@pytest.mark.parametrize("site_count", range(6, 10))
+def test_deferred_sites_leave_no_avoidable_small_difference(site_count):
+    def is_admissible(survivors):
+        return len(survivors) >= min_survivors
+
+    generator, sites = random.Random(site_count), set(range(site_count))
+    min_survivors = round(2 * site_count / 3)
+    for _ in range(150):
+        absent_sets = [generator.sample(sorted(sites), generator.randint(0, 2)) for _ in range(5)]
+        possible_sets = [sites - set(item) for item in absent_sets]
+        rule = create_rule(list(map(str, sites)), [], possible_sets=possible_sets)
+
+        survivors = choose_survivors(rule, generator, sites, sites, min_survivors)
+
+        best = select_survivors(rule, set(), sites, is_admissible)
+        assert rule.list_close_flags(survivors) == rule.list_close_flags(best)

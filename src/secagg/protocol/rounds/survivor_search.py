@@ -31,6 +31,8 @@ def select_deferred_sites(
     The covering sites can leave too few survivors, and ignore combinations of sums. More are added
     if they yield no set, or if `follows_refusal`, because a later dropout can have that effect too.
     """
+    if len(rule.possible_differences) > 1 and len(participants) <= _MAX_EXHAUSTIVE_SITE_COUNT:
+        return set(participants)  # So few cannot spare the covering sites of several sets.
     deferred = _select_covering_sites(rule, participants, generator, is_admissible)
     committed = participants - deferred
     if follows_refusal or not (
