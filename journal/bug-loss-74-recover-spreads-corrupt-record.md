@@ -18,7 +18,13 @@ again for a marked record. It still logs the key. `test_accepted_loss_of_a_recor
 
 ## What stays open
 
-The same test found these on the last disk. No fix was tried, for lack of time. `test_recover_repairs_the_roster_record_of_the_last_disk`
+If every peer is stopped, a command record with two flipped bits is still lost although their disks have it intact: `recover` cannot tell a
+stopped peer from a lost one. Keep the peers running during `recover`, so that it refuses. No fix was tried for stopped peers.
+`test_recover_spreads_no_corrupt_record[3]` is expected to fail. 486be2c dropped that case, and two independent checks, run by models, asked for it back.
+
+## Other damage on the last disk
+
+The test that found the regression also found these on the last disk. No fix was tried, for lack of time. `test_recover_repairs_the_roster_record_of_the_last_disk`
 is expected to fail for the first and the third.
 
 | Damage | Symptom | Cause |

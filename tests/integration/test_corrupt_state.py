@@ -117,7 +117,16 @@ def test_override_keeps_the_newest_state_after_a_bit_flips_in_its_key(
         assert_all_are_voters(replicas, {STATE_KEY: b"newest state", "secagg/statd": None})
 
 
-def test_recover_spreads_no_corrupt_record(create_deployment):
+@pytest.mark.parametrize(
+    "flipped_bits",
+    [
+        1,
+        pytest.param(
+            3, marks=pytest.mark.xfail(strict=True, raises=ChecksumError, reason="LOSS-74")
+        ),
+    ],
+)
+def test_recover_spreads_no_corrupt_record(create_deployment, flipped_bits):
     async def read_staged_value(staged):
         async with open_staged_store(damaged.directory, staged) as store:
             return (await store.get(key)).value
@@ -133,7 +142,7 @@ def test_recover_spreads_no_corrupt_record(create_deployment):
     path = GuardedDisk(damaged.directory).etcd_directory / "member/snap/db"
     content = path.read_bytes()
     assert value in content
-    path.write_bytes(content.replace(value, value[:-1] + bytes([value[-1] ^ 1])))
+    path.write_bytes(content.replace(value, value[:-1] + bytes([value[-1] ^ flipped_bits])))
 
     run_command("coordinator", "recover", damaged.path, "--yes")
 
