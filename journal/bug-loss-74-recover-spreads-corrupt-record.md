@@ -24,11 +24,20 @@ stopped peer from a lost one. Keep the peers running during `recover`, so that i
 
 ## Other damage on the last disk
 
-The test that found the regression also found these on the last disk. No fix was tried, for lack of time. `test_recover_repairs_the_roster_record_of_the_last_disk`
-is expected to fail for the first and the third.
+The test that found the regression also found these.
 
-| Damage | Symptom | Cause |
-| --- | --- | --- |
-| One bit in a roster's key | `recover` exits with 0, and `backup` then fails | The digest comes from the corrupt key, so the record is not rebuilt. A search of the key's bits against the checksum could correct it. |
-| The high bit of a byte in an attempt's key | `recover` exits with 0, and `status` then fails | The key is decoded with a replacement character, so another key is deleted. |
-| Several bits in both the state and a roster's record | `recover` fails with a checksum error | The state is rebuilt before the roster's record. Omitting that record could select an earlier roster. |
+### One flipped bit in the key of a roster or attempt
+
+- **Symptom:** `recover` exited with 0, and `backup` or `status` then failed.
+- **Cause:** The roster's digest came from the corrupt key. An attempt's key was decoded with a replacement character, so another key was deleted.
+- **Fix:** If a checksum fails, `recover` searches the key's bits against it, and moves the record in one transaction. It overwrites no other value.
+  Other kinds of key are not corrected, because a move can undo a deletion that etcd has not compacted yet.
+- **Test:** `test_recover_repairs_the_roster_record_of_the_last_disk` and `test_recover_corrects_the_high_bit_in_an_attempt_key`. Both original cases pass.
+- **Cost:** One more scan of a store that has a corrupt record. A recently deleted attempt record with such a key can return to the attempt log.
+- **Still open:** Several flipped bits in such a key. There was no time to try a fix. The case `two_key_bits` is expected to fail.
+
+### Several flipped bits in both the state and a roster's record
+
+- **Symptom:** `recover` failed with a checksum error.
+- **Cause:** The state is rebuilt before the roster's record. Omitting that record could select an earlier roster.
+- **Still open:** The case `roster_and_state` is expected to fail.

@@ -10,7 +10,7 @@ from secagg.cluster.data_replacement import stage_replacement
 from secagg.cluster.guarded_disk import GuardedDisk
 from secagg.cluster.offline_store import copy_store, open_staged_store, override_with_own_log
 from secagg.errors import ConfigurationError
-from secagg.protocol.rounds.state import STATE_KEY, get_audit_key, get_version_key
+from secagg.protocol.rounds.state import STATE_KEY, get_attempt_key, get_audit_key, get_version_key
 from secagg.storage.store import ChecksumError
 from tests.administration.test_state_rebuild import corrupt_record, corrupt_record_and_copy
 from tests.integration.base_case import ALL_SITES, assert_version
@@ -202,12 +202,23 @@ def test_accepted_loss_of_a_record_causes_no_later_refusal(create_deployment):
     asyncio.run(recover_from_disk(chosen.directory))
 
 
-@pytest.mark.xfail(strict=True, raises=ChecksumError, reason="LOSS-74")
 @pytest.mark.parametrize(
     ("pattern", "bit_mask"),
     [
         pytest.param(rb"data/secagg/rosters/.", 1, id="roster_key"),
-        pytest.param(rb"(?s)data/secagg/(rosters/\w+|state).{30}", 3, id="roster_and_state"),
+        pytest.param(rb"data/secagg/rosters", 0x80, id="roster_prefix"),
+        pytest.param(
+            rb"data/secagg/rosters/.",
+            3,
+            id="two_key_bits",
+            marks=pytest.mark.xfail(strict=True, raises=ChecksumError, reason="LOSS-74"),
+        ),
+        pytest.param(
+            rb"(?s)data/secagg/(rosters/\w+|state).{30}",
+            3,
+            id="roster_and_state",
+            marks=pytest.mark.xfail(strict=True, raises=ChecksumError, reason="LOSS-74"),
+        ),
     ],
 )
 def test_recover_repairs_the_roster_record_of_the_last_disk(create_deployment, pattern, bit_mask):
@@ -230,6 +241,26 @@ def test_recover_repairs_the_roster_record_of_the_last_disk(create_deployment, p
     with stage_replacement(replica.directory) as staged:
         copy_store(replica.directory, staged)
         assert asyncio.run(list_staged_records(staged))
+
+
+def test_recover_corrects_the_high_bit_in_an_attempt_key(create_deployment):
+    deployment = create_deployment(replica_count=3, max_versions=1)
+    replica = Replica(deployment.cluster.nodes["replica-1"].path)
+    deployment.start_training()
+    deployment.wait_for_version(1)
+    deployment.wait_until_complete("replica-1")
+    expected_value = replica.read_value(get_attempt_key(1))
+    assert expected_value
+    corrupt_first_records(deployment.cluster)  # Without a prefix, it only flushes and stops.
+    path = GuardedDisk(replica.directory).etcd_directory / "member/snap/db"
+    key = get_attempt_key(1).encode()
+    path.write_bytes(path.read_bytes().replace(key, key[:-1] + bytes([key[-1] ^ 0x80])))
+
+    asyncio.run(recover_from_disk(replica.directory))
+
+    deployment.cluster.start_all_nodes()
+    assert replica.read_value(get_attempt_key(1)) == expected_value
+    assert replica.call_store(lambda store: store.list_range("", "~", limit=1000))
 
 
 @pytest.mark.parametrize(("command", "damaged_index"), [("recover", 0), ("restore", 1)])

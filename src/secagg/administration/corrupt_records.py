@@ -12,6 +12,7 @@ from secagg.storage.store import ChecksumError, Store
 logger = logging.getLogger(__name__)
 
 _LOSS_MARKER_PREFIX = "secagg/lost/"
+_ATTEMPT_PREFIX = get_attempt_key(0).rstrip("0")
 
 
 def _find_roster_blob(blobs: BlobStore, key: str) -> wire.BlobRef | None:
@@ -37,6 +38,13 @@ async def _write_loss_marker(store: Store, key: str) -> bool:
     return True
 
 
+async def correct_record_keys(store: Store, current_roster: wire.BlobRef) -> None:
+    """Correct one flipped bit in the key of each roster or attempt record."""
+    await correct_value_bits(store, (get_roster_key(b""), _ATTEMPT_PREFIX))
+    # A moved record has a new revision, and a rebuilt state takes the roster of the latest one.
+    await store.commit({}, {get_roster_key(current_roster.digest): wire.encode(current_roster)})
+
+
 async def resolve_corrupt_records(
     store: Store, blobs: BlobStore, current_roster: wire.BlobRef
 ) -> list[str]:
@@ -52,7 +60,7 @@ async def resolve_corrupt_records(
             await store.commit({}, {get_roster_key(r.digest): wire.encode(r) for r in rosters})
             continue
         logger.warning("the record of key=%r is corrupt, and cannot be corrected", key)
-        if key.startswith(get_attempt_key(0).rstrip("0")):
+        if key.startswith(_ATTEMPT_PREFIX):
             await store.commit({}, {}, [key])
         elif not await _write_loss_marker(store, key):
             continue

@@ -21,7 +21,7 @@ from msgspec.structs import asdict, replace
 from secagg.administration.backup import Backup, BackupIndex
 from secagg.administration.backup_verification import verify_backup
 from secagg.administration.client import EncodedManifest
-from secagg.administration.corrupt_records import resolve_corrupt_records
+from secagg.administration.corrupt_records import correct_record_keys, resolve_corrupt_records
 from secagg.administration.launcher import validate_node
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.administration.renewals import (
@@ -229,6 +229,8 @@ async def recover_from_disk(node: NodeDirectory, version: int | None = None) -> 
                 is_etcd = runs_etcd_member(node.config)
                 corrupt_keys = await correct_value_bits(store) if is_etcd else []
                 state = stored_state or await _rebuild_state(node, store, genesis)
+                if corrupt_keys:
+                    await correct_record_keys(store, state.roster)
                 items = await _rewrite_state(node, store, state, version, created_at)
                 if corrupt_keys:
                     blobs = BlobStore(node.blob_directory)

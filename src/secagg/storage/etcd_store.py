@@ -123,9 +123,22 @@ def _find_original_value(error: CorruptRecordError) -> bytes | None:
     return None
 
 
-async def correct_value_bits(store: Store) -> list[str]:
+def _find_original_key(error: CorruptRecordError) -> str | None:
+    """Return None unless one flipped bit after `KEY_PREFIX` explains `error`."""
+    for bit_index in range(8 * len(KEY_PREFIX), 8 * len(error.encoded_key)):
+        key = bytearray(error.encoded_key)
+        key[bit_index // 8] ^= 1 << bit_index % 8
+        if key.isascii() and error.header == _compute_value_header(
+            bytes(key), error.unverified_value
+        ):
+            return key.removeprefix(KEY_PREFIX).decode()
+    return None
+
+
+async def correct_value_bits(store: Store, key_prefixes: tuple[str, ...] = ()) -> list[str]:
     """Rewrite each etcd record that has one flipped bit, and return the other corrupt keys.
 
+    A bit in a key is corrected only if the original key starts with one of `key_prefixes`.
     There must be no concurrent writer.
     """
     start = ""
@@ -136,6 +149,8 @@ async def correct_value_bits(store: Store) -> list[str]:
                 return corrupt_keys
             key = page[-1].key
         except CorruptRecordError as error:
+            if isinstance(store, EtcdStore) and await store.correct_key_bit(error, key_prefixes):
+                continue
             key = error.key
             if (value := _find_original_value(error)) is None:
                 corrupt_keys.append(key)
@@ -213,6 +228,28 @@ class EtcdStore:
         if not reply.get("succeeded"):
             raise create_conflict_error(expected_revisions)
         return int(reply["header"]["revision"])
+
+    async def correct_key_bit(self, error: CorruptRecordError, prefixes: tuple[str, ...]) -> bool:
+        """Move the record of `error` to its original key, and return whether it was moved.
+
+        That key must start with one of `prefixes`, and be absent or have the same value.
+        """
+        if (key := _find_original_key(error)) is None or not key.startswith(prefixes):
+            return False
+        try:
+            if (record := await self.get(key)) and record.value != error.unverified_value:
+                return False
+        except CorruptRecordError:
+            return False
+        deletion = {"request_delete_range": {"key": error.encoded_key}}
+        request = {
+            # The comparison fails if etcd's index lacks the corrupt key.
+            "compare": [
+                {"key": error.encoded_key, "target": "MOD", "result": "GREATER", "mod_revision": 0}
+            ],
+            "success": [_encode_put(key, error.unverified_value), deletion],
+        }
+        return bool((await self._gateway.call_method("kv/txn", request)).get("succeeded"))
 
     async def close(self) -> None:
         await self._gateway.close()
