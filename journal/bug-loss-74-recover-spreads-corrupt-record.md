@@ -40,4 +40,6 @@ The test that found the regression also found these.
 
 - **Symptom:** `recover` failed with a checksum error.
 - **Cause:** The state is rebuilt before the roster's record. Omitting that record could select an earlier roster.
-- **Still open:** The case `roster_and_state` is expected to fail.
+- **Fix:** The rebuild takes the corrupt record's value from the roster's file, and ranks it by its stored revision.
+- **Test:** The case `roster_and_state`. The original case passes.
+- **Still open:** A corrupt state beside a roster's corrupt key. There was no time to try a fix. The case `roster_key_and_state` is expected to fail.

@@ -213,11 +213,15 @@ def test_accepted_loss_of_a_record_causes_no_later_refusal(create_deployment):
             id="two_key_bits",
             marks=pytest.mark.xfail(strict=True, raises=ChecksumError, reason="LOSS-74"),
         ),
+        pytest.param(rb"(?s)data/secagg/(rosters/\w+|state).{30}", 3, id="roster_and_state"),
         pytest.param(
-            rb"(?s)data/secagg/(rosters/\w+|state).{30}",
+            rb"(?s)data/secagg/(rosters/.|state.{30})",
             3,
-            id="roster_and_state",
-            marks=pytest.mark.xfail(strict=True, raises=ChecksumError, reason="LOSS-74"),
+            id="roster_key_and_state",
+            # The random digest decides whether the corrupt key stays in the range of rosters.
+            marks=pytest.mark.xfail(
+                strict=True, raises=(ChecksumError, ConfigurationError), reason="LOSS-74"
+            ),
         ),
     ],
 )

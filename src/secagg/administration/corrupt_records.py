@@ -2,12 +2,13 @@
 
 import contextlib
 import logging
+import sys
 
 from secagg.protocol import wire
 from secagg.protocol.rounds.state import get_attempt_key, get_roster_key
 from secagg.storage.blobs import BlobStore
-from secagg.storage.etcd_store import correct_value_bits
-from secagg.storage.store import ChecksumError, Store
+from secagg.storage.etcd_store import CorruptRecordError, correct_value_bits
+from secagg.storage.store import ChecksumError, Record, Store, list_intact_records
 
 logger = logging.getLogger(__name__)
 
@@ -21,6 +22,26 @@ def _find_roster_blob(blobs: BlobStore, key: str) -> wire.BlobRef | None:
         blob = wire.create_blob_ref(0, blobs.get_path(0, digest).read_bytes())
         return blob if get_roster_key(blob.digest) == key else None
     return None
+
+
+async def rebuild_roster_records(
+    store: Store, blobs: BlobStore, start: str, end: str
+) -> list[Record]:
+    """Return the range's records, with each corrupt value derived from the roster's file.
+
+    Nothing is written, because the revisions identify the current roster.
+    """
+    records, corrupt_keys = await list_intact_records(store, start, end, limit=sys.maxsize)
+    for key in corrupt_keys:
+        revision = 0
+        try:
+            await store.get(key)
+        except CorruptRecordError as error:
+            revision = error.revision
+        if not revision or (roster := _find_roster_blob(blobs, key)) is None:
+            raise ChecksumError(f"the state and the record of key={key!r} are both corrupt", key)
+        records.append(Record(key, wire.encode(roster), revision))
+    return records
 
 
 async def _write_loss_marker(store: Store, key: str) -> bool:

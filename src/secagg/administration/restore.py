@@ -21,7 +21,11 @@ from msgspec.structs import asdict, replace
 from secagg.administration.backup import Backup, BackupIndex
 from secagg.administration.backup_verification import verify_backup
 from secagg.administration.client import EncodedManifest
-from secagg.administration.corrupt_records import correct_record_keys, resolve_corrupt_records
+from secagg.administration.corrupt_records import (
+    correct_record_keys,
+    rebuild_roster_records,
+    resolve_corrupt_records,
+)
 from secagg.administration.launcher import validate_node
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.administration.renewals import (
@@ -78,7 +82,7 @@ from secagg.protocol.rounds.transitions import require_calibration
 from secagg.protocol.settings import Settings
 from secagg.protocol.signed_base import SignedBase
 from secagg.storage.blobs import BlobStore
-from secagg.storage.etcd_store import correct_value_bits
+from secagg.storage.etcd_store import CorruptRecordError, correct_value_bits
 from secagg.storage.history import is_snapshot, list_stored_blobs, read_intact_blob, read_model
 from secagg.storage.parity import correct_bit
 from secagg.storage.store import (
@@ -279,7 +283,11 @@ async def _rebuild_state(node: NodeDirectory, store: Store, genesis: Genesis) ->
     reads the known sums from the history.
     """
     versions = await _list_records(store, get_version_key(0), get_version_key(_MAX_KEY_NUMBER))
-    rosters = await _list_records(store, get_roster_key(b""), get_roster_key(b"") + "g")
+    roster_range = get_roster_key(b""), get_roster_key(b"") + "g"
+    try:
+        rosters = await _list_records(store, *roster_range)
+    except CorruptRecordError:
+        rosters = await rebuild_roster_records(store, BlobStore(node.blob_directory), *roster_range)
     if not versions or not rosters:
         raise ConfigurationError(
             f"{node.data_directory} holds no cluster state; choose another replica, or "

@@ -34,14 +34,18 @@ class CorruptRecordError(ChecksumError):
     """A value does not match its checksum. etcd's database file has no checksums of its own."""
 
     def __init__(
-        self, encoded_key: bytes, unverified_value: bytes = b"", header: bytes = b""
+        self,
+        encoded_key: bytes,
+        unverified_value: bytes = b"",
+        header: bytes = b"",
+        revision: int = 0,
     ) -> None:
         super().__init__(
             f"the stored value of key={encoded_key!r} does not match its checksum",
             encoded_key.removeprefix(KEY_PREFIX).decode(errors="replace"),
             unverified_value,
         )
-        self.encoded_key, self.header = encoded_key, header
+        self.encoded_key, self.header, self.revision = encoded_key, header, revision
 
 
 def _encode_key(key: str) -> bytes:
@@ -63,7 +67,8 @@ def decode_records(reply: Reply) -> list[Record]:
         key, stored_value = base64.b64decode(pair["key"]), base64.b64decode(pair.get("value", ""))
         value = stored_value[_VALUE_HEADER_BYTES:]
         if stored_value[:_VALUE_HEADER_BYTES] != _compute_value_header(key, value):
-            raise CorruptRecordError(key, value, stored_value[:_VALUE_HEADER_BYTES])
+            revision = int(pair.get("mod_revision", 0))
+            raise CorruptRecordError(key, value, stored_value[:_VALUE_HEADER_BYTES], revision)
         records.append(
             Record(key.removeprefix(KEY_PREFIX).decode(), value, int(pair["mod_revision"]))
         )
