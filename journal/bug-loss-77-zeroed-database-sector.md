@@ -36,6 +36,15 @@ With etcd 3.4.23, three replicas, 20 keys and a count that is lowered by one:
 The `recover` command kept all 7 command records after the counts of all 5 leaves were halved. Not tested: other etcd releases, and a branch
 whose omitted child page etcd has reused for other data.
 
+## A corrupt record of an earlier version
+
+An independent test of the repairs, run by a model, zeroed part of such a value. etcd started, so the log was not replayed, and `recover` failed.
+
+- **Fix:** If that record's checksum fails, `recover` searches the log's files for a put of its key. It accepts only the value whose digest the
+  next version names. Unlike a replay, which was not tried, this needs no complete log and changes no other record.
+- **Test:** `test_recover_replays_a_complete_log_for_an_uncorrectable_version`. The original case passes.
+- **Cost:** One read of the log for each such record. Other kinds of record have no such digest, and stay under LOSS-74.
+
 ## What stays open
 
 Each case has a test in `test_damaged_disks.py` that is expected to fail.
@@ -45,4 +54,4 @@ Each case has a test in `test_damaged_disks.py` that is expected to fail.
 | Items are destroyed, and the log is not complete: etcd keeps two segments of 64 MB, and a replica that joined from a snapshot has no earlier entries | A database of only the intact items was considered and not built. It would silently lack unknown records, such as the newest state or a revealed set. The log cannot supply them, because it does not record which transactions succeeded. |
 | A page's element count is lowered, and etcd rewrites that page before the override | The new page is consistent without its last items, so the loss is silent. Freed pages may still hold them, but also hold records that were deleted on purpose. The test reaches this state through an override with the repair disabled. |
 | An entry is unreadable in an earlier log segment before etcd has flushed it to the database, which takes about 100 ms | The disk has no other copy of that write. `recover` works without the `.wal` files, and then loses the unflushed writes. |
-| A record's value has a zeroed sector or several flipped bits, and the log is complete | etcd starts, so the log is not replayed, and `recover` fails for the record of an earlier version. An independent test of the repairs, run by a model, found this. No fix was tried, for lack of time. Its test is in `test_corrupt_state.py`. |
+| The record of an earlier version has several flipped bits, and the log no longer has it | Neither the database's current records nor the log has a copy. Its test is in `test_corrupt_state.py`. |

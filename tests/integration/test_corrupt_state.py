@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import shutil
 
 import pytest
 
@@ -297,15 +298,29 @@ def test_log_bit_costs_no_other_command(create_deployment, tmp_path, command, da
     assert read_json_output("audit", deployment.path, "--timeout", 90) == expected_records
 
 
-@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="LOSS-77")
-def test_recover_replays_a_complete_log_for_an_uncorrectable_version(create_deployment):
+@pytest.mark.parametrize(
+    "has_log",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="LOSS-77")
+        ),
+    ],
+)
+def test_recover_replays_a_complete_log_for_an_uncorrectable_version(create_deployment, has_log):
     deployment = create_deployment(replica_count=3, max_versions=1)
     deployment.start_training()
     deployment.wait_for_version(1)
     deployment.wait_until_complete("replica-1")
     corrupt_first_records(deployment.cluster, get_version_key(0))
+    node = Replica(deployment.cluster.nodes["replica-1"].path).directory
+    if not has_log:
+        shutil.rmtree(GuardedDisk(node).etcd_directory / "member/wal")
 
-    asyncio.run(recover_from_disk(Replica(deployment.cluster.nodes["replica-1"].path).directory))
+    asyncio.run(recover_from_disk(node))
+
+    deployment.cluster.start_all_nodes()
+    assert read_json_output("model", "verify", deployment.path, "--timeout", 90)["model_count"] == 2
 
 
 def test_last_disk_serves_despite_uncorrectable_roster_and_attempt(create_deployment, tmp_path):

@@ -3,11 +3,12 @@
 import contextlib
 import logging
 import sys
+from pathlib import Path
 
 from secagg.protocol import wire
 from secagg.protocol.rounds.state import get_attempt_key, get_roster_key
 from secagg.storage.blobs import BlobStore
-from secagg.storage.etcd_store import CorruptRecordError, correct_value_bits
+from secagg.storage.etcd_store import CorruptRecordError, correct_value_bits, search_logged_values
 from secagg.storage.store import ChecksumError, Record, Store, list_intact_records
 
 logger = logging.getLogger(__name__)
@@ -42,6 +43,16 @@ async def rebuild_roster_records(
             raise ChecksumError(f"the state and the record of key={key!r} are both corrupt", key)
         records.append(Record(key, wire.encode(roster), revision))
     return records
+
+
+def find_logged_value(etcd_directory: Path, key: str, digest: bytes) -> bytes | None:
+    """Return the value of `key` that has `digest`, if a readable log segment contains it."""
+    for path in etcd_directory.glob("member/wal/*.wal"):
+        with contextlib.suppress(OSError):
+            for value in search_logged_values(path.read_bytes(), key):
+                if wire.compute_digest(value) == digest:
+                    return value
+    return None
 
 
 async def _write_loss_marker(store: Store, key: str) -> bool:

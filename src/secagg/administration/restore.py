@@ -23,6 +23,7 @@ from secagg.administration.backup_verification import verify_backup
 from secagg.administration.client import EncodedManifest
 from secagg.administration.corrupt_records import (
     correct_record_keys,
+    find_logged_value,
     rebuild_roster_records,
     resolve_corrupt_records,
 )
@@ -338,7 +339,7 @@ async def _rewrite_state(
     blobs = BlobStore(node.blob_directory)
     head_version = state.head_manifest.version
     version = select_version(version, head_version, node.data_directory)
-    items = await _repair_manifests(store, state)
+    items = await _repair_manifests(node, store, state)
     if version >= len(items):
         raise ConfigurationError(
             f"the store in {node.data_directory} lacks an intact record of version {len(items)}, "
@@ -379,7 +380,9 @@ async def _rewrite_state(
     return items[: version + 1]
 
 
-async def _repair_manifests(store: Store, state: ClusterState) -> list[EncodedManifest]:
+async def _repair_manifests(
+    node: NodeDirectory, store: Store, state: ClusterState
+) -> list[EncodedManifest]:
     """Return the chain before the first lost record. The state has a copy of the head's.
 
     etcd keeps no second copy of a record, and in SQLite a bit that flipped before the upgrade is in
@@ -391,7 +394,7 @@ async def _repair_manifests(store: Store, state: ClusterState) -> list[EncodedMa
     for successor_key, key in itertools.pairwise(reversed(keys)):
         digest = EncodedManifest(values[successor_key]).manifest.previous_digest or b""
         if wire.compute_digest(values.get(key, b"")) != digest:
-            if (corrected_value := await _correct_record(store, key, digest)) is None:
+            if (corrected_value := await _correct_record(node, store, key, digest)) is None:
                 break
             values[key] = corrected_value
             await store.commit({}, {key: corrected_value})
@@ -401,9 +404,14 @@ async def _repair_manifests(store: Store, state: ClusterState) -> list[EncodedMa
     return items
 
 
-async def _correct_record(store: Store, key: str, digest: bytes) -> bytes | None:
+async def _correct_record(
+    node: NodeDirectory, store: Store, key: str, digest: bytes
+) -> bytes | None:
     try:
         value = record.value if (record := await store.get(key)) else b""
+    except CorruptRecordError as error:
+        logged_value = find_logged_value(GuardedDisk(node).etcd_directory, key, digest)
+        value = logged_value or error.unverified_value
     except ChecksumError as error:
         value = error.unverified_value
     return value if wire.compute_digest(value) == digest else correct_bit(bytearray(value), digest)

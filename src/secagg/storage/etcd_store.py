@@ -1,9 +1,10 @@
 """The store of a replicated cluster, on the JSON gateway of the local etcd member."""
 
 import base64
+import re
 import ssl
 import zlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 from secagg.storage.etcd_gateway import EtcdError, EtcdGateway, Reply
@@ -126,6 +127,15 @@ def _find_original_value(error: CorruptRecordError) -> bytes | None:
             return value
         data[bit_index // 8] ^= 1 << bit_index % 8
     return None
+
+
+def search_logged_values(log_segment: bytes, key: str) -> Iterator[bytes]:
+    """Yield the unverified value of each put of `key` in a segment of etcd's log."""
+    # In a `PutRequest`, the tag of field 2 and the value's length as a varint follow the key.
+    pattern = re.escape(_encode_key(key)) + rb"\x12([\x80-\xff]{,2}[\x00-\x7f])"
+    for match in re.finditer(pattern, log_segment):
+        length = sum((byte & 0x7F) << 7 * index for index, byte in enumerate(match[1]))
+        yield log_segment[match.end() + _VALUE_HEADER_BYTES : match.end() + length]
 
 
 def _find_original_key(error: CorruptRecordError) -> str | None:
