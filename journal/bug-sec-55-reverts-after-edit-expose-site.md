@@ -28,6 +28,10 @@ Without a replacement no record has an origin or another layout, so neither appl
 
 Change 1 alone still leaked at 9 sites with seed 191.
 
+**A regression.** An independent test, run by a model, showed that change 2 stopped training after a plain revert, in a federation of 7 that once had an edit.
+The revert's base took its own model as origin, and two sites then met HANG-95. A site that has a record of the revert's model now requires, as before, that the edit replaced that
+version. `tests/site/test_revert_after_edit.py` shows it, and the leaks of seeds 100 to 399 stay at 22 and 0. A site without that record still estimates an origin.
+
 **Still open.** A sample without spare sites cannot differ from a possible set, so only an origin protects it. Change 2 was the attempt to find more origins.
 A base has one origin, and an unsigned base mostly gets it through its predecessor, so a branch that runs into an edited copy later has none.
 Making every set binding [stalls 99 of 100 histories](decision-edited-replacements.md) at this size.

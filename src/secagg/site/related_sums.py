@@ -173,7 +173,13 @@ def create_compared_record(
         if item.base.model_digest == base.model_digest and item.origin_digest:
             return replace(record, origin_digest=item.origin_digest)
     origins: list[BaseRecord] = []
-    if signed_base and (signed_base.source_version is None or _may_undo_edit(records, record)):
+    edits = records
+    if signed_base and any(
+        item.has_sketch and item.base.model_digest == base.model_digest for item in records
+    ):  # A recorded model needs an origin only if it was replaced.
+        edits = [item for item in records if item.base.version == signed_base.source_version]
+        edits += _list_other_layouts(records, record)
+    if signed_base and (signed_base.source_version is None or _may_undo_edit(edits, record)):
         origins, _ = _rank_models(records, record)
     elif record.predecessor and (start := get_record(records, record.predecessor)).origin_digest:
         # Each earlier step is repeated once at most, so that an oscillation ends the sequence.
