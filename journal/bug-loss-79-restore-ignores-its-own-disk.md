@@ -12,5 +12,5 @@
 - **Tests:** The two `..._keeps_the_later_versions_of_its_own_disk` in `test_restore.py`.
 
 An independent test of that fix, run by a model, found that one flipped bit in an unapplied log entry skipped the comparison, because etcd exited on the
-copy. `restore` now truncates that copy's log as `recover` does. `test_log_bit_costs_no_other_command[restore-1]` shows that it reads
+copy. `restore` now truncates that copy's log as `recover` does. `test_log_bit_costs_no_other_command[restore-1-False]` shows that it reads
 such a store, and the original case passes.

@@ -268,8 +268,22 @@ def test_recover_corrects_the_high_bit_in_an_attempt_key(create_deployment):
     assert replica.call_store(lambda store: store.list_range("", "~", limit=1000))
 
 
-@pytest.mark.parametrize(("command", "damaged_index"), [("recover", 0), ("restore", 1)])
-def test_log_bit_costs_no_other_command(create_deployment, tmp_path, command, damaged_index):
+ZEROED_SECTOR_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="LOSS-80: a zeroed sector ends the log"
+)
+
+
+@pytest.mark.parametrize(
+    ("command", "damaged_index", "zeroes_sector"),
+    [
+        ("recover", 0, False),
+        ("restore", 1, False),
+        pytest.param("recover", 0, True, marks=ZEROED_SECTOR_XFAIL),
+    ],
+)
+def test_log_bit_costs_no_other_command(
+    create_deployment, tmp_path, command, damaged_index, zeroes_sector
+):
     """The database has the first command, and only the log has the second."""
     deployment = create_deployment(replica_count=3)
     cluster, replica = deployment.cluster, Replica(deployment.cluster.nodes["replica-1"].path)
@@ -286,7 +300,11 @@ def test_log_bit_costs_no_other_command(create_deployment, tmp_path, command, da
     (log_path,) = member_path.glob("wal/*.wal")
     content = log_path.read_bytes()
     key = sorted(set(re.findall(rb"secagg/audit/\d{20}", content)))[damaged_index]
-    log_path.write_bytes(content.replace(key, b"r" + key[1:], 1))
+    if zeroes_sector:
+        offset = content.index(key) // 512 * 512
+        log_path.write_bytes(content[:offset] + bytes(512) + content[offset + 512 :])
+    else:
+        log_path.write_bytes(content.replace(key, b"r" + key[1:], 1))
 
     if command == "recover":
         run_command("coordinator", "recover", replica.path, "--yes")
