@@ -9,5 +9,6 @@
 - **Later:** An independent test, run by a model, found the mirror image: one large site that entered a sample of 7 aborted 22 attempts in 60 versions.
   The second word's unused bits are now headroom.
 - **Open:** A larger model still loses one attempt in both directions, because a second word would double its uploads.
+  So does a small model whose sample is the whole roster, as a check of clients' records showed.
 - **Test:** `tests/deterministic/test_varying_samples.py`, with an expected failure for a larger model.
 - **Cost:** Up to 128 KiB for each upload.

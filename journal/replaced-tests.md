@@ -172,7 +172,8 @@ A model that wrote none of these changes read them, and ran the earlier forms of
 
 ## Author's notes on LOSS-78
 
-The state and the command log now have a second copy. No other model has checked these changes yet.
+The state and the command log now have a second copy. Two other models found these changes as strict.
+One found that the copy weakened `test_wrong_row_id_in_the_index_costs_no_record`, which now damages it too.
 
 | Change | Reason |
 | --- | --- |
@@ -182,10 +183,15 @@ The state and the command log now have a second copy. No other model has checked
 ## Author's notes on SEC-52
 
 The expected failure `test_dropout_after_an_early_release_exposes_no_site` called only the search, and the fix is in the upload planner. A test with that name in
-`tests/deterministic/test_retries.py` replaces it. It runs a federation, and also requires publication after one abort. No other model has checked this change yet.
+`tests/deterministic/test_retries.py` replaces it. It runs a federation, and also requires publication after one abort. Another model found it stricter.
 
 ## With the fix of LOSS-74
 
 `test_recover_spreads_no_corrupt_record[3]` required the original value after two flipped bits with every peer stopped, when no copy is
 reachable. `test_recover_refuses_an_uncorrectable_record_beside_an_intact_disk` replaces it: the peer runs, and the command log must be whole
-afterwards. No independent check of this replacement is recorded yet.
+afterwards. Three other models found that narrower, so the earlier case is restored as an expected failure.
+
+## With the fix of SEC-56
+
+Two cases of `test_sites_that_missed_the_copied_version_do_not_stop_training` became expected failures when the fix that added them was undone.
+Another model read the tests that changed from 1a12f19 to c9298d7, and found none weaker than at c3cd892.
