@@ -13,3 +13,6 @@
 An independent test of that fix, run by a model, still lost a confirmed command. At equal versions such a peer ranked by its checkpoint, which is up to 1 s
 behind its database. Within one generation, `recover` now also compares the applied indexes of both databases.
 `test_recover_refuses_beside_a_database_that_is_ahead_of_its_checkpoint` shows both directions, and the original case passes.
+
+On a saturated machine, `test_overrides_refuse_beside_a_later_disk_without_a_log_position[failed_log_report]` once saw no refusal. Such a peer answers only the
+plain report, whose timeout of 1 s included the TLS handshake; that cause is inferred. An override now waits 5 s for it. The case `slow_report` fails without that.

@@ -37,6 +37,14 @@ async def fail_log_report(self, with_log_position):
     return await create_report(self, False)
 ReportExchange.create_report = fail_log_report
 """
+SLOW_REPORT_PREAMBLE = f"""{LOG_REPORT_ERROR_PREAMBLE}
+import asyncio
+from secagg.cluster.peers import REPORT_TIMEOUT_SECONDS
+async def delay_report(self, with_log_position):
+    await asyncio.sleep(1.1 * REPORT_TIMEOUT_SECONDS)
+    return await fail_log_report(self, with_log_position)
+ReportExchange.create_report = delay_report
+"""
 EXPECTED_VALUES = {f"key{index}": b"%03d" % index * 200 for index in range(20)}
 
 
@@ -68,6 +76,7 @@ def replicas(tmp_path):
         pytest.param(READ_ERROR_PREAMBLE.format("etcd_wal._scan_segment"), id="unreadable_log"),
         pytest.param(READ_ERROR_PREAMBLE.format("guarded_disk.read_state_file"), id="guard_state"),
         pytest.param(LOG_REPORT_ERROR_PREAMBLE, id="failed_log_report"),
+        pytest.param(SLOW_REPORT_PREAMBLE, id="slow_report"),
     ],
 )
 def test_overrides_refuse_beside_a_later_disk_without_a_log_position(replicas, preamble):

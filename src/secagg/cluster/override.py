@@ -12,7 +12,7 @@ from secagg.cluster.etcd_database import read_applied_index
 from secagg.cluster.etcd_process import runs_etcd_member
 from secagg.cluster.etcd_wal import LogPosition, read_log_position
 from secagg.cluster.guarded_disk import GuardedDisk
-from secagg.cluster.peers import PeerClient
+from secagg.cluster.peers import CONNECTION_TIMEOUT_SECONDS, PeerClient
 from secagg.configuration import NodeConfig, NodeDirectory
 from secagg.errors import ConfigurationError
 from secagg.identity.tls import create_peer_client_context
@@ -296,7 +296,8 @@ async def _fetch_peer_reports(node: NodeDirectory) -> dict[str, Report]:
     try:
         names = [replica.name for replica in node.config.replicas]
         reports, log_reports = await asyncio.gather(
-            peers.fetch_reports(names), peers.fetch_reports(names, with_log_position=True)
+            peers.fetch_reports(names, timeout_seconds=CONNECTION_TIMEOUT_SECONDS),
+            peers.fetch_reports(names, with_log_position=True),
         )
     finally:
         await peers.close()

@@ -102,13 +102,13 @@ class PeerClient:
         self._requests: set[asyncio.Task[None]] = set()
 
     async def fetch_reports(
-        self, names: Collection[str], *, with_log_position: bool = False
+        self, names: Collection[str], *, with_log_position: bool = False, timeout_seconds: float = 0
     ) -> dict[str, Report]:
-        """Return the report of each reachable peer among `names`."""
+        """Return the report of each reachable peer among `names`. A timeout of 0 is the default."""
         names = self._peers.keys() & set(names)
         path = "report?log" if with_log_position else "report"
         timeout = LOG_REPORT_TIMEOUT_SECONDS if with_log_position else REPORT_TIMEOUT_SECONDS
-        reports = await self._request_all(names, path, None, Report, timeout)
+        reports = await self._request_all(names, path, None, Report, timeout_seconds or timeout)
         return {name: report for name, report in reports.items() if report.name == name}
 
     async def fetch_bounds(self, names: Collection[str]) -> dict[str, DiskBounds]:
