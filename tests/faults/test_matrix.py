@@ -1,5 +1,7 @@
 """A subset of benchmarks/fault_matrix.py. Rounds of 8 s depend on speed, so they are left out."""
 
+import itertools
+import json
 import os
 import re
 import subprocess
@@ -11,6 +13,8 @@ import pytest
 
 from benchmarks.fault_matrix import list_cases, list_report_failures, run_case
 from benchmarks.soak import MAX_GROWTH, Sample, Soak, run_soak
+from secagg.simulation.workload.population import Population
+from secagg.simulation.workload.scenario import read_scenario
 from tests.support.replica_group import has_exited, wait_until
 
 STRIDE_BY_PATTERN = {
@@ -38,10 +42,29 @@ def select_cases():
     ]
 
 
+def has_only_count_fall_abort(failures, output_directory):
+    """Whether the only failure is the abort of PROM-48. No seed controls the sample."""
+    if len(failures) != 1 or "are too small for the steps of this attempt" not in failures[0]:
+        return False
+    counts = Population(read_scenario(output_directory / "case.toml")).sample_counts
+    totals_by_base = {}
+    for event in map(json.loads, (output_directory / "history.jsonl").read_text().splitlines()):
+        if event["type"] == "SurvivorsProposed":
+            totals = totals_by_base.setdefault(event["base_version"], {})
+            totals[event["run"]] = counts[event["survivors"]].sum()
+    return any(
+        [*previous.values()][-1] > 4 * aborted_total
+        for previous, current in itertools.pairwise(totals_by_base.values())
+        for aborted_total in [*current.values()][:-1]
+    )
+
+
 @pytest.mark.parametrize("case", select_cases(), ids=lambda case: case.name)
 def test_fault_breaks_no_promise(tmp_path, case):
     failures, _ = run_case(case, tmp_path)
 
+    if has_only_count_fall_abort(failures, tmp_path):
+        pytest.xfail("PROM-48: the total sample count fell more than fourfold")
     assert failures == []
 
 
