@@ -44,3 +44,12 @@ cause is a lack of CPU time. The group's 60 cases passed in one run at 653ab72, 
 
 One replica logged `disk error in POST /v1/blobs/3` with `ENOENT` just after attempt 3 aborted. Pruning an aborted attempt removes its directory
 even during a write, which would explain it. The message is misleading, but only that request fails. It is unchanged.
+
+## The whole matrix at 29c8a90
+
+One run with seed 1 and `--jobs 7` on 15 cores: **623 of 626 cases passed**, including all 60 of `minority_5x8s`. The three failures were
+PROM-48: the survivors' total count fell 5.7, 5.9 and 6.3 times.
+
+An earlier run at c3cd892 had 7 jobs on 8 cores, two of them shared, and was stopped after 217 cases. All 34 of `minority_5x8s` failed, several
+already in the round before the fault. One of them, alone on 4 cores, used about 3 core-seconds a round, as 0.2.0 did. One more case failed because its port was taken;
+processes with different values of `TMPDIR` do not share the port cursor.

@@ -195,3 +195,8 @@ afterwards. Three other models found that narrower, so the earlier case is resto
 
 Two cases of `test_sites_that_missed_the_copied_version_do_not_stop_training` became expected failures when the fix that added them was undone.
 Another model read the tests that changed from 1a12f19 to c9298d7, and found none weaker than at c3cd892.
+
+## PROM-48 in the fault matrix
+
+`test_fault_breaks_no_promise` is an expected failure if its only failure is the abort of PROM-48, and the history shows that the total count fell more than
+fourfold. No seed controls the sample. The workload is unchanged, and `benchmarks/fault_matrix.py` still fails such a case.
