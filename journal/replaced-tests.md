@@ -199,4 +199,4 @@ Another model read the tests that changed from 1a12f19 to c9298d7, and found non
 ## PROM-48 in the fault matrix
 
 `test_fault_breaks_no_promise` is an expected failure if its only failure is the abort of PROM-48, and the history shows that the total count fell more than
-fourfold. No seed controls the sample. The workload is unchanged, and `benchmarks/fault_matrix.py` still fails such a case.
+4.5-fold without a missing live site. Another model's review asked for that last condition, and for a check of the aborted attempt alone. No seed controls the sample. The workload is unchanged, and `benchmarks/fault_matrix.py` still fails such a case.

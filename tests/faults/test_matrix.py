@@ -1,6 +1,6 @@
 """A subset of benchmarks/fault_matrix.py. Rounds of 8 s depend on speed, so they are left out."""
 
-import itertools
+import collections
 import json
 import os
 import re
@@ -42,29 +42,30 @@ def select_cases():
     ]
 
 
-def has_only_count_fall_abort(failures, output_directory):
+def has_only_count_fall_abort(failures, report, output_directory):
     """Whether the only failure is the abort of PROM-48. No seed controls the sample."""
-    if len(failures) != 1 or "are too small for the steps of this attempt" not in failures[0]:
+    pattern = r"attempt (\d+) aborted: updates of tensors .* are too small for the steps"
+    if len(failures) != 1 or not (match := re.match(pattern, failures[0])):
+        return False
+    (aborted, *other_aborts) = (item for item in report["attempts"] if not item["version"])
+    live_count = aborted["sampled_count"] - aborted["vanished_count"]
+    if other_aborts or aborted["survivor_count"] < live_count:
         return False
     counts = Population(read_scenario(output_directory / "case.toml")).sample_counts
-    totals_by_base = {}
+    totals_by_base = collections.defaultdict(list)
     for event in map(json.loads, (output_directory / "history.jsonl").read_text().splitlines()):
         if event["type"] == "SurvivorsProposed":
-            totals = totals_by_base.setdefault(event["base_version"], {})
-            totals[event["run"]] = counts[event["survivors"]].sum()
-    return any(
-        [*previous.values()][-1] > 4 * aborted_total
-        for previous, current in itertools.pairwise(totals_by_base.values())
-        for aborted_total in [*current.values()][:-1]
-    )
+            totals_by_base[event["base_version"]].append(counts[event["survivors"]].sum())
+    base = int(match[1]) - 1
+    return base > 0 and totals_by_base[base - 1][-1] > 4.5 * totals_by_base[base][0]
 
 
 @pytest.mark.parametrize("case", select_cases(), ids=lambda case: case.name)
 def test_fault_breaks_no_promise(tmp_path, case):
-    failures, _ = run_case(case, tmp_path)
+    failures, report = run_case(case, tmp_path)
 
-    if has_only_count_fall_abort(failures, tmp_path):
-        pytest.xfail("PROM-48: the total sample count fell more than fourfold")
+    if has_only_count_fall_abort(failures, report, tmp_path):
+        pytest.xfail("PROM-48: the total sample count fell more than 4.5-fold")
     assert failures == []
 
 
