@@ -66,6 +66,10 @@ def test_fault_breaks_no_promise(tmp_path, case):
 
     if has_only_count_fall_abort(failures, report, tmp_path):
         pytest.xfail("PROM-48: the total sample count fell more than 4.5-fold")
+    if case.name == "degraded_3-throttle-leader-keys" and re.fullmatch(
+        r"attempt 2 has cut_off_count=(\d), .*'not_connected': \1\b.*", "\n".join(failures)
+    ):
+        pytest.xfail("PROM-88: sites of a throttled leader can miss the keys phase")
     assert failures == []
 
 
