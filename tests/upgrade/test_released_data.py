@@ -19,6 +19,16 @@ from tests.integration.base_case import ALL_SITES, assert_version
 from tests.support.commands import read_error_output, read_json_output, run_command
 
 
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_federation_of_format_3_verifies(extract_federation, replica_count):
+    with extract_federation(replica_count, format_version=3) as deployment:
+        assert deployment.get_status().head_version == 40
+        assert read_json_output("model", "verify", deployment.path)["model_count"] == 41
+        aborted = deployment.list_attempts()[30]
+        assert (aborted.base_version, aborted.abort_reason) == (30, AbortReason.DEADLINE_PASSED)
+        run_command("restore", deployment.path / "backup", "--dry-run")
+
+
 @pytest.mark.parametrize("format_version", [1, 2])
 @pytest.mark.parametrize("replica_count", [1, 3])
 def test_federation_verifies_and_trains_on(extract_federation, replica_count, format_version):

@@ -1,13 +1,15 @@
 """Writes the archives beside this file. Run it from a checkout of the release, which is commit
-6529021 for format version 1 and e3df128 for version 2:
+6529021 for format version 1, e3df128 for version 2 and 3f62261 for version 3:
 
     PYTHONPATH=. python PATH/write_fixtures.py
 
 Each archive is a federation that was killed while the committee revealed shares for version 41.
 It also holds a backup of version 36. Its keys protect nothing. From format version 2 on, it has a
-trainer configuration, a revert, named operators, a revocation and renewed certificates.
+trainer configuration, a revert, named operators, a revocation and renewed certificates. From
+format version 3 on, one attempt on version 30 aborted after the committee began to open its sum.
 """
 
+import importlib
 import itertools
 import tarfile
 import tempfile
@@ -17,7 +19,8 @@ from unittest import mock
 
 import numpy as np
 
-from secagg.administration import nodes, ports
+from secagg.administration import nodes
+from secagg.cli.main import app
 from secagg.identity import issuance
 from secagg.protocol.wire import FORMAT_VERSION
 from tests.integration.deployment import Deployment
@@ -28,11 +31,19 @@ from tests.support.replica_group import wait_until
 LIFETIME = timedelta(days=100 * 365)
 FIRST_PORT_BY_REPLICA_COUNT = {1: 7210 + 100 * FORMAT_VERSION, 3: 7220 + 100 * FORMAT_VERSION}
 """etcd stores its peers' ports. `allocate_ports` never returns one below 10,000."""
+PORT_MODULE = (
+    "secagg.transport.loopback_ports" if FORMAT_VERSION >= 3 else "secagg.administration.ports"
+)
 MODEL = {
     "weight": np.zeros(64, np.float32),
     "half": np.linspace(-1, 1, 6).astype(np.float16),
     "counter": np.arange(3, dtype=np.int64),
 }
+
+
+def run_in_process(*arguments):
+    """For commands that issue certificates, which must get the patched `LIFETIME`."""
+    assert not app(list(map(str, arguments)), standalone_mode=False)
 
 
 def store_records_of_format_2(deployment):
@@ -41,12 +52,48 @@ def store_records_of_format_2(deployment):
     run_command("config", "set", path, "learning_rate=0.5", "epochs=2")
     run_command("model", "revert", path, "--to", 18)
     for name in ("alice", "bob"):
-        run_command("authority", "add-operator", path, name)
+        run_in_process("authority", "add-operator", path, name)
     run_command("authority", "revoke", path, "--operator", "bob")
-    run_command("authority", "renew", path, "--all")
-    deployment.change_settings(max_versions=36)
+    run_in_process("authority", "renew", path, "--all")
 
 
+class VectorGate(Gate):
+    """Holds the site before it reveals the shares that open the vector."""
+
+    def __init__(self):
+        super().__init__("reveal")
+
+    async def before_send(self, message):
+        if getattr(message, "opens_vector", False):
+            await super().before_send(message)
+
+
+def restart_sites(deployment, create_gate):
+    deployment.stop_sites(*deployment.site_ids)
+    deployment.wait_for_connected_sites(0)
+    gates = [create_gate() for _ in deployment.site_ids]
+    for site_id, gate in zip(deployment.site_ids, gates, strict=True):
+        deployment.start_site_thread(site_id, observer=gate)
+    deployment.wait_for_connected_sites(len(gates))
+    return gates
+
+
+def store_records_of_format_3(deployment):
+    deployment.change_settings(max_versions=30)
+    deployment.wait_for_version(30)
+    gates = restart_sites(deployment, VectorGate)
+    deployment.change_settings(max_versions=31, round_seconds=10)
+    deployment.wait_for_abort()
+    assert all(gate.has_reached_step.is_set() for gate in gates)
+    for gate in gates:
+        gate.open()
+    deployment.change_settings(round_seconds=120)
+
+
+@mock.patch.object(issuance, "CA_LIFETIME", LIFETIME)
+@mock.patch.object(
+    issuance.CertificateAuthority.issue_certificate, "__defaults__", (None, LIFETIME)
+)
 def write_federation(path, replica_count):
     numbers = itertools.count(FIRST_PORT_BY_REPLICA_COUNT[replica_count])
 
@@ -54,12 +101,8 @@ def write_federation(path, replica_count):
         return list(itertools.islice(numbers, port_count))
 
     with (
-        mock.patch.object(ports, "allocate_ports", allocate_ports),
+        mock.patch.object(importlib.import_module(PORT_MODULE), "allocate_ports", allocate_ports),
         mock.patch.object(nodes, "allocate_ports", allocate_ports),
-        mock.patch.object(issuance, "CA_LIFETIME", LIFETIME),
-        mock.patch.object(
-            issuance.CertificateAuthority.issue_certificate, "__defaults__", (None, LIFETIME)
-        ),
     ):
         deployment = Deployment(path, model=MODEL, replica_count=replica_count, max_versions=36)
     with deployment:
@@ -69,16 +112,14 @@ def write_federation(path, replica_count):
             deployment.change_settings(max_versions=20)
             deployment.start_training()
             store_records_of_format_2(deployment)
+            if FORMAT_VERSION >= 3:
+                store_records_of_format_3(deployment)
+            deployment.change_settings(max_versions=36)
         deployment.wait_for_version(36)
         run_command("backup", path, path / "backup")
         deployment.change_settings(max_versions=40)
         deployment.wait_for_version(40)
-        deployment.stop_sites(*deployment.site_ids)
-        deployment.wait_for_connected_sites(0)
-        gates = [Gate("reveal") for _ in deployment.site_ids]
-        for site_id, gate in zip(deployment.site_ids, gates, strict=True):
-            deployment.start_site_thread(site_id, observer=gate)
-        deployment.wait_for_connected_sites(len(gates))
+        gates = restart_sites(deployment, lambda: Gate("reveal"))
         deployment.change_settings(max_versions=41)
         wait_until(lambda: all(gate.has_reached_step.is_set() for gate in gates), "phase reveal")
         for name in deployment.cluster.nodes:
