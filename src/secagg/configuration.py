@@ -199,6 +199,10 @@ class NodeDirectory(CredentialDirectory):
         return self.data_directory / "blobs"
 
     @property
+    def ledger_directory(self) -> Path:
+        return self.data_directory / "ledger"
+
+    @property
     def catch_up_directory(self) -> Path:
         return self.data_directory / "catch-ups"
 

@@ -1,0 +1,149 @@
+"""Entry files on one disk, and the union of several disks. Every method blocks."""
+
+import contextlib
+import errno
+import os
+from collections.abc import Callable, Iterable, Sequence
+from pathlib import Path
+
+from secagg.configuration import NodeDirectory
+from secagg.protocol.wire import compute_digest
+from secagg.storage import files
+from secagg.storage.ledger.entry import Entry, EntryHeader, EntryId, decode_entry, parse_entry_id
+
+_RELEASED_NAME = "released"
+_DAMAGE_ERRORS = frozenset(
+    {errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.EIO, errno.EBADMSG, errno.EUCLEAN}
+)
+"""Any other error, such as a missing permission, says nothing about the file, and is raised."""
+
+
+def _read_file(path: Path, read: Callable[[Path], bytes] = Path.read_bytes) -> bytes | None:
+    try:
+        return read(path)
+    except files.CorruptFileError:
+        return None
+    except OSError as error:
+        if error.errno not in _DAMAGE_ERRORS:
+            raise
+        return None
+
+
+def _parse_entry(data: bytes | None, entry_id: EntryId) -> Entry | None:
+    if data is None or compute_digest(data) != entry_id.digest:
+        return None
+    entry = decode_entry(data)
+    return entry if entry.id == entry_id else None
+
+
+class LedgerDirectory:
+    """A file with a wrong digest counts as absent. At most one process writes at a time."""
+
+    def __init__(self, path: Path, *, has_two_copies: bool = False) -> None:
+        """`has_two_copies` affects only writes. A read always tries both copies."""
+        self.path = path
+        self._read_paths = (path, path / "copies")
+        self._write_paths = self._read_paths if has_two_copies else (path,)
+
+    @property
+    def forks(self) -> "LedgerDirectory":
+        """The entries of discarded branches. Nothing reads them unless an operator offers them."""
+        return LedgerDirectory(self.path / "forks")
+
+    def list_ids(self) -> list[EntryId]:
+        """Return the IDs in the file names, in ascending order, without verifying any file."""
+        names: set[str] = set()
+        for path in self._read_paths:
+            with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+                names.update(os.listdir(path))
+        return [entry_id for name in sorted(names) if (entry_id := parse_entry_id(name))]
+
+    def list_paths(self, entry_id: EntryId) -> list[Path]:
+        """Return the path of each copy that a write creates."""
+        return [path / str(entry_id) for path in self._write_paths]
+
+    def read_entry(self, entry_id: EntryId) -> Entry | None:
+        for path in self._read_paths:
+            if entry := _parse_entry(_read_file(path / str(entry_id)), entry_id):
+                return entry
+        return None
+
+    def read_headers(self) -> dict[EntryId, EntryHeader]:
+        """Verify every entry, and return the intact ones."""
+        entries = filter(None, map(self.read_entry, self.list_ids()))
+        return {entry.id: entry.header for entry in entries}
+
+    def scrub_entry(self, entry_id: EntryId) -> Entry | None:
+        """Read each copy from the disk, and rewrite the damaged ones from an intact one."""
+        copies = [
+            _parse_entry(_read_file(path, files.read_from_disk), entry_id)
+            for path in self.list_paths(entry_id)
+        ]
+        if (entry := next(filter(None, copies), None)) and not all(copies):
+            self.write_entries([entry])
+        return entry
+
+    def write_entries(self, entries: Iterable[Entry]) -> None:
+        """Return once every copy is durable. Damaged files of the same names are replaced."""
+        self._create_directories()
+        for entry in entries:
+            for path in self.list_paths(entry.id):
+                files.write_durably(path, entry.encoded)
+
+    def delete_entries(self, entry_ids: Iterable[EntryId]) -> None:
+        for entry_id in entry_ids:
+            for path in self._read_paths:
+                (path / str(entry_id)).unlink(missing_ok=True)
+
+    def move_to_forks(self, entry_ids: Iterable[EntryId]) -> None:
+        for entry_id in entry_ids:
+            if entry := self.read_entry(entry_id):
+                self.forks.write_entries([entry])
+            self.delete_entries([entry_id])
+
+    def read_released(self) -> EntryId | None:
+        """Return the newest entry that this disk knows to be permanent. It may lag."""
+        contents = (
+            _read_file(path / _RELEASED_NAME, files.read_state_file) for path in self._read_paths
+        )
+        names = (data.decode(errors="replace") for data in contents if data)
+        return next(filter(None, map(parse_entry_id, names)), None)
+
+    def write_released(self, entry_id: EntryId) -> None:
+        """The entry and its chain must be durable in this directory."""
+        self._create_directories()
+        for path in self._write_paths:
+            files.write_state_file(path / _RELEASED_NAME, str(entry_id).encode())
+
+    def delete_temporary_files(self) -> None:
+        """Delete what a killed writer left. No write may be running."""
+        for path in self._read_paths:
+            files.delete_temporary_files(path)
+
+    def _create_directories(self) -> None:
+        for path in self._write_paths:
+            for directory in (path.parent, path):
+                if not directory.is_dir():
+                    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+                    files.sync_directory(directory.parent)
+
+
+def open_node_ledger(node: NodeDirectory) -> LedgerDirectory:
+    """A single replica keeps two copies, because no peer can repair its entries."""
+    return LedgerDirectory(node.ledger_directory, has_two_copies=len(node.config.replicas) == 1)
+
+
+class LedgerUnion:
+    """The intact entries of several directories, as they were at construction."""
+
+    def __init__(self, directories: Sequence[LedgerDirectory]) -> None:
+        self._directories = directories
+        self.headers: dict[EntryId, EntryHeader] = {}
+        for directory in directories:
+            for entry_id in directory.list_ids():
+                if entry_id not in self.headers and (entry := directory.read_entry(entry_id)):
+                    self.headers[entry.id] = entry.header
+
+    def read_entry(self, entry_id: EntryId) -> Entry | None:
+        entries = (directory.read_entry(entry_id) for directory in self._directories)
+        return next(filter(None, entries), None)
