@@ -8,15 +8,14 @@ from secagg.cluster.etcd_process import (
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
 from secagg.storage.etcd_store import EtcdStore
-from secagg.storage.sqlite_store import SqliteStore
-from secagg.storage.store import Store
+from secagg.storage.store import MemoryStore, Store
 
 
 def open_local_store(directory: NodeDirectory) -> Store:
-    """Return the local etcd member's store, or the SQLite store of a single replica."""
+    """Return the local etcd member's store, or an empty one for a single replica."""
     config = directory.config
     if not config.is_replica:
         raise ConfigurationError(f"node {config.name} is an aggregator and has no local store")
     if runs_etcd_member(config):
         return EtcdStore(get_local_gateway_url(config), create_local_gateway_context(directory))
-    return SqliteStore(directory.sqlite_path)
+    return MemoryStore()

@@ -1,4 +1,4 @@
-"""Reads of published versions, rosters and attempt records, through any replica's store."""
+"""Reads of published versions, rosters and attempt records, through any replica's ledger."""
 
 import asyncio
 from collections import deque
@@ -16,15 +16,15 @@ from secagg.transport.errors import ErrorCode, RequestError
 
 MAX_PAGE_SIZE = 1000
 _ITERATION_PAGE_SIZE = 200
-"""A page is in memory several times while it is read from the store and decoded."""
+"""A page is in memory several times while it is read from the ledger and decoded."""
 _MAX_CACHED_PAGE_SIZE = 32
 _TIMEOUT_SECONDS = 3.0
 _HEDGE_SECONDS = 0.25
 
 
 class Catalog:
-    """Only a recovery changes these records. A store from before this node's last one refuses a
-    read, so a stale replica can only omit the newest records.
+    """Only a recovery changes these records. A ledger from before this node's last one refuses
+    a read, so a stale replica can only omit the newest records.
     """
 
     def __init__(self, peers: Peers, follower: Follower) -> None:

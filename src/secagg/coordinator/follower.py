@@ -1,4 +1,4 @@
-"""A process's links to the replicas, and its view of the newest committed state."""
+"""A process's links to the replicas, and its view of the newest released state."""
 
 import asyncio
 import logging
@@ -66,7 +66,11 @@ def _may_be_pruned(state: ClusterState, newest: ClusterState | None) -> bool:
 
 
 class Follower:
-    def __init__(self, peers: Peers, blobs: BlobReplicator, *, is_worker: bool) -> None:
+    def __init__(
+        self, peers: Peers, blobs: BlobReplicator, *, is_worker: bool, is_isolated: bool = False
+    ) -> None:
+        """With `is_isolated`, this process links only to its own node's core."""
+        self._is_isolated = is_isolated
         self.view: StateView | None = None
         self.state: ClusterState | None = None
         """May be newer than `view`, whose blobs take time to fetch."""
@@ -139,7 +143,8 @@ class Follower:
 
     async def wait_for_first_leader(self) -> None:
         """Delay a site during start-up: each refusal would cost another TLS handshake."""
-        if (timeout_seconds := self._started_at + _START_UP_SECONDS - get_monotonic_time()) > 0:
+        timeout_seconds = self._started_at + _START_UP_SECONDS - get_monotonic_time()
+        if timeout_seconds > 0 and not self._is_isolated:
             await self.changed.wait_until(lambda: self.epoch and self.view, timeout_seconds)
 
     def get_loaded_state(self) -> ClusterState:
@@ -188,10 +193,12 @@ class Follower:
                 link.events += [SiteEvent(event.index), event]
 
     async def run(self) -> NoReturn:
+        config = self._peers.config
+        replicas = [config.address] if self._is_isolated else config.replicas
         await run_until_first_raises(
             repeat_forever(self._load_next_view, 0.0),
             *([self._report_stale_view()] if self._hello.is_worker else []),
-            *(self._keep_link(replica) for replica in self._peers.config.replicas),
+            *(self._keep_link(replica) for replica in replicas),
         )
 
     async def _report_stale_view(self) -> NoReturn:
@@ -311,13 +318,13 @@ class Follower:
         self.changed.notify()
 
     def _is_state_source(self, link: _Link, update: LeaderUpdate) -> bool:
-        """A replica starts from its own store or from a leader, because another replica may lag."""
+        """A replica starts from its own ledger or a leader, because another replica may lag."""
         config = self._peers.config
         is_current = update.epoch > 0 or link.replica.name == config.name
         return is_current or self.state is not None or not config.is_replica
 
     def _adopt_state(self, encoded_state: bytes) -> None:
-        """Every sender passes on only committed states, so the latest is always safe to use."""
+        """Every sender passes on only released states, so the latest is always safe to use."""
         state = decode(encoded_state, ClusterState)
         if self.state is None or state.sequence_number > self.state.sequence_number:
             self.state, self.encoded_state = state, encoded_state

@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import logging
+import os
 import signal
 import sys
 from collections.abc import Sequence
@@ -21,6 +22,9 @@ from secagg.core_dumps import disable_core_dumps
 from secagg.errors import SecaggError
 from secagg.logs import configure_logging
 from secagg.protocol.kernel.backends import describe_fallback
+from secagg.storage.ledger.core_interface import START_ENTRY_VARIABLE, STORE_DAMAGE_EXIT_CODE
+from secagg.storage.ledger.entry import parse_entry_id
+from secagg.storage.store import StoreDamageError
 from secagg.transport.event_loop import run_event_loop
 
 logger = logging.getLogger("secagg.coordinator")
@@ -31,7 +35,12 @@ async def _run_role(
 ) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(32))
     is_worker = role == "worker"
-    services = NodeServices(directory, is_worker=is_worker, on_publication_step=on_publication_step)
+    services = NodeServices(
+        directory,
+        is_worker=is_worker,
+        start_id=parse_entry_id(os.environ.get(START_ENTRY_VARIABLE, "")),
+        on_publication_step=on_publication_step,
+    )
     store = open_local_store(directory) if directory.config.is_replica and not is_worker else None
     await run_until_first_returns(
         run_worker(services) if is_worker else run_core(services, store, worker_count),
@@ -58,7 +67,7 @@ def run_child_process(
         run_event_loop(_run_role(role, directory, int(worker_count), on_publication_step))
     except SecaggError as error:
         logger.error("%s", error)
-        sys.exit(1)
+        sys.exit(STORE_DAMAGE_EXIT_CODE if isinstance(error, StoreDamageError) else 1)
 
 
 if __name__ == "__main__":

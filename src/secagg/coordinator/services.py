@@ -19,6 +19,7 @@ from secagg.identity.tls import (
 )
 from secagg.protocol.rounds.view import RunView
 from secagg.storage.blobs import BlobStore
+from secagg.storage.ledger.entry import EntryId
 from secagg.transport.client import HttpClient
 
 PublicationCallback = Callable[[RunView, str], Awaitable[None]]
@@ -35,8 +36,14 @@ class NodeServices:
         directory: NodeDirectory,
         *,
         is_worker: bool,
+        start_id: EntryId | None = None,
         on_publication_step: PublicationCallback = ignore_publication_step,
     ) -> None:
+        self.start_id = start_id
+        """The start entry of the generation in which this replica runs."""
+        config = directory.config
+        self.is_read_only = config.is_replica and len(config.replicas) > 1 and start_id is None
+        """Whether this replica waits for a quorum, and only serves what it has released."""
         self.on_publication_step = on_publication_step
         self.directory, self.config = directory, directory.config
         self.peer_credentials = ServerCredentials(directory, directory.node_ca_path)
@@ -44,7 +51,9 @@ class NodeServices:
         self.blobs = BlobReplicator(
             BlobStore(directory.blob_directory), self.peers, should_hold_model=not is_worker
         )
-        self.follower = Follower(self.peers, self.blobs, is_worker=is_worker)
+        self.follower = Follower(
+            self.peers, self.blobs, is_worker=is_worker, is_isolated=self.is_read_only
+        )
         self.health = self.follower.health
         self.credentials = CredentialCache(
             directory, self.follower, self.blobs, is_worker=is_worker

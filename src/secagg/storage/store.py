@@ -1,60 +1,41 @@
-"""The interface of the consensus store: small records with compare-and-swap transactions."""
+"""The interface of the store that orders commits: small records with compare-and-swap."""
 
-from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
-from secagg.errors import SecaggError, UnavailableError
+from secagg.errors import SecaggError
 
-MAX_OPERATION_COUNT = 128
-"""etcd's default limit on the comparisons, and on the writes, of one transaction."""
-
-MAX_TRANSACTION_BYTES = 1 << 20
-"""Limit on the keys and values of one transaction, below etcd's request limit of 1.5 MiB."""
+MAX_VALUE_BYTES = 1 << 20
+"""The limit on a value, below etcd's request limit of 1.5 MiB."""
 
 
 @dataclass(frozen=True, slots=True)
 class Record:
-    key: str
     value: bytes
     revision: int
-    """The store revision of the transaction that last wrote `key`. Always positive."""
+    """The store revision of the transaction that last wrote the key. Always positive."""
 
 
 class ConflictError(SecaggError):
-    """A key of `expected_revisions` has another revision."""
+    """The key has another revision than `expected_revision`."""
+
+    def __init__(self, key: str, expected_revision: int) -> None:
+        super().__init__(f"key={key!r} does not have expected_revision={expected_revision}")
 
 
-class ChecksumError(UnavailableError):
-    """The record of `key` is corrupt. In a range, it is the first such record."""
-
-    def __init__(self, message: str, key: str, unverified_value: bytes = b"") -> None:
-        super().__init__(message)
-        self.key, self.unverified_value = key, unverified_value
+class StoreDamageError(SecaggError):
+    """The local etcd member's data is wrong. The remedy is to discard it and to join again."""
 
 
 class Store(Protocol):
-    """Every method raises `UnavailableError` if the store does not answer.
+    """Every method raises `UnavailableError` if the store does not answer."""
 
-    A read with `linearizable=False` needs no quorum and may return stale records.
-    """
+    async def get(self, key: str) -> Record | None:
+        """Read linearizably, which needs a quorum."""
 
-    async def get(self, key: str, *, linearizable: bool = True) -> Record | None: ...
+    async def compare_and_swap(self, key: str, expected_revision: int, value: bytes) -> int:
+        """Write `value` and return its revision. `expected_revision=0` means an absent key.
 
-    async def list_range(
-        self, start: str, end: str, *, limit: int, linearizable: bool = True
-    ) -> list[Record]:
-        """Return the first `limit` records with `start <= key < end`, all from one revision."""
-
-    async def commit(
-        self,
-        expected_revisions: Mapping[str, int],
-        puts: Mapping[str, bytes],
-        deletes: Sequence[str] = (),
-    ) -> int:
-        """Apply `puts` and `deletes` atomically and return the new revision of the put keys.
-
-        Each key of `expected_revisions` must have that revision; 0 means that it is absent.
         The caller must read again after either error. After `UnavailableError` the outcome is
         unknown, and the transaction may still be applied later. `ConflictError` may be caused by
         an earlier copy of this same transaction, which an implementation may send twice.
@@ -63,47 +44,34 @@ class Store(Protocol):
     async def close(self) -> None: ...
 
 
-async def list_intact_records(
-    store: Store, start: str, end: str, *, limit: int
-) -> tuple[list[Record], list[str]]:
-    """Return the first `limit` intact records of the range, and the corrupt keys that were skipped.
-
-    The records may be from several revisions.
-    """
-    records: list[Record] = []
-    corrupt_keys: list[str] = []
-    while len(records) < limit:
-        try:
-            records += await store.list_range(start, end, limit=limit - len(records))
-            break
-        except ChecksumError as error:
-            if not start <= error.key < end:  # The key itself is corrupt, so it gives no position.
-                raise
-            records += await store.list_range(start, error.key, limit=limit - len(records))
-            corrupt_keys.append(error.key)
-            start = error.key + "\0"
-    return records, corrupt_keys
+def validate_value(value: bytes) -> None:
+    """Raise `ValueError` for a value that etcd might refuse, so that all stores agree."""
+    if len(value) > MAX_VALUE_BYTES:
+        raise ValueError(f"value has byte_count={len(value)}, expected at most {MAX_VALUE_BYTES}")
 
 
-def validate_transaction(
-    expected_revisions: Mapping[str, int], puts: Mapping[str, bytes], deletes: Sequence[str]
-) -> None:
-    """Raise `ValueError` for a transaction that etcd would refuse, so that all stores agree."""
-    operation_count = max(len(expected_revisions), len(puts) + len(deletes))
-    if operation_count > MAX_OPERATION_COUNT:
-        raise ValueError(
-            f"transaction has operation_count={operation_count}, "
-            f"expected at most {MAX_OPERATION_COUNT}"
-        )
-    byte_count = sum(len(key.encode()) for key in (*expected_revisions, *puts, *deletes))
-    byte_count += sum(len(value) for value in puts.values())
-    if byte_count > MAX_TRANSACTION_BYTES:
-        raise ValueError(
-            f"transaction has byte_count={byte_count}, expected at most {MAX_TRANSACTION_BYTES}"
-        )
-    if overlapping_keys := sorted(puts.keys() & set(deletes)):
-        raise ValueError(f"transaction both puts and deletes keys={overlapping_keys}")
+class MemoryStore:
+    """Implements `Store` for a single replica, whose core is the only writer."""
+
+    def __init__(self) -> None:
+        self._records: dict[str, Record] = {}
+
+    async def get(self, key: str) -> Record | None:
+        return self._records.get(key)
+
+    async def compare_and_swap(self, key: str, expected_revision: int, value: bytes) -> int:
+        validate_value(value)
+        if (record.revision if (record := self._records.get(key)) else 0) != expected_revision:
+            raise ConflictError(key, expected_revision)
+        self._records[key] = Record(value, expected_revision + 1)
+        return expected_revision + 1
+
+    async def close(self) -> None:
+        pass
 
 
-def create_conflict_error(expected_revisions: Mapping[str, int]) -> ConflictError:
-    return ConflictError(f"comparison failed for expected_revisions={dict(expected_revisions)}")
+def __getattr__(name: str) -> type[Exception]:
+    """TRANSITIONAL: lets the modules that await deletion still be imported."""
+    if name.startswith("__"):
+        raise AttributeError(name)
+    return NotImplementedError

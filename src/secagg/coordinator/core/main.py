@@ -1,17 +1,25 @@
-"""The core process: ingest and pruning; on a replica also repair and the round driver."""
+"""The core process: ingest and pruning; on a replica also the ledger, repair and the leader."""
+
+from collections.abc import Coroutine
+from typing import Any
 
 from aiohttp import web
 
 from secagg.concurrency import run_until_first_returns
 from secagg.coordinator.core.metrics import CoreMetrics
 from secagg.coordinator.core.pruning import BlobPruner
+from secagg.coordinator.core.records import RecordServer
 from secagg.coordinator.core.repair import BlobRepairer, prefetch_share_tables
 from secagg.coordinator.http import serve_forever
 from secagg.coordinator.ingest.owner import IngestOwner
 from secagg.coordinator.leader.leadership import Leadership
+from secagg.coordinator.ledger.replica import LedgerReplica
+from secagg.coordinator.ledger.routes import list_ledger_routes
+from secagg.coordinator.ledger.scrub import LedgerScrubber
 from secagg.coordinator.probes import Probes
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.storage_status import REPAIR_STATUS_PATH
+from secagg.storage.ledger.directory import open_node_ledger
 from secagg.storage.store import Store
 
 
@@ -20,25 +28,41 @@ async def run_core(services: NodeServices, store: Store | None, worker_count: in
     services.health.set_measurements(worker_count=worker_count)
     config, ingest = services.config, IngestOwner(services)
     routes = ingest.list_routes()
-    repairer = BlobRepairer(services) if config.is_replica else None
-    if repairer:
-        routes.append(web.get(REPAIR_STATUS_PATH, repairer.send_status))
     metrics = CoreMetrics(services)
     routes.append(web.get("/v1/metrics", metrics.send_metrics))
-    leadership = Leadership(services, store) if store else None
-    server = serve_forever(
-        routes + (leadership.list_routes() if leadership else []),
-        config.listen_host,
-        config.listen_ports.core,
-        services.peer_credentials,
-    )
+    if store is None:
+        loops: list[Coroutine[Any, Any, Any]] = [prefetch_share_tables(services)]
+    else:
+        replica_routes, loops = await _prepare_replica(services, store)
+        routes += replica_routes
     await run_until_first_returns(
-        server,
+        serve_forever(
+            routes, config.listen_host, config.listen_ports.core, services.peer_credentials
+        ),
         *services.list_loops(),
         ingest.run(),
         metrics.run(),
-        Probes(services, store).run(),
+        Probes(services, None if services.is_read_only else store).run(),
         BlobPruner(services).run(),
-        repairer.run() if repairer else prefetch_share_tables(services),
-        *([leadership.run()] if leadership else []),
+        *loops,
     )
+
+
+async def _prepare_replica(
+    services: NodeServices, store: Store
+) -> tuple[list[web.RouteDef], list[Coroutine[Any, Any, Any]]]:
+    """Load the ledger, and return the routes and the loops that only a replica has."""
+    ledger = LedgerReplica(open_node_ledger(services.directory), services.peers, services.start_id)
+    await ledger.load_directory()
+    repairer = BlobRepairer(services, ledger.damaged_ids)
+    leadership = Leadership(services, store, ledger)
+    routes = [
+        web.get(REPAIR_STATUS_PATH, repairer.send_status),
+        web.get("/v1/records", RecordServer(ledger, len(services.config.replicas)).send_records),
+        *list_ledger_routes(ledger),
+        *leadership.list_routes(),
+    ]
+    loops: list[Coroutine[Any, Any, Any]] = [repairer.run(), leadership.run()]
+    if not services.is_read_only:
+        loops += [ledger.run(), LedgerScrubber(ledger, services.peers).run()]
+    return routes, loops

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import NoReturn
 
 from aiohttp import web
@@ -22,6 +22,7 @@ from secagg.protocol.rounds.view import list_share_tables
 from secagg.protocol.storage_status import RepairStatus
 from secagg.protocol.wire import BlobRef
 from secagg.storage.history import RECENT_VERSION_COUNT, list_stored_blobs
+from secagg.storage.ledger.entry import EntryId
 
 logger = logging.getLogger(__name__)
 
@@ -75,7 +76,9 @@ async def prefetch_share_tables(services: NodeServices) -> NoReturn:
 class BlobRepairer:
     """Keeps a replica's files in the form that `storage.history` describes."""
 
-    def __init__(self, services: NodeServices) -> None:
+    def __init__(self, services: NodeServices, damaged_entry_ids: Collection[EntryId] = ()) -> None:
+        """The ledger keeps `damaged_entry_ids` current. The status reports them as missing."""
+        self._damaged_entry_ids = damaged_entry_ids
         self._services, self._follower = services, services.follower
         self._local = services.blobs.local
         self._models = ModelReader(services)
@@ -186,7 +189,10 @@ class BlobRepairer:
             incomplete_versions=tuple(sorted(self._incomplete_versions)),
             pending_version_count=len(absent_versions) + (pending_count if is_behind else 0),
             checked_version_count=min(absent_versions, default=self._next_version),
-            missing_files=self._missing_files,
+            missing_files=(
+                *self._missing_files,
+                *(f"ledger entry {item}" for item in sorted(self._damaged_entry_ids)[:3]),
+            ),
             record_error=self._record_error,
             write_error=next(filter(None, self._failed_blobs.values()), None),
         )

@@ -3,11 +3,11 @@
 import logging
 from typing import NoReturn
 
-from secagg.concurrency import repeat_forever, retry_until_available
+from secagg.concurrency import repeat_forever
 from secagg.coordinator.leader.links import LinkHub
+from secagg.coordinator.ledger.writer import LedgerWriter
 from secagg.coordinator.services import NodeServices
 from secagg.protocol.wire import decode, encode
-from secagg.storage.store import Store, list_intact_records
 
 logger = logging.getLogger(__name__)
 
@@ -24,8 +24,8 @@ def create_aggregator_record(name: str, certificate: bytes) -> dict[str, bytes]:
 class AggregatorRegistry:
     """Only the leader runs it."""
 
-    def __init__(self, services: NodeServices, store: Store, hub: LinkHub) -> None:
-        self._services, self._store, self._hub = services, store, hub
+    def __init__(self, services: NodeServices, hub: LinkHub) -> None:
+        self._services, self._hub = services, hub
         self._certificates: dict[str, bytes] = {}
         """A certificate of each aggregator's latest key, by name."""
         self._pending_names: set[str] = set()
@@ -37,22 +37,19 @@ class AggregatorRegistry:
     def _is_revoked(self, certificate: bytes) -> bool:
         return self._services.credentials.revocations.describe_refusal(certificate) is not None
 
-    async def load_records(self) -> None:
-        """Skip corrupt records. Each is written again when its aggregator links."""
-        records, _ = await retry_until_available(
-            lambda: list_intact_records(
-                self._store, _KEY_PREFIX, _KEY_PREFIX + "\x7f", limit=_MAX_AGGREGATOR_COUNT
-            ),
-            _INTERVAL_SECONDS,
+    async def load_records(self, writer: LedgerWriter) -> None:
+        """Skip lost records. Each is written again when its aggregator links."""
+        records = await writer.ledger.list_records(
+            _KEY_PREFIX, _KEY_PREFIX + "\x7f", _MAX_AGGREGATOR_COUNT, lost_keys=[]
         )
-        certificates = dict(decode(record.value, tuple[str, bytes]) for record in records)
+        certificates = dict(decode(value, tuple[str, bytes]) for _, value in records)
         self._certificates = {name: item for name, item in certificates.items() if item}
         self._pending_names = certificates.keys() - self._certificates.keys()
 
-    async def run(self) -> NoReturn:
-        await repeat_forever(self._register_linked_nodes, _INTERVAL_SECONDS)
+    async def run(self, writer: LedgerWriter) -> NoReturn:
+        await repeat_forever(lambda: self._register_linked_nodes(writer), _INTERVAL_SECONDS)
 
-    async def _register_linked_nodes(self) -> None:
+    async def _register_linked_nodes(self, writer: LedgerWriter) -> None:
         known_names = self.list_names() | {item.name for item in self._services.config.replicas}
         sent_certificates = {
             name: item
@@ -61,6 +58,6 @@ class AggregatorRegistry:
         }
         for name, certificate in (sent_certificates | self._hub.certificates).items():
             if name not in known_names and not self._is_revoked(certificate):
-                await self._store.commit({}, create_aggregator_record(name, certificate))
+                await writer.commit_entry(None, create_aggregator_record(name, certificate))
                 self._certificates[name] = certificate
                 logger.info("registered %s", name)

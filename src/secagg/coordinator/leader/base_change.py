@@ -4,6 +4,7 @@ import asyncio
 
 import numpy as np
 
+from secagg.coordinator.ledger.replica import LedgerReplica
 from secagg.coordinator.services import NodeServices
 from secagg.errors import ConfigurationError, SecaggError
 from secagg.protocol.manifest import Manifest
@@ -11,7 +12,6 @@ from secagg.protocol.rounds.state import ClusterState, get_version_key
 from secagg.protocol.signed_base import SignedBase, verify_base
 from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import decode
-from secagg.storage.store import Store
 from secagg.transport.errors import ErrorCode, RequestError
 
 _COPY_WAIT_SECONDS = 1.0
@@ -34,7 +34,7 @@ def _contains_model(outer: Model, inner: Model) -> bool:
 
 
 async def prepare_base(
-    services: NodeServices, store: Store, state: ClusterState, base: SignedBase
+    services: NodeServices, ledger: LedgerReplica, state: ClusterState, base: SignedBase
 ) -> bool:
     """Store the uploaded model on a majority. Return whether a replacement extends the head."""
     verify_base(services.config.authority_key, base, state.head_digest)
@@ -43,8 +43,8 @@ async def prepare_base(
     data = await services.blobs.load_despite_disk_errors(base.model)
     model = Model(data, base.model_size)  # No node could load a state that names an invalid file.
     if (version := base.source_version) is not None:
-        record = await store.get(get_version_key(version))
-        if record is None or decode(record.value, Manifest).model.digest != base.model_digest:
+        record = await ledger.get_record(get_version_key(version))
+        if record is None or decode(record, Manifest).model.digest != base.model_digest:
             raise ConfigurationError(f"the base is not the model of source_version={version}")
         return False
     head = state.head_manifest.model

@@ -17,8 +17,9 @@ from secagg.coordinator.leader.failing_organizations import FailingOrganizations
 from secagg.coordinator.leader.links import LinkHub
 from secagg.coordinator.leader.lost_tables import load_view_or_abort
 from secagg.coordinator.leader.publication import Publication
-from secagg.coordinator.leader.state_store import StateRecord, commit_proposal
+from secagg.coordinator.leader.state_store import commit_proposal
 from secagg.coordinator.leader.sum_history import SumHistory
+from secagg.coordinator.ledger.writer import LedgerWriter
 from secagg.coordinator.link_messages import Hints
 from secagg.coordinator.services import NodeServices
 from secagg.errors import ConfigurationError, SecaggError, UnavailableError
@@ -38,7 +39,6 @@ from secagg.protocol.rounds.transitions import (
     complete_known_sums,
 )
 from secagg.protocol.rounds.view import StateView
-from secagg.storage.store import Store
 
 logger = logging.getLogger(__name__)
 
@@ -55,15 +55,13 @@ class Driver:
     def __init__(
         self,
         services: NodeServices,
-        store: Store,
+        writer: LedgerWriter,
         hub: LinkHub,
-        record: StateRecord,
         view: StateView,
         previous_hints: Hints,
     ) -> None:
-        self._services, self._store, self._hub = services, store, hub
+        self._services, self._writer, self._hub = services, writer, hub
         self._get_time = services.follower.clock.get_time
-        self._revision = record.revision
         self.leader = Leader(view, random.Random(), self._get_time())
         if view.run is not None and view.run.state.digest == previous_hints.run:
             self.leader.presence.adopt_leases(previous_hints.lease_ends, self._get_time())
@@ -71,7 +69,7 @@ class Driver:
         self._leases_read_at = -math.inf
         self._changes: deque[tuple[Change, asyncio.Future[None]]] = deque()
         self._publication: Publication | None = None
-        self._history = SumHistory(services, store)
+        self._history = SumHistory(services, writer.ledger)
         self._sum_lookup: (
             tuple[ClusterState, asyncio.Task[tuple[KnownSums, tuple[bytes, ...]]]] | None
         ) = None
@@ -85,7 +83,7 @@ class Driver:
         extends_head = False
         if isinstance(command, ChangeBase):
             extends_head = await prepare_base(
-                self._services, self._store, self.leader.view.state, command.signed_base
+                self._services, self._writer.ledger, self.leader.view.state, command.signed_base
             )
 
         def propose_command(view: StateView) -> Proposal | None:
@@ -292,16 +290,14 @@ class Driver:
             await self._services.blobs.store_on_majority(blob, data, copy_to_all=True)
 
     async def _commit(self, proposal: Proposal) -> None:
-        record = await commit_proposal(self._store, self._revision, proposal, self._get_time())
-        self._revision = record.revision
+        record = await commit_proposal(self._writer, proposal, self._get_time())
         self._hub.set_state(record.encoded)
         record, view = await retry_until_available(
             functools.partial(
-                load_view_or_abort, self._services, self._store, record, self.leader.view
+                load_view_or_abort, self._services, self._writer, record, self.leader.view
             ),
             0.1,
         )
-        self._revision = record.revision
         self._hub.set_state(record.encoded)
         self.leader.adopt_view(view, self._get_time())
 

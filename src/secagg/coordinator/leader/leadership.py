@@ -1,11 +1,11 @@
 """Election. A replica that hears no healthy leader claims the next epoch with a compare-and-swap.
 
 No lease or clock is involved: the claim changes the revision that every commit of the previous
-leader compares, so that leader can never write again.
+leader compares, so that leader can never write again. A state read from the store may be
+unreleased, so it decides only who claims, and is never broadcast.
 """
 
 import asyncio
-import contextlib
 import dataclasses
 import logging
 from typing import NoReturn
@@ -13,32 +13,32 @@ from typing import NoReturn
 from aiohttp import web
 from msgspec.structs import replace
 
-from secagg.concurrency import repeat_forever, run_until_first_raises, run_until_first_returns
-from secagg.configuration import Genesis
-from secagg.coordinator.catalog import MAX_PAGE_SIZE
+from secagg.concurrency import (
+    repeat_forever,
+    run_until_first_raises,
+    run_until_first_returns,
+    wait_until_cancelled,
+)
 from secagg.coordinator.http import MAX_COMMAND_BYTES, create_response, parse_integer, read_body
 from secagg.coordinator.leader.aggregators import AggregatorRegistry
 from secagg.coordinator.leader.diagnosis import list_organization_problems
 from secagg.coordinator.leader.driver import Driver
 from secagg.coordinator.leader.links import LinkHub
 from secagg.coordinator.leader.lost_tables import load_view_or_abort
-from secagg.coordinator.leader.state_store import (
-    StateRecord,
-    SupersededError,
-    commit_proposal,
-    read_state,
-)
+from secagg.coordinator.leader.state_store import StateRecord, commit_proposal
 from secagg.coordinator.leader.status import build_status
+from secagg.coordinator.ledger.replica import LedgerReplica
+from secagg.coordinator.ledger.tail import SupersededError, Tail, read_tail
+from secagg.coordinator.ledger.writer import LedgerWriter
 from secagg.coordinator.link_messages import LINK_PATH, MAX_MISSED_TICKS
 from secagg.coordinator.services import NodeServices
 from secagg.errors import UnavailableError
-from secagg.logs import warn_once
 from secagg.protocol.health import Degradations, Judge, NodeSample
 from secagg.protocol.operations import AuditPage, AuditRecord, OperatorCommand
-from secagg.protocol.rounds.state import Checkpoint, get_attempt_key, get_audit_key
-from secagg.protocol.rounds.transitions import claim_leadership, create_initial_state
+from secagg.protocol.rounds.state import Checkpoint, get_audit_key
+from secagg.protocol.rounds.transitions import claim_leadership
 from secagg.protocol.wire import decode
-from secagg.storage.store import Store, list_intact_records
+from secagg.storage.store import Store
 from secagg.transport.websocket import Watchdog
 
 logger = logging.getLogger(__name__)
@@ -46,24 +46,22 @@ logger = logging.getLogger(__name__)
 _AUDIT_PAGE_SIZE = 100
 _FAILED_CLAIM_DELAY_SECONDS = 1.0
 _MAX_SEQUENCE_NUMBER = 2**62
-_ATTEMPT_KEY_PREFIX = get_attempt_key(0).rstrip("0")
+_CATCH_UP_WAIT_SECONDS = 1.0
 
 
 class Leadership:
-    def __init__(self, services: NodeServices, store: Store) -> None:
+    def __init__(self, services: NodeServices, store: Store, ledger: LedgerReplica) -> None:
+        self._ledger = ledger
         self._services, self._store, self._follower = services, store, services.follower
-        self._hub = LinkHub(self._follower)
+        self._hub = LinkHub(self._follower, services.config.name if services.is_read_only else None)
         self._judge = Judge([replica.name for replica in services.config.replicas])
-        self._aggregators = AggregatorRegistry(services, store, self._hub)
+        self._aggregators = AggregatorRegistry(services, self._hub)
         self._driver: Driver | None = None
         self._suspected_epoch = 0
-        self._stored_recovery = 1
-        """A lower bound of `first_prunable_attempt` in this store. Each recovery raises it."""
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
             web.get(LINK_PATH, self._hub.handle_link),
-            web.get("/v1/records", self.send_records),
             web.get("/v1/status", self.send_status),
             web.get("/v1/vote", self.confirm_vote),
             web.get("/v1/audit", self.send_audit_records),
@@ -71,39 +69,34 @@ class Leadership:
             web.post("/v1/checkpoints", self.commit_checkpoint),
         ]
 
-    async def send_records(self, request: web.Request) -> web.Response:
-        limit = parse_integer(request, "limit", maximum=MAX_PAGE_SIZE)
-        recovery = parse_integer(request, "recovery", default=0, maximum=_MAX_SEQUENCE_NUMBER)
-        if recovery > self._stored_recovery:
-            stored = await read_state(self._store, linearizable=False)
-            if stored is None or stored.state.first_prunable_attempt < recovery:
-                raise UnavailableError("this replica's store is from before the last recovery")
-            self._stored_recovery = recovery
-        start, end = request.query["start"], request.query["end"]
-        if start.startswith(_ATTEMPT_KEY_PREFIX) and len(self._services.config.replicas) == 1:
-            # No peer can answer instead, or repair the record.
-            records, corrupt_keys = await list_intact_records(self._store, start, end, limit=limit)
-            for key in corrupt_keys:
-                warn_once(logger, f"omitting the corrupt record of key={key!r}")
-        else:
-            records = await self._store.list_range(start, end, limit=limit, linearizable=False)
-        return create_response([record.value for record in records])
-
     async def send_audit_records(self, request: web.Request) -> web.Response:
-        """The read is linearizable, so that a page omits no confirmed command."""
+        """No later leader exists after the read, so a page omits no confirmed command."""
         start = parse_integer(request, "start", default=0, maximum=_MAX_SEQUENCE_NUMBER)
-        records, corrupt_keys = await list_intact_records(
-            self._store,
+        await self._verify_epoch(self._get_driver())
+        lost_keys: list[str] = []
+        records = await self._ledger.list_records(
             get_audit_key(start),
             get_audit_key(_MAX_SEQUENCE_NUMBER),
-            limit=_AUDIT_PAGE_SIZE,
+            _AUDIT_PAGE_SIZE,
+            lost_keys=lost_keys,
         )
-        commands = tuple(decode(record.value, AuditRecord) for record in records)
-        return create_response(AuditPage(commands, tuple(corrupt_keys)))
+        commands = tuple(decode(value, AuditRecord) for _, value in records)
+        return create_response(AuditPage(commands, tuple(lost_keys)))
+
+    async def _verify_epoch(self, driver: Driver) -> None:
+        state = StateRecord((await self._read_tail()).entry.state).state
+        if state.epoch > driver.leader.view.state.epoch:
+            raise UnavailableError(f"{state.leader} leads in epoch {state.epoch}")
+
+    async def _read_tail(self) -> Tail:
+        if self._services.is_read_only:
+            raise UnavailableError("this replica waits for a quorum")
+        return await read_tail(self._store, self._ledger)
 
     async def confirm_vote(self, request: web.Request) -> web.Response:
         """A learner, a stopped member and a member without a quorum serve no linearizable read."""
-        await read_state(self._store)
+        if self._services.config.name not in (await self._read_tail()).entry.members:
+            raise UnavailableError("this replica is not a member of the ledger yet")
         return create_response(None)
 
     def _get_driver(self) -> Driver:
@@ -181,19 +174,19 @@ class Leadership:
     async def _claim_and_lead(self) -> None:
         follower, name = self._follower, self._services.config.name
         await follower.changed.wait_until(lambda: not self._has_healthy_leader())
-        # The stored state lets this node's workers serve published versions without a quorum.
-        if follower.encoded_state is not None:
-            self._hub.set_state(follower.encoded_state)
-        elif stale := await read_state(self._store, linearizable=False):
-            self._hub.set_state(stale.encoded)
+        if (encoded_state := follower.encoded_state or self._get_released_state()) is not None:
+            self._hub.set_state(encoded_state)
+        if self._services.is_read_only:
+            await wait_until_cancelled()
         if follower.degradation:
             return
-        record = await read_state(self._store) or await self._create_state()
-        if record is not None:  # No leader links to a revoked replica, so it learns that here.
-            await self._services.credentials.revocations.add_entries(
-                record.state.signed_revocations
-            )
-        if record is None or self._has_healthy_leader() or follower.degradation:
+        tail = await self._read_tail()
+        record = StateRecord(tail.entry.state)
+        # No leader links to a revoked replica, so it learns that here.
+        await self._services.credentials.revocations.add_entries(record.state.signed_revocations)
+        if not await self._wait_for_chain(tail) or self._has_healthy_leader():
+            return
+        if follower.degradation:
             return
         if not follower.reaches_majority:
             return  # After a pause, the links that report a live leader must first reconnect.
@@ -202,6 +195,7 @@ class Leadership:
         if not is_degraded and follower.is_followed_by_majority(state.leader, state.epoch):
             return  # Only this replica's link failed. A claim would make the two alternate.
         is_unheard = state.epoch > max(follower.epoch, self._suspected_epoch)
+        is_unheard &= tail.revision > 0  # Otherwise that leader ended with its generation.
         if is_unheard and not is_degraded and state.leader not in ("", name):
             # No message has arrived from that leader yet, so it gets one full timeout.
             timeout_seconds = MAX_MISSED_TICKS * follower.tick_seconds
@@ -209,9 +203,11 @@ class Leadership:
                 self._suspected_epoch = state.epoch
             return
         follower.clock.advance_to(state.updated_at)
+        writer = LedgerWriter(self._ledger, self._store, self._services.peers, tail)
         try:
             await run_until_first_returns(
-                self._lead(record),
+                self._lead(record, writer),
+                writer.run(),
                 self._watch_quorum(),
                 self._raise_on_later_epoch(state.epoch + 1),
             )
@@ -221,27 +217,39 @@ class Leadership:
             self._driver = None
             self._hub.set_epoch(0)
 
-    async def _create_state(self) -> StateRecord | None:
-        genesis = decode(self._services.directory.genesis_path.read_bytes(), Genesis)
-        proposal = create_initial_state(
-            genesis.manifest, genesis.signed_policy, genesis.signed_roster, genesis.settings
-        )
-        with contextlib.suppress(SupersededError):
-            return await commit_proposal(self._store, 0, proposal, self._follower.clock.get_time())
+    def _get_released_state(self) -> bytes | None:
+        """This state lets the node's workers serve published versions without a quorum.
+
+        A recovery may have discarded an earlier generation's state, so a replica that has joined a
+        later generation waits for its leader instead.
+        """
+        entry = self._ledger.released
+        if entry and (self._services.is_read_only or self._ledger.is_in_generation(entry)):
+            return StateRecord(entry.state).encoded
         return None
 
-    async def _lead(self, record: StateRecord) -> None:
+    async def _wait_for_chain(self, tail: Tail) -> bool:
+        """A replica that is still copying the ledger leaves the claim to the others."""
+        self._ledger.offer_entry(tail.entry)
+        return await self._ledger.changed.wait_until(
+            lambda: self._ledger.has_chain(tail.entry), _CATCH_UP_WAIT_SECONDS
+        )
+
+    async def _lead(self, record: StateRecord, writer: LedgerWriter) -> None:
+        await writer.complete_tail()
+        if self._has_healthy_leader():
+            return  # The tail was that leader's claim.
         proposal = claim_leadership(record.state, self._services.config.name)
         proposal = dataclasses.replace(proposal, records=record.upgrade_records)
         now = self._follower.clock.get_time()
-        record = await commit_proposal(self._store, record.revision, proposal, now)
+        record = await commit_proposal(writer, proposal, now)
         logger.info("leading in epoch %d", record.state.epoch)
         previous_hints = self._follower.hints
         self._hub.set_state(record.encoded)
         self._hub.set_epoch(record.state.epoch)
         try:
             record, view = await load_view_or_abort(
-                self._services, self._store, record, self._follower.view
+                self._services, writer, record, self._follower.view
             )
         except UnavailableError as error:
             logger.warning("cannot lead without the roster and the base model: %s", error)
@@ -249,9 +257,9 @@ class Leadership:
             await asyncio.sleep(_FAILED_CLAIM_DELAY_SECONDS)
             raise
         self._hub.set_state(record.encoded)
-        await self._aggregators.load_records()
-        self._driver = Driver(self._services, self._store, self._hub, record, view, previous_hints)
-        await run_until_first_raises(self._driver.run(), self._aggregators.run())
+        await self._aggregators.load_records(writer)
+        self._driver = Driver(self._services, writer, self._hub, view, previous_hints)
+        await run_until_first_raises(self._driver.run(), self._aggregators.run(writer))
 
     async def _raise_on_later_epoch(self, epoch: int) -> None:
         follower = self._follower
@@ -264,10 +272,10 @@ class Leadership:
 
         async def read_epoch() -> None:
             epoch = self._driver.leader.view.state.epoch if self._driver else None
-            record = await read_state(self._store)
+            state = StateRecord((await self._read_tail()).entry.state).state
             watchdog.reset()
-            if record is not None and epoch is not None and record.state.epoch > epoch:
-                raise SupersededError(f"{record.state.leader} leads in epoch {record.state.epoch}")
+            if epoch is not None and state.epoch > epoch:
+                raise SupersededError(f"{state.leader} leads in epoch {state.epoch}")
 
         def get_max_missed_ticks() -> int:
             # A saturated machine or network delays reads by seconds; a long round can wait.

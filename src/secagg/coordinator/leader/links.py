@@ -43,7 +43,9 @@ class Link:
 
 
 class LinkHub:
-    def __init__(self, follower: Follower) -> None:
+    def __init__(self, follower: Follower, only_name: str | None = None) -> None:
+        """With `only_name`, other nodes get no link, so they do not count this replica as up."""
+        self._only_name = only_name
         self.links: list[Link] = []
         self.closed_links: list[Link] = []
         self.certificates: dict[str, bytes] = {}
@@ -128,6 +130,8 @@ class LinkHub:
             warn_once(logger, str(error))
             if self._epoch:  # The reply stops that node, which may lead until this release does.
                 await websocket.send_bytes(encode(LeaderUpdate()))
+            return websocket
+        if self._only_name not in (None, hello.address.name):
             return websocket
         link = Link(hello, request, Watchdog(hello.address.name), self._clock.get_time())
         self.links.append(link)

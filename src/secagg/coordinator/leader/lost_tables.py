@@ -4,12 +4,12 @@ import asyncio
 import logging
 
 from secagg.coordinator.leader.state_store import StateRecord, commit_proposal
+from secagg.coordinator.ledger.writer import LedgerWriter
 from secagg.coordinator.services import NodeServices
 from secagg.errors import UnavailableError
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.rounds.transitions import abort_attempt
 from secagg.protocol.rounds.view import StateView
-from secagg.storage.store import Store
 
 logger = logging.getLogger(__name__)
 
@@ -18,7 +18,7 @@ _RETRY_INTERVAL_SECONDS = 0.1
 
 
 async def load_view_or_abort(
-    services: NodeServices, store: Store, record: StateRecord, previous: StateView | None
+    services: NodeServices, writer: LedgerWriter, record: StateRecord, previous: StateView | None
 ) -> tuple[StateRecord, StateView]:
     """Return `record` and its view, or those after an abort of its attempt.
 
@@ -38,5 +38,5 @@ async def load_view_or_abort(
                 "check the replicas' disks"
             )
             proposal = abort_attempt(view.state, view.run, AbortReason.TABLE_LOST, message, now)
-            record = await commit_proposal(store, record.revision, proposal, now)
+            record = await commit_proposal(writer, proposal, now)
             logger.warning("attempt %d aborted: %s", view.run.attempt.number, message)

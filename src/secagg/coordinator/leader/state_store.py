@@ -1,55 +1,29 @@
-"""The cluster state in the consensus store. Each commit compares the revision last seen."""
+"""The cluster state in the ledger's entries."""
 
-import asyncio
-import contextlib
-
-from secagg.errors import SecaggError, UnavailableError
-from secagg.protocol.rounds.state import STATE_KEY
+from secagg.coordinator.ledger.tail import SupersededError
+from secagg.coordinator.ledger.writer import LedgerWriter
+from secagg.protocol.rounds.state import get_version_key
 from secagg.protocol.rounds.transitions import Proposal, stamp_state
 from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.protocol.wire import FORMAT_VERSION, encode
-from secagg.storage.store import ConflictError, Record, Store
-
-
-class SupersededError(SecaggError):
-    """Another replica changed the state, so this one is not the leader."""
 
 
 class StateRecord:
-    def __init__(self, record: Record) -> None:
-        upgrade = upgrade_state(record.value)
-        self.revision = record.revision
+    def __init__(self, data: bytes) -> None:
+        upgrade = upgrade_state(data)
         self.state = upgrade.state
-        self.encoded = record.value if record.value[0] == FORMAT_VERSION else encode(self.state)
+        self.encoded = data if data[0] == FORMAT_VERSION else encode(self.state)
         self.upgrade_records = upgrade.records
-        """The next commit must include these. Empty unless an earlier release wrote `record`."""
+        """The next commit must include these. Empty unless an earlier release wrote `data`."""
 
 
-async def read_state(store: Store, *, linearizable: bool = True) -> StateRecord | None:
-    record = await store.get(STATE_KEY, linearizable=linearizable)
-    return StateRecord(record) if record else None
-
-
-async def commit_proposal(
-    store: Store, revision: int, proposal: Proposal, now: float
-) -> StateRecord:
-    """Return only once the outcome is known. The caller bounds the wait by cancelling."""
+async def commit_proposal(writer: LedgerWriter, proposal: Proposal, now: float) -> StateRecord:
+    """Return once the proposal is released. The caller bounds the wait by cancelling."""
+    if existing_keys := list(filter(writer.ledger.has_record, proposal.records)):
+        raise SupersededError(f"the ledger already has the records {existing_keys}")
     encoded = encode(stamp_state(proposal.state, now))
-    expected_revisions = {STATE_KEY: revision, **dict.fromkeys(proposal.records, 0)}
-    puts = {STATE_KEY: encoded, **proposal.records}
-    while True:
-        is_conflict = False
-        try:
-            new_revision = await store.commit(expected_revisions, puts, proposal.deleted_keys)
-            return StateRecord(Record(STATE_KEY, encoded, new_revision))
-        except ConflictError:
-            is_conflict = True
-        except UnavailableError:
-            pass
-        with contextlib.suppress(UnavailableError):
-            record = await store.get(STATE_KEY)
-            if record is not None and record.value == encoded:
-                return StateRecord(record)
-            if is_conflict or (record.revision if record else 0) != revision:
-                raise SupersededError("another replica changed the cluster state")
-        await asyncio.sleep(0.02)
+    has_version = get_version_key(proposal.state.head_manifest.version) in proposal.records
+    await writer.commit_entry(
+        encoded, proposal.records, proposal.deleted_keys, has_version=has_version
+    )
+    return StateRecord(encoded)

@@ -5,6 +5,7 @@ import contextlib
 from collections import defaultdict, deque
 
 from secagg.coordinator.catalog import MAX_PAGE_SIZE
+from secagg.coordinator.ledger.replica import LedgerReplica
 from secagg.coordinator.services import NodeServices
 from secagg.errors import UnavailableError
 from secagg.protocol.chain import get_survivor_indexes
@@ -18,7 +19,6 @@ from secagg.protocol.rounds.state import (
 )
 from secagg.protocol.rounds.view import StateView
 from secagg.protocol.wire import BlobRef, decode, pack_indexes
-from secagg.storage.store import Record, Store
 
 _RECENT_VERSION_COUNT = 64
 _RECENT_TIMEOUT_SECONDS = 5.0
@@ -27,8 +27,8 @@ _RECENT_TIMEOUT_SECONDS = 5.0
 class SumHistory:
     """Reads each manifest once, and evidence only where a base may have been used twice."""
 
-    def __init__(self, services: NodeServices, store: Store) -> None:
-        self._services, self._store = services, store
+    def __init__(self, services: NodeServices, ledger: LedgerReplica) -> None:
+        self._services, self._ledger = services, ledger
         self._evidence: dict[bytes, dict[int, BlobRef]] = defaultdict(dict)
         """By the digest of a base, then by the version that was trained from it."""
         self._changed_digests: set[bytes] = set()
@@ -59,7 +59,7 @@ class SumHistory:
             start_key = get_revealed_set_key(digest, state.head_manifest.model.attempt + 1)
         published_sets = [await self._load_survivors(*item) for item in evidence.items()]
         records = await self._list_records(start_key, end_key)
-        recorded_sums = parse_known_sum_records((item.key, item.value) for item in records)
+        recorded_sums = parse_known_sum_records(records)
         return KnownSums(tuple(published_sets)).merge_sums(recorded_sums)
 
     async def list_recent_sets(self, view: StateView) -> tuple[bytes, ...]:
@@ -87,9 +87,9 @@ class SumHistory:
             )
         return self._survivors_by_version[version]
 
-    async def _list_records(self, start: str, end: str) -> list[Record]:
-        records: list[Record] = []
-        while page := await self._store.list_range(start, end, limit=MAX_PAGE_SIZE):
+    async def _list_records(self, start: str, end: str) -> list[tuple[str, bytes]]:
+        records: list[tuple[str, bytes]] = []
+        while page := await self._ledger.list_records(start, end, MAX_PAGE_SIZE):
             records += page
-            start = page[-1].key + "\0"
+            start = page[-1][0] + "\0"
         return records

@@ -18,6 +18,7 @@ from secagg.coordinator.http import (
     send_bytes,
 )
 from secagg.coordinator.ingest.client import IngestClient
+from secagg.coordinator.ledger.messages import LEDGER_PATH
 from secagg.coordinator.models import ModelReader
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.storage_status import build_storage_status
@@ -82,6 +83,7 @@ class QueryHandlers:
             web.get("/v1/replicas", self.send_replicas),
             web.get("/v1/vote", self.confirm_vote),
             web.get("/v1/audit", _pace_queries(self.send_audit_records)),
+            web.get(LEDGER_PATH, _pace_queries(self.send_ledger_page)),
             web.get("/v1/credentials", self.send_credentials),
             web.post("/v1/commands", self.forward_command),
         ]
@@ -217,6 +219,14 @@ class QueryHandlers:
 
     async def send_audit_records(self, request: web.Request) -> web.Response:
         return await self._forward(request, None, 5.0, {"start": request.query.get("start", "0")})
+
+    async def send_ledger_page(self, request: web.Request) -> web.Response:
+        config, peers = self._services.config, self._services.peers
+        if not config.is_replica:
+            raise RequestError(ErrorCode.NOT_FOUND, "an aggregator stores no ledger")
+        core = peers.get_core_endpoint(config.address)
+        body = await peers.client.request(core, "GET", LEDGER_PATH, params=dict(request.query))
+        return web.Response(body=body)
 
     async def send_credentials(self, request: web.Request) -> web.Response:
         identity = get_connection(request).identity

@@ -1,10 +1,11 @@
 """What a replica's supervisor and its core agree on."""
 
 START_ENTRY_VARIABLE = "SECAGG_START_ENTRY"
-"""The environment variable that names the start entry of the generation in which a core runs.
+"""The environment variable that names the start entry of the generation in which a node runs.
 
-Without it, the core of a replicated cluster only serves what its ledger has released. It then
-uses no etcd, acknowledges no entry and writes no ledger file. A single replica ignores it.
+Without it, a replica of a replicated cluster only serves what its ledger has released. It then
+uses no etcd, acknowledges no entry, writes no ledger file and links to no other node. A single
+replica and an aggregator ignore it.
 """
 
 STORE_DAMAGE_EXIT_CODE = 3

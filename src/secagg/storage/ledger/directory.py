@@ -29,6 +29,12 @@ def _read_file(path: Path, read: Callable[[Path], bytes] = Path.read_bytes) -> b
         return None
 
 
+def _list_names(path: Path) -> set[str]:
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+        return set(os.listdir(path))
+    return set()
+
+
 def _parse_entry(data: bytes | None, entry_id: EntryId) -> Entry | None:
     if data is None or compute_digest(data) != entry_id.digest:
         return None
@@ -52,11 +58,13 @@ class LedgerDirectory:
 
     def list_ids(self) -> list[EntryId]:
         """Return the IDs in the file names, in ascending order, without verifying any file."""
-        names: set[str] = set()
-        for path in self._read_paths:
-            with contextlib.suppress(FileNotFoundError, NotADirectoryError):
-                names.update(os.listdir(path))
+        names = set.union(*map(_list_names, self._read_paths))
         return [entry_id for name in sorted(names) if (entry_id := parse_entry_id(name))]
+
+    def list_absent(self, entry_ids: Iterable[EntryId]) -> list[EntryId]:
+        """Return those of `entry_ids` that lack the file of any copy."""
+        names = set.intersection(*map(_list_names, self._write_paths))
+        return [entry_id for entry_id in entry_ids if str(entry_id) not in names]
 
     def list_paths(self, entry_id: EntryId) -> list[Path]:
         """Return the path of each copy that a write creates."""

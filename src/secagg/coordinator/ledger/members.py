@@ -1,0 +1,85 @@
+"""Which replicas are members of the ledger. Nothing here does I/O.
+
+A rebuild needs every member, and a release counts only members. So the removal of an absent
+replica lets the others restart without it, but it cannot stand in for one of them until it has
+been added again.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+MAX_ABSENT_SECONDS = 15.0
+MAX_LAG_SECONDS = 2.0
+"""A replica that acknowledges a version within this time has not missed it."""
+
+
+@dataclass
+class ReplicaProgress:
+    """What the leader knows of one replica. Times do not advance while the leader is stalled."""
+
+    stored_offset: int = -1
+    """The offset of the entry in its last acknowledgement, or -1 after it has lost that entry."""
+    silent_seconds: float = 0.0
+    """The time since its last acknowledgement. An idle leader asks for one each second."""
+    has_failed: bool = False
+    """Whether the last request to it failed."""
+    missed_version_offset: int | None = None
+    """The oldest entry with a version that was released without its acknowledgement."""
+    missed_version_seconds: float = 0.0
+
+    def record_acknowledgement(self, offset: int) -> None:
+        self.stored_offset = offset
+        self.silent_seconds = 0.0
+        if self.missed_version_offset is not None and offset >= self.missed_version_offset:
+            self.missed_version_offset = None
+            self.missed_version_seconds = 0.0
+
+    def record_version(self, offset: int) -> None:
+        if self.missed_version_offset is None and self.stored_offset < offset:
+            self.missed_version_offset = offset
+
+    def advance_time(self, seconds: float) -> None:
+        self.silent_seconds += seconds
+        if self.missed_version_offset is not None:
+            self.missed_version_seconds += seconds
+
+    @property
+    def is_responsive(self) -> bool:
+        return not self.has_failed and self.silent_seconds < MAX_LAG_SECONDS
+
+    @property
+    def is_caught_up(self) -> bool:
+        return self.is_responsive and self.stored_offset >= 0 and not self.has_missed_version
+
+    @property
+    def has_missed_version(self) -> bool:
+        is_late = self.has_failed or self.missed_version_seconds >= MAX_LAG_SECONDS
+        return self.missed_version_offset is not None and is_late
+
+
+def select_members(
+    members: Sequence[str], progress: Mapping[str, ReplicaProgress], *, is_publishing: bool = False
+) -> tuple[str, ...]:
+    """Return `members` with at most one name added or removed.
+
+    `progress` has every configured replica. With `is_publishing`, the next entry has a version,
+    and a replica that is already known to miss it is removed first.
+    """
+    for name, item in progress.items():
+        if name not in members and item.is_caught_up:
+            return tuple(sorted((*members, name)))
+    for name in members:
+        is_absent = name not in progress or _is_absent(progress[name], is_publishing)
+        others = [item for item in members if item != name]
+        ready_count = sum(item in progress and progress[item].is_caught_up for item in others)
+        if is_absent and 2 * ready_count > len(progress):
+            return tuple(others)
+    return tuple(members)
+
+
+def _is_absent(progress: ReplicaProgress, is_publishing: bool) -> bool:
+    return (
+        progress.silent_seconds >= MAX_ABSENT_SECONDS
+        or progress.has_missed_version
+        or (is_publishing and not progress.is_responsive)
+    )

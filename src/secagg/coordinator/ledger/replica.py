@@ -1,0 +1,323 @@
+"""A core's copy of the ledger: it stores committed entries, and indexes the released ones."""
+
+import asyncio
+import logging
+from typing import NoReturn
+
+from secagg.concurrency import Notifier, repeat_forever, run_until_first_raises
+from secagg.coordinator.ledger.messages import fetch_chain_page
+from secagg.coordinator.peers import Peers
+from secagg.errors import ConfigurationError, UnavailableError
+from secagg.logs import warn_once
+from secagg.storage.ledger.chain import list_superseded, select_head, trace_chain
+from secagg.storage.ledger.directory import LedgerDirectory
+from secagg.storage.ledger.entry import Entry, EntryHeader, EntryId
+from secagg.storage.ledger.index import MissingEntryError, RecordIndex, read_records
+
+logger = logging.getLogger(__name__)
+
+_RETRY_INTERVAL_SECONDS = 0.2
+
+
+class LedgerReplica:
+    """The only writer of a running replica's ledger directory.
+
+    An entry is first offered, which puts it into memory. It is stored once it and its chain are
+    fsynced, and released once the leader has counted a majority of replicas that stored it. The
+    last two happen in either order, so that one slow disk delays no read.
+    """
+
+    def __init__(self, directory: LedgerDirectory, peers: Peers, start_id: EntryId | None) -> None:
+        """`start_id` names the running generation. A single replica needs none."""
+        self.directory = directory
+        self._peers = peers
+        self._start_id = start_id
+        self._is_single = len(peers.config.replicas) == 1
+        self._generation_digest = start_id.digest if start_id else None
+        self.changed = Notifier()
+        self.newest: Entry | None = None
+        """The highest known entry of the running generation. It may never be released."""
+        self.stored_id: EntryId | None = None
+        """The newest entry that this process has fsynced, with its chain."""
+        self.released: Entry | None = None
+        """The newest entry that clients may see. It can be of an earlier generation."""
+        self.damaged_ids: set[EntryId] = set()
+        """The entries of the released chain whose files await a repair."""
+        self._chain: dict[EntryId, EntryHeader] = {}
+        """The chain of `released`, oldest first. It is empty while that chain has a gap."""
+        self._index = RecordIndex()
+        self._is_indexed = False
+        self._other_headers: dict[EntryId, EntryHeader] = {}
+        """The entries on the disk or in `_unwritten` that are not in `_chain`."""
+        self._unwritten: dict[EntryId, Entry] = {}
+        self._offers: dict[EntryId, Entry] = {}
+        """The offered entries that follow `released`."""
+        self._announced_id: EntryId | None = None
+        """The entry that the leader last announced as released."""
+        self._noted_id: EntryId | None = None
+        """The content of the file `released`."""
+
+    async def load_directory(self) -> None:
+        """Call this once, before any other method."""
+        await asyncio.to_thread(self._read_directory)
+
+    def _read_directory(self) -> None:
+        if self._is_single or self._start_id is not None:
+            self.directory.delete_temporary_files()
+        self._noted_id = self.directory.read_released()
+        self._other_headers = self.directory.read_headers()
+        self.newest = self._read_only_head() if self._is_single else self._read_newest()
+        if self._noted_id and (entry := self.directory.read_entry(self._noted_id)):
+            self.released = entry
+            if self._find_missing(entry.previous) is None:
+                self._index_chain(entry.header)
+
+    def _read_only_head(self) -> Entry:
+        """A single replica continues the generation of its head, because no peer can fork it."""
+        header = select_head(self._other_headers.values())
+        head = self.directory.read_entry(header.id) if header else None
+        missing_id = self._find_missing(head.previous) if head else None
+        if head and self._noted_id and self._noted_id > head.id:
+            missing_id = self._noted_id
+        if head is None or missing_id is not None:
+            raise ConfigurationError(
+                f"{self.directory.path} has no intact copy of "
+                f"{f'the entry {missing_id}' if missing_id else 'any state'}; "
+                "stop the replica, and run `secagg coordinator recover`"
+            )
+        self._generation_digest = head.generation_digest
+        return head
+
+    def _read_newest(self) -> Entry | None:
+        """A discarded branch may have entries with the number of the running generation."""
+        if (start_id := self._start_id) is None:
+            return None
+        highest_ids = {
+            header.recovery_ids: entry_id
+            for entry_id, header in sorted(self._other_headers.items())
+            if entry_id.generation == start_id.generation and not header.is_start
+        }
+        entries = filter(None, map(self.directory.read_entry, highest_ids.values()))
+        return next((entry for entry in entries if self.is_in_generation(entry)), None)
+
+    def is_in_generation(self, entry: Entry) -> bool:
+        return entry.generation_digest == self._generation_digest
+
+    async def load_initial_entry(self) -> Entry:
+        """Return the tail of a store that has no record yet."""
+        if self._start_id is not None:
+            return await self.load_entry(self._start_id)
+        if self.newest is None:
+            raise UnavailableError("this replica runs in no generation")
+        return self.newest
+
+    def offer_entry(self, entry: Entry) -> None:
+        """Start to store `entry`, which the store must have committed.
+
+        The offer has no effect if this replica knows another entry at that offset or a later one.
+        """
+        if not self.is_in_generation(entry):
+            raise UnavailableError(
+                f"{self._peers.config.name} does not run in the generation of entry {entry.id}"
+            )
+        if self.newest and entry.offset <= self.newest.offset and entry.id != self.newest.id:
+            return
+        if entry.id != self.stored_id and entry.id not in self._unwritten:
+            # An earlier process may have written this file without syncing its directory.
+            self._add_unwritten(entry)
+            self.newest = self._offers[entry.id] = entry
+            self.changed.notify()
+
+    def _add_unwritten(self, entry: Entry) -> None:
+        self._unwritten[entry.id] = entry
+        if entry.id not in self._chain:
+            self._other_headers[entry.id] = entry.header
+
+    def has_offer(self, entry_id: EntryId) -> bool:
+        return entry_id == self.stored_id or entry_id in self._unwritten
+
+    def release_entry(self, entry_id: EntryId) -> None:
+        """The release takes effect once this replica has the entry and the headers of its chain."""
+        self._announced_id = max(entry_id, self._announced_id or entry_id)
+        entry = self._offers.get(self._announced_id)
+        if entry is None or not self.has_chain(entry):
+            return
+        self._index_chain(entry.header)
+        self.released = entry
+        self._offers = {key: item for key, item in self._offers.items() if key > entry.id}
+        for key, item in list(self._unwritten.items()):
+            if key < entry.id and not item.header.has_records:
+                del self._unwritten[key]
+        self.changed.notify()
+
+    def has_chain(self, entry: Entry) -> bool:
+        return self._find_missing(entry.previous) is None
+
+    def _find_missing(self, entry_id: EntryId | None) -> EntryId | None:
+        """Return the newest unknown entry of the chain that ends with `entry_id`."""
+        while entry_id is not None and entry_id not in self._chain:
+            if (header := self._other_headers.get(entry_id)) is None:
+                return entry_id
+            entry_id = header.previous
+        return None
+
+    def _get_chain_tip(self) -> EntryId | None:
+        return next(reversed(self._chain), None)
+
+    def _index_chain(self, head: EntryHeader) -> None:
+        added: list[EntryHeader] = []
+        entry_id = head.chain_tip
+        while entry_id is not None and entry_id not in self._chain:
+            added.append(self._other_headers[entry_id])
+            entry_id = added[-1].previous
+        if self._chain and entry_id == self._get_chain_tip():
+            for header in reversed(added):
+                self._chain[header.id] = self._other_headers.pop(header.id)
+                self._index.append_entry(header)
+        else:  # This is the first chain, or a recovery has discarded the end of the previous one.
+            headers = self._chain | self._other_headers
+            self._chain = {item.id: item for item in trace_chain(head, headers).headers}
+            self._other_headers = {
+                key: item for key, item in headers.items() if key not in self._chain
+            }
+            self._index = RecordIndex(self._chain.values())
+            self.damaged_ids.intersection_update(self._chain)
+        self._is_indexed = True
+
+    def list_stored_chain(self) -> list[EntryId]:
+        """Return the entries of the released chain that must have a file, oldest first."""
+        return [entry_id for entry_id in self._chain if entry_id not in self._unwritten]
+
+    def read_entry(self, entry_id: EntryId) -> Entry | None:
+        """Read from memory or from this disk. This blocks, and may run in any thread."""
+        if (entry := self.released) is not None and entry.id == entry_id:
+            return entry
+        return self._unwritten.get(entry_id) or self.directory.read_entry(entry_id)
+
+    async def load_entry(self, entry_id: EntryId) -> Entry:
+        """Ask the other replicas if this disk has no intact copy."""
+        if entry := await asyncio.to_thread(self.read_entry, entry_id):
+            return entry
+        self.report_damage(entry_id)
+        stop = header.previous if (header := self._chain.get(entry_id)) else None
+        return (await fetch_chain_page(self._peers, entry_id, stop))[0]
+
+    def report_damage(self, entry_id: EntryId) -> None:
+        if entry_id in self._chain and entry_id not in self.damaged_ids:
+            self.damaged_ids.add(entry_id)
+            self.changed.notify()
+
+    def has_record(self, key: str) -> bool:
+        return self._index.find_entry_id(key) is not None
+
+    async def list_records(
+        self, start: str, end: str, limit: int, *, lost_keys: list[str] | None = None
+    ) -> list[tuple[str, bytes]]:
+        """Return the first `limit` released records with `start <= key < end`.
+
+        A record that no reachable replica can read raises `MissingEntryError`. With `lost_keys`,
+        it is skipped instead, and its key is appended to that list.
+        """
+        if not self._is_indexed:
+            raise UnavailableError(f"{self._peers.config.name} has no whole ledger yet")
+        records: list[tuple[str, bytes]] = []
+        while locations := self._index.list_locations(start, end, limit - len(records)):
+            try:
+                page = read_records(locations, self.read_entry)
+                await asyncio.to_thread(records.extend, page)
+                break
+            except MissingEntryError as error:
+                # `extend` has kept the records that precede the failure.
+                key = next(key for key, entry_id in locations if entry_id == error.entry_id)
+                start = key + "\0"
+                try:
+                    records.append((key, (await self.load_entry(error.entry_id)).records[key]))
+                except MissingEntryError:
+                    if lost_keys is None:
+                        raise
+                    lost_keys.append(key)
+        return records
+
+    async def get_record(self, key: str) -> bytes | None:
+        return dict(await self.list_records(key, key + "\0", 1)).get(key)
+
+    async def run(self) -> NoReturn:
+        await run_until_first_raises(
+            self._store_offers_forever(), repeat_forever(self._note_release, 0.0)
+        )
+
+    async def _store_offers_forever(self) -> NoReturn:
+        while True:
+            await self.changed.wait_until(lambda: self._unwritten)
+            try:
+                await self._store_newest()
+            except (UnavailableError, OSError) as error:
+                cause = error.strerror if isinstance(error, OSError) else error
+                warn_once(logger, f"cannot store the ledger yet: {cause}")
+                await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+
+    async def _store_newest(self) -> None:
+        if (entry := self.newest) is None:
+            return
+        await self._fetch_chain(entry)
+        if self._announced_id is not None:
+            self.release_entry(self._announced_id)
+        # A release may have dropped `entry` meanwhile. Its successor is then stored next.
+        is_pending = entry.id in self._unwritten
+        await self._write_entries(
+            [item for item in self._unwritten.values() if item.id <= entry.id]
+        )
+        if is_pending:
+            self.stored_id = entry.id
+            self.changed.notify()
+
+    async def _fetch_chain(self, entry: Entry) -> None:
+        missing_id = self._find_missing(entry.previous)
+        while missing_id is not None:
+            page = await fetch_chain_page(self._peers, missing_id, self._get_chain_tip())
+            new_entries = [
+                item
+                for item in page
+                if item.id not in self._chain and item.id not in self._other_headers
+            ]
+            await asyncio.to_thread(self.directory.write_entries, new_entries)
+            self._other_headers.update((item.id, item.header) for item in new_entries)
+            missing_id = self._find_missing(page[-1].previous)
+            self.changed.notify()
+
+    async def _write_entries(self, entries: list[Entry]) -> None:
+        await asyncio.to_thread(self.directory.write_entries, entries)
+        for entry in entries:
+            self._unwritten.pop(entry.id, None)
+
+    def _get_unnoted_release(self) -> Entry | None:
+        entry = self.released
+        if entry is None or self.stored_id is None or not self.is_in_generation(entry):
+            return None
+        return entry if self._noted_id != entry.id <= self.stored_id else None
+
+    async def _note_release(self) -> None:
+        """Write the file `released`, and only then remove the entries that it supersedes."""
+        await self.changed.wait_until(self._get_unnoted_release)
+        if (entry := self._get_unnoted_release()) is None:
+            return
+        obsolete_ids, forked_ids = list_superseded(
+            entry.header,
+            (item for item in self._other_headers.values() if item.id != self._start_id),
+        )
+
+        def update_directory() -> None:
+            self.directory.write_released(entry.id)
+            self.directory.delete_entries(obsolete_ids)
+            self.directory.move_to_forks(forked_ids)
+
+        await asyncio.to_thread(update_directory)
+        if forked_ids:
+            logger.warning(
+                "moved %d ledger entries of a discarded branch to %s",
+                len(forked_ids),
+                self.directory.forks.path,
+            )
+        for entry_id in (*obsolete_ids, *forked_ids):
+            self._other_headers.pop(entry_id, None)
+        self._noted_id = entry.id

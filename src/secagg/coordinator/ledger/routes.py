@@ -1,0 +1,82 @@
+"""The core's HTTP handlers that receive and send ledger entries."""
+
+import asyncio
+
+from aiohttp import web
+
+from secagg.coordinator.http import MAX_COMMAND_BYTES, create_response, parse_integer, read_body
+from secagg.coordinator.ledger.messages import LEDGER_PATH, TailOffer, TailReceipt
+from secagg.coordinator.ledger.replica import LedgerReplica
+from secagg.errors import UnavailableError
+from secagg.protocol.wire import decode
+from secagg.storage.ledger.entry import EntryId, decode_entry, parse_entry_id
+from secagg.transport.errors import ErrorCode, RequestError
+
+_MAX_PAGE_BYTES = 2 * 2**20
+_MAX_PAGE_SIZE = 1000
+_RECEIPT_WAIT_SECONDS = 1.0
+"""A slower write gets a receipt without an acknowledgement, and the leader asks again."""
+
+
+async def accept_offer(ledger: LedgerReplica, offer: TailOffer) -> TailReceipt:
+    if offer.encoded_tail is not None:
+        ledger.offer_entry(decode_entry(offer.encoded_tail))
+    if ledger.has_offer(offer.tail_id):  # So the sender runs in this replica's generation.
+        if offer.released_id is not None:
+            ledger.release_entry(offer.released_id)
+        await ledger.changed.wait_until(
+            lambda: ledger.stored_id == offer.tail_id, _RECEIPT_WAIT_SECONDS
+        )
+    newest = ledger.newest
+    return TailReceipt(
+        newest_id=newest.id if newest and ledger.has_offer(newest.id) else None,
+        stored_id=ledger.stored_id,
+    )
+
+
+def _parse_entry_parameter(request: web.Request, name: str) -> EntryId | None:
+    if name not in request.query:
+        return None
+    if (entry_id := parse_entry_id(request.query[name])) is None:
+        raise RequestError(ErrorCode.BAD_REQUEST, f"{name} must be the name of a ledger entry")
+    return entry_id
+
+
+def _read_chain_page(
+    ledger: LedgerReplica, start: EntryId | None, stop: EntryId | None, limit: int
+) -> list[bytes]:
+    page: list[bytes] = []
+    byte_count = 0
+    while start is not None and start != stop and len(page) < limit:
+        if byte_count >= _MAX_PAGE_BYTES or (entry := ledger.read_entry(start)) is None:
+            break
+        page.append(entry.encoded)
+        byte_count += len(entry.encoded)
+        start = entry.previous
+    return page
+
+
+def list_ledger_routes(ledger: LedgerReplica) -> list[web.RouteDef]:
+    async def receive_offer(request: web.Request) -> web.Response:
+        offer = decode(await read_body(request, MAX_COMMAND_BYTES), TailOffer)
+        return create_response(await accept_offer(ledger, offer))
+
+    async def send_chain_page(request: web.Request) -> web.Response:
+        start = _parse_entry_parameter(request, "start")
+        stop = _parse_entry_parameter(request, "stop")
+        limit = parse_integer(request, "limit", default=_MAX_PAGE_SIZE, maximum=_MAX_PAGE_SIZE)
+        page: list[bytes] = []
+        if start is None:  # A later release could delete this entry's file before a read of it.
+            if (released := ledger.released) is None:
+                raise UnavailableError("this replica knows no released ledger entry")
+            if released.id == stop or limit == 0:
+                return create_response(page)
+            page.append(released.encoded)
+            start = released.previous
+        page += await asyncio.to_thread(_read_chain_page, ledger, start, stop, limit - len(page))
+        if not page and start is not None and start != stop and limit:
+            ledger.report_damage(start)
+            raise RequestError(ErrorCode.NOT_FOUND, f"this replica has no ledger entry {start}")
+        return create_response(page)
+
+    return [web.post(LEDGER_PATH, receive_offer), web.get(LEDGER_PATH, send_chain_page)]

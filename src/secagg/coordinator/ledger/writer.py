@@ -1,0 +1,208 @@
+"""The leader's write order: commit an entry to the store, replicate it, and then release it.
+
+The store orders the entries, so no ledger ever holds an uncommitted one. The release comes last,
+so whatever a client has seen is on a majority of disks, even if every etcd directory is lost.
+"""
+
+import asyncio
+import logging
+from collections.abc import Iterable, Mapping
+from typing import NoReturn
+
+from secagg.concurrency import Notifier, run_until_first_raises
+from secagg.configuration import NodeAddress
+from secagg.coordinator.ledger.members import ReplicaProgress, select_members
+from secagg.coordinator.ledger.messages import (
+    LEDGER_PATH,
+    REQUEST_TIMEOUT_SECONDS,
+    TailOffer,
+    TailReceipt,
+)
+from secagg.coordinator.ledger.replica import LedgerReplica
+from secagg.coordinator.ledger.routes import accept_offer
+from secagg.coordinator.ledger.tail import SupersededError, Tail, commit_tail
+from secagg.coordinator.peers import Peers
+from secagg.errors import SecaggError, UnavailableError
+from secagg.logs import warn_once
+from secagg.protocol.wire import decode, encode
+from secagg.storage.ledger.entry import Entry, EntryId, create_successor
+from secagg.storage.store import Store
+
+logger = logging.getLogger(__name__)
+
+_HEARTBEAT_SECONDS = 1.0
+_RETRY_INTERVAL_SECONDS = 0.1
+_TICK_SECONDS = 0.25
+_RELEASE_TIMEOUT_SECONDS = 15.0
+"""The leader then steps down, because another replica may reach the members that it does not."""
+
+
+class LedgerWriter:
+    """Lasts for one term of one leader. Its other methods make progress only during `run`."""
+
+    def __init__(self, ledger: LedgerReplica, store: Store, peers: Peers, tail: Tail) -> None:
+        self.ledger = ledger
+        self._store = store
+        self._peers = peers
+        self._tail = tail
+        self._released_id: EntryId | None = None
+        self._progress = {replica.name: ReplicaProgress() for replica in peers.config.replicas}
+        self._unreleased_seconds = 0.0
+        self._has_committed = False
+        """Only a writer whose first commit has succeeded is the leader."""
+        self._commit_lock = asyncio.Lock()
+        self._changed = Notifier()
+
+    @property
+    def members(self) -> tuple[str, ...]:
+        return self._tail.entry.members
+
+    async def complete_tail(self) -> None:
+        """Replicate and release the tail, which the previous leader may have left unfinished.
+
+        A start entry needs neither: its generation began only after every member had stored it.
+        """
+        entry = self._tail.entry
+        if entry.header.is_start or entry.id == self._released_id:
+            return
+        self.ledger.offer_entry(entry)
+        await self._changed.wait_until(lambda: self._has_majority(entry))
+        self._released_id = entry.id
+        self._unreleased_seconds = 0.0
+        self.ledger.release_entry(entry.id)
+        self._changed.notify()
+
+    def _has_majority(self, entry: Entry) -> bool:
+        return len(entry.voters) - len(self._list_awaited(entry)) >= self._peers.majority_size
+
+    def _list_awaited(self, entry: Entry) -> list[str]:
+        return [
+            name
+            for name in entry.voters
+            if name not in self._progress or self._progress[name].stored_offset != entry.offset
+        ]
+
+    async def commit_entry(
+        self,
+        state: bytes | None,
+        records: Mapping[str, bytes] | None = None,
+        deleted_keys: Iterable[str] = (),
+        *,
+        has_version: bool = False,
+    ) -> None:
+        """Return once the entry is released. With `state=None` it repeats the tail's state."""
+        async with self._commit_lock:
+            await self.complete_tail()
+            if has_version:
+                await self._update_members(is_publishing=True)
+            tail = self._tail.entry
+            await self._append(create_successor(tail, state or tail.state, records, deleted_keys))
+            if has_version:
+                for progress in self._progress.values():
+                    progress.record_version(self._tail.entry.offset)
+
+    async def _append(self, entry: Entry) -> None:
+        self._tail = await commit_tail(self._store, self._tail.revision, entry)
+        self._has_committed = True
+        self._changed.notify()
+        await self.complete_tail()
+
+    async def _update_members(self, *, is_publishing: bool = False) -> None:
+        while self.members != (
+            members := select_members(self.members, self._progress, is_publishing=is_publishing)
+        ):
+            tail = self._tail.entry
+            await self._append(create_successor(tail, tail.state, members=members))
+            logger.info("the ledger's members are now %s", ", ".join(members))
+
+    async def run(self) -> NoReturn:
+        await run_until_first_raises(
+            self._count_time(),
+            self._update_members_forever(),
+            *map(self._send_offers, self._peers.config.replicas),
+        )
+
+    async def _count_time(self) -> NoReturn:
+        """Time counts in ticks, so that a stall of this process makes no replica look absent."""
+        while True:
+            await asyncio.sleep(_TICK_SECONDS)
+            for progress in self._progress.values():
+                progress.advance_time(_TICK_SECONDS)
+            if (entry := self._tail.entry).id != self._released_id:
+                self._unreleased_seconds += _TICK_SECONDS
+            if self._unreleased_seconds > _RELEASE_TIMEOUT_SECONDS:
+                message = (
+                    f"the ledger needs {self._peers.majority_size} of the members "
+                    f"{', '.join(entry.voters)}, but has no acknowledgement from "
+                    f"{', '.join(self._list_awaited(entry))}"
+                )
+                warn_once(logger, message)
+                raise UnavailableError(message)
+            self._changed.notify()
+
+    async def _update_members_forever(self) -> NoReturn:
+        while True:
+            await self._changed.wait_until(
+                lambda: (
+                    self._has_committed
+                    and select_members(self.members, self._progress) != self.members
+                )
+            )
+            async with self._commit_lock:
+                await self.complete_tail()
+                await self._update_members()
+
+    async def _send_offers(self, replica: NodeAddress) -> NoReturn:
+        """Each replica has its own task, so that a slow one skips entries and delays no other."""
+        progress = self._progress[replica.name]
+        received_id: EntryId | None = None
+        await self._changed.wait_until(lambda: not self._tail.entry.header.is_start)
+
+        def has_news() -> bool:
+            return (self._tail.entry.id, self._released_id) != (offer.tail_id, offer.released_id)
+
+        while True:
+            entry = self._tail.entry
+            offer = TailOffer(
+                tail_id=entry.id,
+                encoded_tail=None if received_id == entry.id else entry.encoded,
+                released_id=self._released_id,
+            )
+            try:
+                receipt = await self._send_offer(replica, offer)
+            except SecaggError as error:
+                logger.debug("cannot send the ledger's tail: %s", error)
+                progress.has_failed = True
+                progress.stored_offset = -1
+                received_id = None
+                await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+                continue
+            progress.has_failed = False
+            received_id = receipt.newest_id
+            if receipt.stored_id == entry.id:
+                progress.record_acknowledgement(entry.offset)
+                self._changed.notify()
+                await self._changed.wait_until(has_news, _HEARTBEAT_SECONDS)
+            elif received_id != entry.id:
+                progress.stored_offset = -1
+                if offer.encoded_tail is not None:
+                    self._raise_if_superseded(replica, received_id)
+                    await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+
+    def _raise_if_superseded(self, replica: NodeAddress, received_id: EntryId | None) -> None:
+        """A candidate may have read this writer's own commit before its reply has arrived."""
+        max_offset = self._tail.entry.offset + self._commit_lock.locked()
+        if received_id and received_id.offset > max_offset:
+            raise SupersededError(f"{replica.name} has the later ledger entry {received_id}")
+
+    async def _send_offer(self, replica: NodeAddress, offer: TailOffer) -> TailReceipt:
+        if replica.name == self._peers.config.name:
+            return await accept_offer(self.ledger, offer)
+        body = await self._peers.client.request(
+            self._peers.get_core_endpoint(replica),
+            "POST",
+            LEDGER_PATH,
+            body=encode(offer),
+            timeout_seconds=REQUEST_TIMEOUT_SECONDS,
+        )
+        return decode(body, TailReceipt)
