@@ -14,7 +14,6 @@ from secagg.protocol.manifest import Evidence, Manifest
 from secagg.protocol.messages import KeysAnswer
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.rounds.state import (
-    STATE_KEY,
     ClusterState,
     Phase,
     get_attempt_key,
@@ -107,10 +106,8 @@ class Checker:
         require(version >= self._versions_by_reader.get(reader, 0), f"P5: {reader} went backward")
         self._versions_by_reader[reader] = version
 
-    def check_commit(self, puts):
-        if STATE_KEY not in puts:
-            return
-        previous, state = self.state, decode(puts[STATE_KEY], ClusterState)
+    def check_commit(self, encoded_state, puts):
+        previous, state = self.state, decode(encoded_state, ClusterState)
         self.state = state
         if previous is None:
             return self._append_version(state.head)

@@ -6,9 +6,7 @@ import dataclasses
 import numpy as np
 
 from secagg.cluster.heartbeats import MIN_HANG_SECONDS
-from secagg.protocol.rounds.state import STATE_KEY
 from secagg.protocol.rounds.transitions import claim_leadership
-from secagg.protocol.wire import encode
 from tests.deterministic.disk import HEALTHY_FSYNC_SECONDS
 
 
@@ -40,9 +38,9 @@ def kill_workers_during_election(world, machine, seconds):
 
 def claim_next_epoch(world, machine, seconds):
     """A delayed claim of the machine commits while the leader is healthy and still running."""
-    if world.checker.state is not None and world.store.has_quorum(machine):
+    if world.ledger.is_tail_replicated and world.store.has_quorum(machine):
         state = claim_leadership(world.checker.state, machine.name).state
-        world.store.apply_transaction(machine, {}, {STATE_KEY: encode(state)}, ())
+        world.commit_successor(machine, state)
 
 
 def pause(world, machine, seconds):
@@ -111,7 +109,7 @@ def slow_down_link(world, machine, seconds):
 
 
 def flip_bits(world, machine, seconds):
-    """One bit in about half of the files that hold models, sums, tables or uploads."""
+    """One bit in about half of the files that hold models, sums, tables, uploads or entries."""
     for path in machine.disk.list_files():
         is_payload = path.parent != machine.disk.directory
         if is_payload and world.generator.random() < 0.5:

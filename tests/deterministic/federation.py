@@ -9,6 +9,11 @@ import numpy as np
 
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.provisioning import create_federation, create_numbered_rows
+from secagg.configuration import Genesis
+from secagg.protocol.wire import decode
+from secagg.storage.ledger.directory import open_node_ledger
+from secagg.storage.ledger.entry import create_start_entry
+from secagg.storage.ledger.genesis import create_genesis_entry
 from tests.deterministic.environment import provision_deterministically
 
 _MEMORY_DIRECTORY = "/dev/shm"
@@ -48,6 +53,16 @@ def _provision_files(layout):
             for path in sorted(federation.path.rglob("*"))
             if path.is_file()
         }
+
+
+def start_first_generation(nodes):
+    """Return the entries that the replicas hold after their first rebuild."""
+    names = [node.config.name for node in nodes]
+    genesis = create_genesis_entry(decode(nodes[0].genesis_path.read_bytes(), Genesis), names)
+    entries = [genesis, create_start_entry(genesis, 1, names, b"")] if names[1:] else [genesis]
+    for node in nodes:
+        open_node_ledger(node).write_entries(entries)
+    return entries
 
 
 def write_federation(layout, directory):

@@ -7,6 +7,8 @@ from msgspec.structs import replace
 from secagg.concurrency import wait_until_cancelled
 from secagg.coordinator.follower import Follower
 from secagg.coordinator.leader import leadership
+from secagg.coordinator.ledger import members, writer
+from secagg.coordinator.ledger.replica import LedgerReplica
 from secagg.errors import ProtocolError
 from secagg.protocol.descriptor import RunContext
 from secagg.protocol.participant import Participant
@@ -15,6 +17,8 @@ from secagg.protocol.rounds.phases import setup
 from secagg.protocol.rounds.retry_rule import RetryRule
 from secagg.protocol.sharing import shares
 from secagg.protocol.wire import encode
+from secagg.storage.ledger.directory import LedgerDirectory, open_node_ledger
+from tests.deterministic.environment import get_process_loop
 from tests.deterministic.store import StoreCluster
 
 
@@ -61,8 +65,75 @@ def ignore_store_revision(monkeypatch):
     monkeypatch.setattr(
         StoreCluster,
         "is_current",
-        lambda store, revisions: any(revisions.values()) or is_current(store, revisions),
+        lambda store, key, revision: revision > 0 or is_current(store, key, revision),
     )
+
+
+def release_without_majority(monkeypatch):
+    monkeypatch.setattr(writer.LedgerWriter, "_has_majority", lambda *_: True)
+
+
+def replicate_before_commit(monkeypatch):
+    commit_tail = writer.commit_tail
+
+    async def write_then_commit(store, revision, entry):
+        open_node_ledger(get_process_loop().machine.directory).write_entries([entry])
+        return await commit_tail(store, revision, entry)
+
+    monkeypatch.setattr(writer, "commit_tail", write_then_commit)
+
+
+def claim_without_completing_tail(monkeypatch):
+    initialize = writer.LedgerWriter.__init__
+
+    def initialize_as_released(instance, ledger, store, peers, tail):
+        initialize(instance, ledger, store, peers, tail)
+        instance._released_id = tail.entry.id
+
+    monkeypatch.setattr(writer.LedgerWriter, "__init__", initialize_as_released)
+
+
+def broadcast_unreleased_tail(monkeypatch):
+    wait_for_chain = leadership.Leadership._wait_for_chain
+
+    async def broadcast_then_wait(replica, tail):
+        replica._hub.set_state(tail.entry.state)
+        return await wait_for_chain(replica, tail)
+
+    monkeypatch.setattr(leadership.Leadership, "_wait_for_chain", broadcast_then_wait)
+
+
+def omit_entry_directory_fsync(monkeypatch):
+    monkeypatch.setattr("secagg.storage.files.sync_directory", lambda path: None)
+
+
+def acknowledge_without_chain(monkeypatch):
+    async def fetch_nothing(replica, entry):
+        pass
+
+    monkeypatch.setattr(LedgerReplica, "_fetch_chain", fetch_nothing)
+
+
+def count_acknowledgement_of_non_member(monkeypatch):
+    def has_any_majority(instance, entry):
+        offsets = [item.stored_offset for item in instance._progress.values()]
+        return 2 * offsets.count(entry.offset) > len(offsets)
+
+    monkeypatch.setattr(writer.LedgerWriter, "_has_majority", has_any_majority)
+
+
+def delete_entries_with_records(monkeypatch):
+    write_released = LedgerDirectory.write_released
+
+    def write_and_delete(directory, entry_id):
+        write_released(directory, entry_id)
+        directory.delete_entries(item for item in directory.list_ids() if item < entry_id)
+
+    monkeypatch.setattr(LedgerDirectory, "write_released", write_and_delete)
+
+
+def keep_absent_members(monkeypatch):
+    monkeypatch.setattr(members, "_is_absent", lambda *_: False)
 
 
 def accept_duplicate_upload(monkeypatch):
@@ -135,8 +206,8 @@ def abort_on_failover(monkeypatch):
 def disable_failover(monkeypatch):
     lead = leadership.Leadership._lead
 
-    async def lead_first_epoch(replica, record):
-        await (wait_until_cancelled() if record.state.epoch else lead(replica, record))
+    async def lead_first_epoch(replica, record, term):
+        await (wait_until_cancelled() if record.state.epoch else lead(replica, record, term))
 
     monkeypatch.setattr(leadership.Leadership, "_lead", lead_first_epoch)
 

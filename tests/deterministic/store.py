@@ -7,7 +7,7 @@ outlives its sender, and may apply although its sender got a timeout.
 import asyncio
 
 from secagg.errors import UnavailableError
-from secagg.storage.store import Record, create_conflict_error, validate_transaction
+from secagg.storage.store import ConflictError, Record, validate_value
 
 _REQUEST_TIMEOUT_SECONDS = 3.0
 _RETRY_SECONDS = 0.1
@@ -16,12 +16,11 @@ _MIN_ELECTION_SECONDS = 0.5
 
 class StoreCluster:
     def __init__(self, network, machines, on_commit):
-        """`on_commit` gets the sender's machine and the puts of each applied transaction."""
+        """`on_commit` gets the sender's machine and the value of each applied transaction."""
         self._network, self._scheduler, self._machines = network, network.scheduler, machines
         self._on_commit = on_commit
         self.lost_reply_rate, self.conflict_count = 0.0, 0
         self._records, self._revision = {}, 0
-        self._applied_records = {machine: {} for machine in machines}
         self._leader, self._elected_at = machines[0], 0.0
 
     def _is_connected(self, first, second):
@@ -46,11 +45,6 @@ class StoreCluster:
     def start_election(self):
         seconds = _MIN_ELECTION_SECONDS * (1 + self._scheduler.generator.random())
         self._elected_at = self._scheduler.now + seconds
-
-    def get_local_records(self, machine):
-        if self.has_quorum(machine):
-            self._applied_records[machine] = self._records
-        return self._applied_records[machine]
 
     def _get_sync_seconds(self, machine):
         disk = machine.disk
@@ -93,26 +87,20 @@ class StoreCluster:
         except TimeoutError:
             raise UnavailableError("the store did not answer") from None
 
-    def get_records(self):
-        return self._records
+    def get_record(self, key):
+        return self._records.get(key)
 
-    def is_current(self, expected_revisions):
-        return all(
-            (self._records[key].revision if key in self._records else 0) == revision
-            for key, revision in expected_revisions.items()
-        )
+    def is_current(self, key, revision):
+        return (self._records[key].revision if key in self._records else 0) == revision
 
-    def apply_transaction(self, machine, expected_revisions, puts, deletes):
+    def apply_transaction(self, machine, key, expected_revision, value):
         """Return the new revision, or None after a conflict."""
-        if not self.is_current(expected_revisions):
+        if not self.is_current(key, expected_revision):
             self.conflict_count += 1
             return None
         self._revision += 1
-        self._records = {key: item for key, item in self._records.items() if key not in deletes}
-        self._records.update((key, Record(key, item, self._revision)) for key, item in puts.items())
-        for voter in self._list_voters(self._leader):
-            self._applied_records[voter] = self._records
-        self._on_commit(machine, puts)
+        self._records[key] = Record(value, self._revision)
+        self._on_commit(machine, value)
         return self._revision
 
 
@@ -122,28 +110,19 @@ class MemberStore:
     def __init__(self, cluster, machine):
         self._cluster, self._machine = cluster, machine
 
-    async def _read_records(self, linearizable):
-        cluster = self._cluster
-        if linearizable:
-            return await cluster.request(self._machine, cluster.get_records, is_write=False)
-        await asyncio.sleep(0.001)
-        return cluster.get_local_records(self._machine)
+    async def get(self, key):
+        return await self._cluster.request(
+            self._machine, lambda: self._cluster.get_record(key), is_write=False
+        )
 
-    async def get(self, key, *, linearizable=True):
-        return (await self._read_records(linearizable)).get(key)
-
-    async def list_range(self, start, end, *, limit, linearizable=True):
-        records = await self._read_records(linearizable)
-        return [records[key] for key in sorted(records) if start <= key < end][:limit]
-
-    async def commit(self, expected_revisions, puts, deletes=()):
-        validate_transaction(expected_revisions, puts, deletes)
-        arguments = (self._machine, expected_revisions, puts, deletes)
+    async def compare_and_swap(self, key, expected_revision, value):
+        validate_value(value)
+        arguments = (self._machine, key, expected_revision, value)
         revision = await self._cluster.request(
             self._machine, lambda: self._cluster.apply_transaction(*arguments), is_write=True
         )
         if revision is None:
-            raise create_conflict_error(expected_revisions)
+            raise ConflictError(key, expected_revision)
         return revision
 
     async def close(self):

@@ -17,9 +17,9 @@ from secagg.protocol.descriptor import RunKind
 from secagg.protocol.operations import AbortReason, Exclusion
 from secagg.protocol.rounds.known_sums import KnownSums
 from secagg.protocol.rounds.phases.reveal import RevealPlanner
-from secagg.protocol.rounds.state import STATE_KEY, TRAILER_KEY_SUFFIX, get_revealed_set_key
+from secagg.protocol.rounds.state import TRAILER_KEY_SUFFIX, get_revealed_set_key
 from secagg.protocol.rounds.transitions import abort_attempt, abort_for_deadline, certify_survivors
-from secagg.protocol.wire import encode, pack_indexes
+from secagg.protocol.wire import pack_indexes
 from tests.deterministic import faults
 from tests.deterministic.checker import parse_bitmap, parse_indexes
 from tests.deterministic.federation import Layout
@@ -142,7 +142,7 @@ def test_history_of_a_frozen_model_does_not_stop_a_recovered_federation():
         world.checker.is_exclusion_allowed = True
         world.checker._check_retry_rule = lambda run: None  # It counts every sum on one digest.
         state = replace(world.checker.state, needs_known_sums=True, is_head_repeated=True)
-        world.store.apply_transaction(world.leader, {}, {STATE_KEY: encode(state)}, ())
+        world.commit_entry(world.leader, state)
         faults.crash(world, world.leader, 10)
         world.sites[0].crash()
 
@@ -156,7 +156,7 @@ def test_sample_holds_a_set_that_the_rule_permits(seed):
         world.wait_for_version(1, 100)
         world.checker.is_exclusion_allowed = True
         state = world.checker.state.replace_known_sums(KnownSums((), (pack_indexes(range(7)),)))
-        world.store.apply_transaction(world.leader, {}, {STATE_KEY: encode(state)}, ())
+        world.commit_entry(world.leader, state)
         faults.crash(world, world.leader, 10)
 
         world.wait_for_version(2, 200)
@@ -277,7 +277,7 @@ def test_leader_learns_a_forgotten_sum_from_the_sites(monkeypatch, has_records):
         monkeypatch.setattr("secagg.site.guard.insert_record", lambda records, record: ())
     with open_world_with_aborted_vector() as world:
         state = world.checker.state.replace_known_sums(KnownSums())
-        world.store.apply_transaction(world.leader, {}, {STATE_KEY: encode(state)}, ())
+        world.commit_entry(world.leader, state)
         faults.crash(world, world.leader, 10)
         for site in world.sites[1:]:
             site.boot()
@@ -408,7 +408,7 @@ def test_history_does_not_permit_a_set_that_only_an_equivalent_model_has():
         world.wait_for_version(4, 100)
         digest, trailer_set = get_manifest(world, 4).model.digest, pack_indexes(range(7))
         key = get_revealed_set_key(digest, 1) + TRAILER_KEY_SUFFIX
-        world.store.apply_transaction(world.leader, {}, {key: trailer_set}, ())
+        world.commit_entry(world.leader, records={key: trailer_set})
         set_base(world, 0)
         set_base(world, 4)
 

@@ -20,12 +20,20 @@ from secagg.coordinator.worker.main import run_worker
 from secagg.errors import UnavailableError
 from secagg.protocol.messages import Report, Status, Withdrawal, WithdrawalReason
 from secagg.protocol.sharing import shares
+from secagg.protocol.wire import encode
 from secagg.site.agent import SiteAgent
 from secagg.site.observer import SiteObserver
 from secagg.site.verification import VerificationCache
+from secagg.storage.ledger.core_interface import TAIL_KEY
+from secagg.storage.ledger.entry import create_successor, decode_entry
 from tests.deterministic.checker import Checker, ViolationError, require
 from tests.deterministic.environment import get_process_loop, replace_operating_system
-from tests.deterministic.federation import create_memory_directory, write_federation
+from tests.deterministic.federation import (
+    create_memory_directory,
+    start_first_generation,
+    write_federation,
+)
+from tests.deterministic.ledger_checker import LedgerChecker
 from tests.deterministic.machine import Machine
 from tests.deterministic.network import Network
 from tests.deterministic.scheduler import Scheduler
@@ -103,9 +111,13 @@ class World:
 
         federation, site_ids = write_federation(layout, directory)
         self.federation = federation
+        entries = start_first_generation(federation.node_directories)
+        self._start_id = entries[-1].id
         self.nodes = [self._add_node(item) for item in federation.node_directories]
         self.store = StoreCluster(self.network, self.nodes, self._handle_commit)
         self.checker = Checker(self.nodes, self.workload, layout.min_survivors)
+        self.ledger = LedgerChecker(self.nodes, entries)
+        self.checker.check_commit(entries[0].state, entries[0].records)
         self.sites = [
             self._add_client(federation.get_site_directory(site_id), self._run_site, index)
             for index, site_id in enumerate(site_ids)
@@ -168,7 +180,10 @@ class World:
                 self.on_progress(node)
 
         services = NodeServices(
-            node.directory, is_worker=is_worker, on_publication_step=report_step
+            node.directory,
+            is_worker=is_worker,
+            start_id=self._start_id,
+            on_publication_step=report_step,
         )
         await run_until_first_returns(
             run_worker(services)
@@ -185,6 +200,7 @@ class World:
                 self.degraded_names.add(get_process_loop().machine.name)
             if follower.state is not None:
                 self.run_check(self.checker.check_read, reader, follower.state.head_digest)
+                self.run_check(self.ledger.check_state, reader, follower.encoded_state)
 
     async def _run_site(self, machine, index):
         await SiteAgent(
@@ -217,8 +233,22 @@ class World:
             violation.__cause__ = error
             self.scheduler.report_failure(violation)
 
-    def _handle_commit(self, node, puts):
-        self.run_check(self.checker.check_commit, puts)
+    def commit_entry(self, node, state=None, records=None):
+        """Commit as a rival leader would, which first waits for the replication of the tail."""
+        self.run_for(1.0, lambda: self.ledger.is_tail_replicated)
+        self.commit_successor(node, state, records)
+
+    def commit_successor(self, node, state=None, records=None):
+        tail, record = self.ledger.tail, self.store.get_record(TAIL_KEY)
+        entry = create_successor(tail, encode(state) if state else tail.state, records)
+        self.store.apply_transaction(
+            node, TAIL_KEY, record.revision if record else 0, entry.encoded
+        )
+
+    def _handle_commit(self, node, value):
+        entry = decode_entry(value)
+        self.run_check(self.ledger.check_commit, entry)
+        self.run_check(self.checker.check_commit, entry.state, entry.records)
         self.log(f"{node} commits; phase={self.phase} version={self.checker.head_version}")
         self.on_progress(node)
 
@@ -270,6 +300,7 @@ def open_world(seed, layout, *, log_level=None):
         try:
             yield world
             world.checker.check_retention()
+            world.ledger.check_retention()
         finally:
             for machine in world.network.machines_by_host.values():
                 machine.close_loops()

@@ -31,8 +31,8 @@ class LedgerReplica:
         """`start_id` names the running generation. A single replica needs none."""
         self.directory = directory
         self._peers = peers
-        self._start_id = start_id
         self._is_single = len(peers.config.replicas) == 1
+        self._start_id = None if self._is_single else start_id
         self._generation_digest = start_id.digest if start_id else None
         self.changed = Notifier()
         self.newest: Entry | None = None
