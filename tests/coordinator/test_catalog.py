@@ -10,13 +10,12 @@ from aiohttp.test_utils import make_mocked_request
 
 from secagg.concurrency import wait_until_cancelled
 from secagg.coordinator.catalog import Catalog
-from secagg.coordinator.leader.leadership import Leadership
+from secagg.coordinator.core.records import RecordServer
 from secagg.coordinator.worker.catch_ups import CatchUpCache
 from secagg.errors import ProtocolError, UnavailableError
-from secagg.protocol.rounds.state import STATE_KEY, ClusterState, get_version_key
+from secagg.protocol.rounds.state import ClusterState, get_version_key
 from secagg.protocol.settings import Settings
 from secagg.protocol.wire import create_blob_ref, encode
-from secagg.storage.sqlite_store import SqliteStore
 from secagg.transport.errors import RequestError
 
 
@@ -67,9 +66,8 @@ def test_page_is_read_again_if_a_recovery_has_replaced_the_head():
     assert catalog.read_count == 2
 
 
-def test_store_from_before_a_recovery_serves_no_record(tmp_path):
+def test_ledger_from_before_a_recovery_serves_no_record():
     async def read_records(stored_recovery):
-        store = SqliteStore(tmp_path / "store.sqlite")
         state = ClusterState(
             head=b"",
             signed_policy=b"",
@@ -77,12 +75,12 @@ def test_store_from_before_a_recovery_serves_no_record(tmp_path):
             settings=Settings(),
             first_prunable_attempt=stored_recovery,
         )
-        await store.commit({}, {STATE_KEY: encode(state), "a": b"record"})
+        ledger = SimpleNamespace(
+            released=SimpleNamespace(state=encode(state)),
+            list_records=mock.AsyncMock(return_value=[("a", b"record")]),
+        )
         request = make_mocked_request("GET", "/v1/records?start=a&end=b&limit=1&recovery=900")
-        try:
-            return (await Leadership(mock.MagicMock(), store).send_records(request)).body
-        finally:
-            await store.close()
+        return (await RecordServer(ledger, 3).send_records(request)).body
 
     with pytest.raises(UnavailableError, match="before the last recovery"):
         asyncio.run(read_records(1))

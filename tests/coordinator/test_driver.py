@@ -31,7 +31,7 @@ def test_sites_stay_awaited_while_the_node_refuses_them(
     services = MagicMock(**{"follower.reaches_majority": reaches_majority})
     clock = services.follower.clock
     driver = driver_module.Driver(
-        services, MagicMock(), LinkHub(services.follower), MagicMock(), MagicMock(), Hints()
+        services, MagicMock(), LinkHub(services.follower), MagicMock(), Hints()
     )
 
     for now in range(11):

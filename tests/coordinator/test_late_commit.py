@@ -4,10 +4,12 @@ import asyncio
 
 import pytest
 
-from secagg.coordinator.leader.state_store import commit_proposal
+from secagg.coordinator.ledger.tail import commit_tail
 from secagg.errors import UnavailableError
-from secagg.protocol.rounds.transitions import Proposal
-from secagg.storage.sqlite_store import SqliteStore
+from secagg.protocol.rounds.state import ClusterState
+from secagg.protocol.wire import decode, encode
+from secagg.storage.ledger.entry import Entry
+from secagg.storage.store import MemoryStore
 from tests.site.mock_coordinator import MockCoordinator
 
 
@@ -19,20 +21,14 @@ def test_no_version_takes_effect_after_the_deadline(tmp_path):
     deadline, applied_times = rounds.state.attempt.deadline, []
     rounds.complete_round()
 
-    class StoreWithOutage(SqliteStore):
-        async def commit(self, *arguments):
+    class StoreWithOutage(MemoryStore):
+        async def compare_and_swap(self, *arguments):
             """The entry waits in the leader's log, and commits when the majority returns."""
-            await super().commit(*arguments)
+            await super().compare_and_swap(*arguments)
             applied_times.append(deadline + 5)
             raise UnavailableError("the request timed out")
 
-    async def publish_version():
-        store = StoreWithOutage(tmp_path / "store.sqlite")
-        try:
-            return await commit_proposal(store, 0, Proposal(rounds.state), deadline - 1)
-        finally:
-            await store.close()
-
-    state = asyncio.run(publish_version()).state
+    entry = Entry(generation=1, offset=1, state=encode(rounds.state))
+    state = decode(asyncio.run(commit_tail(StoreWithOutage(), 0, entry)).entry.state, ClusterState)
 
     assert state.head_manifest.version == 0 or max(applied_times) <= deadline

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from secagg.concurrency import wait_until_cancelled
 from secagg.coordinator.follower import Follower
 from secagg.coordinator.leader import leadership
-from secagg.coordinator.ledger import members, writer
+from secagg.coordinator.ledger import writer
 from secagg.coordinator.ledger.replica import LedgerReplica
 from secagg.errors import ProtocolError
 from secagg.protocol.descriptor import RunContext
@@ -130,10 +130,6 @@ def delete_entries_with_records(monkeypatch):
         directory.delete_entries(item for item in directory.list_ids() if item < entry_id)
 
     monkeypatch.setattr(LedgerDirectory, "write_released", write_and_delete)
-
-
-def keep_absent_members(monkeypatch):
-    monkeypatch.setattr(members, "_is_absent", lambda *_: False)
 
 
 def accept_duplicate_upload(monkeypatch):

@@ -11,6 +11,7 @@ from tests.deterministic.schedules import run_schedule
 
 MAX_SEED_COUNT = 200
 CRASHES = {"node_faults": [faults.crash]}
+LOST_DISKS = {"node_faults": [faults.replace_disk, faults.crash]}
 PAUSES = {"node_faults": [faults.pause]}
 REPEATED_UPLOADS = {"node_faults": [faults.kill_workers_during_election]}
 SLOW_LEADER = {"fault": faults.slow_down_link, "is_leader": True}
@@ -23,6 +24,19 @@ SLOW_FOLLOWER = {"fault": faults.slow_down_link, "is_leader": False}
         (bugs.skip_version, "minority", {}, "P1: a version is skipped"),
         (bugs.publish_unstored_model, "minority", {}, "P1: a version was published before"),
         (bugs.ignore_store_revision, "minority", PAUSES, "P1: a version is skipped or replaced"),
+        (bugs.release_without_majority, "minority", {}, "ledger: .* (unreleased|no majority)"),
+        (bugs.replicate_before_commit, "rival_leader", {}, "ledger: .* an uncommitted entry"),
+        (bugs.claim_without_completing_tail, "minority", CRASHES, "ledger: an entry follows"),
+        (bugs.broadcast_unreleased_tail, "minority", CRASHES, "ledger: .* an unreleased state"),
+        (bugs.omit_entry_directory_fsync, "minority", {}, "ledger: .* (unreleased|no majority)"),
+        (bugs.acknowledge_without_chain, "minority", LOST_DISKS, "ledger: .* (unreleased|no maj)"),
+        (
+            bugs.count_acknowledgement_of_non_member,
+            "minority",
+            CRASHES,
+            "ledger: .* (unrel|no maj)",
+        ),
+        (bugs.delete_entries_with_records, "minority", {}, "ledger: |P1: a released ledger"),
         (bugs.accept_duplicate_upload, "minority", REPEATED_UPLOADS, "P2: an upload is counted"),
         (bugs.ignore_sample_counts, "minority", {}, "P2: the mean is wrong"),
         (bugs.reveal_mask_key_of_survivor, "minority", {}, "P3: both kinds"),

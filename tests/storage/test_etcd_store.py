@@ -31,7 +31,7 @@ def test_commit_forwarded_to_a_failed_leader_is_applied_once(tmp_path, signal_nu
         assert reply["kvs"][0]["version"] == "1"
 
 
-def commit_to_mock(handle_transaction, get_raft_term, expected_revisions):
+def commit_to_mock(handle_transaction, get_raft_term):
     """Return the revision and the number of copies that the mock received."""
     copy_count = 0
 
@@ -50,7 +50,7 @@ def commit_to_mock(handle_transaction, get_raft_term, expected_revisions):
         async with MockServer(application, handler_cancellation=True) as server:
             store = EtcdStore(str(server.make_url("")), ssl.create_default_context())
             async with close_on_exit(store):
-                return await store.commit(expected_revisions, {"key": b""})
+                return await store.compare_and_swap("key", 0, b"")
 
     return asyncio.run(run_commit()), copy_count
 
@@ -69,22 +69,15 @@ def test_hanging_commit_is_sent_again_in_a_new_term():
         return {"header": {"revision": "7"}, "succeeded": True}
 
     terms = iter([2, 2])
-    assert commit_to_mock(handle_transaction, lambda: next(terms, 3), {"key": 0}) == (7, 2)
+    assert commit_to_mock(handle_transaction, lambda: next(terms, 3)) == (7, 2)
 
 
-@pytest.mark.parametrize(
-    ("expected_revisions", "later_term"),
-    [({"key": 0}, 2), ({}, 3)],
-    ids=["slow_disk_in_one_term", "unconditional_put_in_a_new_term"],
-)
-def test_slow_commit_is_sent_once(expected_revisions, later_term):
+def test_slow_commit_in_one_term_is_sent_once():
     async def handle_transaction(_):
         await asyncio.sleep(1)
         return {"header": {"revision": "7"}, "succeeded": True}
 
-    terms = iter([2])
-    result = commit_to_mock(handle_transaction, lambda: next(terms, later_term), expected_revisions)
-    assert result == (7, 1)
+    assert commit_to_mock(handle_transaction, lambda: 2) == (7, 1)
 
 
 def test_default_timeout_of_aiohttp_does_not_limit_a_request(monkeypatch):
@@ -93,7 +86,7 @@ def test_default_timeout_of_aiohttp_does_not_limit_a_request(monkeypatch):
         return {"header": {"revision": "7"}, "succeeded": True}
 
     monkeypatch.setattr("aiohttp.client.DEFAULT_TIMEOUT", ClientTimeout(total=0.05))
-    assert commit_to_mock(handle_transaction, lambda: 2, {}) == (7, 1)
+    assert commit_to_mock(handle_transaction, lambda: 2) == (7, 1)
 
 
 def test_sequential_reads_after_a_burst_use_one_connection():
