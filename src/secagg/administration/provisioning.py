@@ -28,7 +28,7 @@ from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.administration.roster import RosterRow, create_numbered_rows, normalize_rows
 from secagg.administration.settings import apply_settings, parse_settings, select_policy_values
 from secagg.cluster.etcd_binary import require_etcd
-from secagg.cluster.guarded_disk import prepare_first_boot
+from secagg.cluster.first_boot import prepare_first_boot
 from secagg.configuration import ClientConfig, ClientDirectory, Genesis, NodeAddress, encode_config
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.identity.certificates import (

@@ -17,11 +17,10 @@ from pathlib import Path
 import msgspec
 import psutil
 
-from secagg.cluster.guarded_disk import GuardedDisk
 from secagg.cluster.status import get_service_user_id
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
-from secagg.storage.files import read_state_file, sync_directory, write_state_file
+from secagg.storage.files import lock_directory, read_state_file, sync_directory, write_state_file
 
 _PARTIAL_NAME = "replacement.partial"
 _COMMITTED_NAME = "replacement"
@@ -32,6 +31,11 @@ _ARCHIVE_PREFIX = "replaced-"
 class _Plan(msgspec.Struct, frozen=True):
     archive_name: str
     replaced_names: list[str]
+
+
+def lock_node_directory(directory: NodeDirectory) -> contextlib.AbstractContextManager[None]:
+    message = f"a coordinator is already running in {directory.path}; stop it first"
+    return lock_directory(directory.path, message)
 
 
 def require_service_user(node: NodeDirectory) -> None:
@@ -68,7 +72,7 @@ def _select_mounted_names(node: NodeDirectory, names: Collection[str]) -> list[s
 def require_movable_entries(node: NodeDirectory, names: Collection[str]) -> None:
     """A mount point cannot be renamed, and only etcd's directory is small enough to copy."""
     for name in _select_mounted_names(node, names):
-        if name != GuardedDisk(node).path.name:
+        if name != "consensus":
             raise ConfigurationError(
                 f"{node.data_directory / name} is a mount point, which cannot be replaced, and "
                 f"nothing was changed; move its files to the file system of {node.data_directory} "

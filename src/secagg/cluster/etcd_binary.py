@@ -6,7 +6,6 @@ import os
 import re
 import shutil
 import subprocess
-from collections.abc import Mapping
 from pathlib import Path
 
 from secagg.errors import ConfigurationError
@@ -15,9 +14,7 @@ MinorVersion = tuple[int, int]
 Version = tuple[int, int, int]
 
 _MIN_PATCH_BY_MINOR_VERSION = {(3, 4): 22, (3, 5): 6, (3, 6): 0}
-"""Earlier patch releases can lose committed writes in a crash. 3.7 lacks `--experimental-*`."""
-_MIN_VERSION_BEFORE_3_6 = (3, 5, 26)
-"""It repairs the member list that 3.6 reads, in which earlier releases omit promotions."""
+"""Earlier patch releases can diverge from their peers. 3.7 lacks `--experimental-*`."""
 _VERSION_TIMEOUT_SECONDS = 60
 _SUPPORTED_VERSIONS = "etcd 3.4.22 or later in 3.4, 3.5.6 or later in 3.5, or 3.6"
 
@@ -43,30 +40,20 @@ def require_etcd() -> Path:
     return path
 
 
-def find_version_conflict(
-    cluster_version: MinorVersion, member_versions: Mapping[str, Version]
-) -> str | None:
-    """Return why the executable cannot be a member of a cluster at `cluster_version`, or None.
+def read_etcd_version() -> Version:
+    return _read_version(require_etcd())
 
-    etcd exits in that case, which the supervisor must not attribute to corrupt data.
-    `member_versions` has the release that each replica with a log last ran, or zeros if unknown.
-    """
-    path = require_etcd()
-    version = _read_version(path)
+
+def find_version_conflict(version: Version, cluster_version: MinorVersion | None) -> str | None:
+    """Return why etcd `version` cannot join a running cluster at `cluster_version`, or None."""
+    if cluster_version is None or cluster_version not in _MIN_PATCH_BY_MINOR_VERSION:
+        return None
     major, minor = cluster_version
-    outdated_names = sorted(n for n, v in member_versions.items() if v < _MIN_VERSION_BEFORE_3_6)
-    if cluster_version == (3, 5) and version[:2] == (3, 6) and outdated_names:
-        return (
-            f"{path} is etcd 3.6, which would turn voters into learners; first run "
-            f"{', '.join(outdated_names)} on etcd 3.5.{_MIN_VERSION_BEFORE_3_6[2]} or a later 3.5"
-        )
-    is_known = cluster_version in _MIN_PATCH_BY_MINOR_VERSION
-    if not is_known or version[:2] in ((major, minor), (major, minor + 1)):
+    if version[:2] in ((major, minor), (major, minor + 1)):
         return None
     return (
-        f"{path} is etcd {'.'.join(map(str, version))}, but the cluster runs etcd {major}.{minor}, "
-        "and etcd upgrades by one minor version at a time and never downgrades; "
-        f"install etcd {major}.{minor} on this machine"
+        f"has etcd {'.'.join(map(str, version))}, but the cluster runs etcd {major}.{minor}; "
+        f"install etcd {major}.{minor} there, or stop all replicas and start them with one release"
     )
 
 
@@ -82,10 +69,7 @@ def _read_version(path: Path) -> tuple[int, int, int]:
 
 @functools.cache
 def _check_version(path: Path, file_identity: tuple[int, int]) -> tuple[int, int, int]:
-    """The supervisor would attribute an unsupported etcd's exit to its data, and discard that.
-
-    `file_identity` is part of the cache key, so that an upgraded executable is checked again.
-    """
+    """`file_identity` is part of the cache key, so that an upgraded executable is checked again."""
     try:
         output = subprocess.run(
             [path, "--version"],

@@ -5,18 +5,14 @@ import contextlib
 import logging
 import logging.handlers
 import os
-import shutil
 import ssl
 import sys
 from collections import deque
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 
-from secagg.cluster.admission import BOOTSTRAP_TERM
 from secagg.cluster.etcd_binary import require_etcd
-from secagg.cluster.etcd_wal import read_log_position
 from secagg.cluster.processes import start_process
-from secagg.concurrency import run_until_first_returns
 from secagg.configuration import NodeAddress, NodeConfig, NodeDirectory, format_url
 from secagg.identity.tls import create_peer_client_context
 from secagg.logs import warn_once
@@ -25,13 +21,11 @@ from secagg.transport.listeners import resolve_listen_host, resolve_local_host
 logger = logging.getLogger(__name__)
 
 HEARTBEAT_MILLISECONDS = 50
-MIN_ELECTION_MILLISECONDS = 500
+ELECTION_MILLISECONDS = 500
 QUOTA_BYTES = 8 << 30
 STOP_TIMEOUT_SECONDS = 0.5
-"""Enough for a leadership transfer. etcd is crash-safe, so SIGKILL may follow."""
+"""Enough for a leadership transfer. SIGKILL may follow, because the directory is discarded."""
 MAX_LOG_BYTES = 2 << 20
-PROBE_TIMEOUT_SECONDS = 30.0
-_PROBE_POLL_SECONDS = 0.05
 
 _ENVIRONMENT_FAILURES = ("address already in use", "cannot assign requested", "no space left")
 
@@ -63,7 +57,6 @@ def build_etcd_command(
     directory: NodeDirectory,
     etcd_directory: Path,
     start_flags: Sequence[str],
-    election_milliseconds: int,
 ) -> list[str]:
     config = directory.config
     listen_host = resolve_listen_host(config.listen_host)  # etcd binds only to IP addresses.
@@ -85,14 +78,15 @@ def build_etcd_command(
         f"--listen-peer-urls={format_url(listen_host, config.listen_ports.etcd_peer)}",
         f"--advertise-client-urls={get_client_url(config.address)}",
         f"--initial-advertise-peer-urls={get_peer_url(config.address)}",
-        f"--initial-cluster-token={config.federation_id}",
         *tls_flags,
         # Behind NAT or a proxy, a peer's source address is not in its certificate.
         "--experimental-peer-skip-client-san-verification",
         f"--heartbeat-interval={HEARTBEAT_MILLISECONDS}",
-        f"--election-timeout={election_milliseconds}",
+        f"--election-timeout={ELECTION_MILLISECONDS}",
         "--pre-vote",
-        # The check refuses to add a learner while any voter is down. `membership` has its own.
+        # No etcd starts on a used directory, and the ledger makes each commit durable.
+        "--unsafe-no-fsync",
+        # The check refuses to add a member while any other is down.
         "--strict-reconfig-check=false",
         f"--quota-backend-bytes={QUOTA_BYTES}",
         "--snapshot-count=250",
@@ -132,7 +126,7 @@ class EtcdProcess:
         return exit_code
 
     def find_environment_failure(self) -> str | None:
-        """Return the cause of the exit if it is one that does not implicate the stored data."""
+        """Return the cause of the exit, if it is a well-known one."""
         output = "\n".join(self._last_lines)
         return next((failure for failure in _ENVIRONMENT_FAILURES if failure in output), None)
 
@@ -151,33 +145,3 @@ async def start_etcd(command: Sequence[str], log_path: Path) -> AsyncIterator[Et
         stderr=asyncio.subprocess.STDOUT,
     ) as process:
         yield EtcdProcess(process, log_path)
-
-
-async def probe_etcd(directory: NodeDirectory, consensus_directory: Path) -> str | None:
-    """Run etcd as a cluster of one on an empty directory. Return why that fails, or None."""
-    url, probe_directory = "https://127.0.0.1:0", consensus_directory / "etcd.probe"
-    flags = [
-        f"--{flag}-urls={url}"
-        for flag in ("listen-client", "listen-peer", "advertise-client", "initial-advertise-peer")
-    ]
-    flags.append(f"--initial-cluster={directory.config.name}={url}")
-    command = build_etcd_command(directory, probe_directory, flags, MIN_ELECTION_MILLISECONDS)
-    log_path = consensus_directory / "etcd.log"
-
-    async def wait_for_election() -> int | None:
-        while True:
-            position = await asyncio.to_thread(read_log_position, probe_directory)
-            if position and position[0] > BOOTSTRAP_TERM:
-                return None
-            await asyncio.sleep(_PROBE_POLL_SECONDS)
-
-    failure = f"it fails on an empty directory too, so its data is kept; see {log_path}"
-    try:
-        await asyncio.to_thread(shutil.rmtree, probe_directory, ignore_errors=True)
-        async with start_etcd(command, log_path) as process, asyncio.timeout(PROBE_TIMEOUT_SECONDS):
-            exit_code = await run_until_first_returns(wait_for_election(), process.wait_for_exit())
-    except OSError:
-        return failure
-    finally:
-        await asyncio.to_thread(shutil.rmtree, probe_directory, ignore_errors=True)
-    return None if exit_code is None else failure

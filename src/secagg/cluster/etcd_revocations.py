@@ -22,8 +22,6 @@ from secagg.identity.revocations import load_revocations
 from secagg.storage.files import write_durably
 
 POLL_SECONDS = 0.5
-RESTART_STAGGER_SECONDS = 2.0
-"""Between the replicas, which all learn of a revocation at the same time."""
 
 
 class EtcdRevocationList:
@@ -64,5 +62,3 @@ class EtcdRevocationList:
     async def wait_for_change(self) -> None:
         while self._revocations.list_serial_numbers() == self._serial_numbers:
             await asyncio.sleep(POLL_SECONDS)
-        names = [replica.name for replica in self._config.replicas]
-        await asyncio.sleep(RESTART_STAGGER_SECONDS * names.index(self._config.name))

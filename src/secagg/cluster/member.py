@@ -1,318 +1,180 @@
-"""The life cycle of a replica's etcd member: admission, start, verification and restart.
+"""The supervisor of one of several replicas: it answers its peers, and keeps etcd running.
 
-Every start of etcd passes the admission rule, because a disk can lose data under a running
-supervisor too. A planned restart on a log that has lost nothing equals a pause, so the member
-stays admitted. The children outlive a restart unless there is evidence against the disk.
+Whenever etcd does not run, the replica joins the generation of a running majority. If there is
+none, it coordinates a rebuild as soon as the rules of `rebuild_rules.py` permit one.
 """
 
 import asyncio
 import contextlib
 import logging
-import signal
-import time
-from collections.abc import Callable, Coroutine
-from typing import Any, NoReturn
-
-from msgspec.structs import replace
+import random
+from typing import NoReturn, assert_never
 
 from secagg.cluster import membership
-from secagg.cluster.admission import (
-    DiskCondition,
-    get_quorum_size,
-    is_last_voter,
-    list_verified_peers,
-)
-from secagg.cluster.etcd_process import (
-    EtcdProcess,
-    build_etcd_command,
-    create_local_gateway_context,
-    get_client_url,
-    get_local_gateway_url,
-    probe_etcd,
-    start_etcd,
-)
-from secagg.cluster.etcd_wal import LogPosition, read_log_position
-from secagg.cluster.eviction import EVICTION_POLL_SECONDS, Eviction
-from secagg.cluster.guarded_disk import GuardedDisk
-from secagg.cluster.launch import PEER_POLL_SECONDS, START_POLL_SECONDS, Launch, LaunchPlanner
-from secagg.cluster.local_store import open_local_store
-from secagg.cluster.maintenance import MAINTENANCE_INTERVAL_SECONDS, Maintenance
-from secagg.cluster.peers import BarrierReply, PeerClient, serve_peers
-from secagg.cluster.processes import STABLE_RUN_SECONDS, RestartBackoff
+from secagg.cluster import peer_messages as messages
+from secagg.cluster.etcd_binary import find_version_conflict
+from secagg.cluster.etcd_process import create_local_gateway_context, get_local_gateway_url
+from secagg.cluster.participant import Participant
+from secagg.cluster.peers import PeerClient, serve_peers
+from secagg.cluster.processes import ChildGroup, RestartBackoff
+from secagg.cluster.rebuild import RebuildCoordinator
+from secagg.cluster.replica_disk import ReplicaDisk
 from secagg.cluster.reports import ReportExchange
-from secagg.cluster.restart_causes import LOST_ANNOUNCEMENT, Restart, RestartCauses
-from secagg.cluster.scrub import Scrub
+from secagg.cluster.restart_causes import is_member_healthy
+from secagg.cluster.runtime import ReplicaRuntime
 from secagg.cluster.status import StatusWriter, SupervisorState
-from secagg.cluster.witness import Witness
-from secagg.concurrency import (
-    Notifier,
-    repeat_forever,
-    retry_until_available,
-    run_until_first_raises,
-    run_until_first_returns,
-)
-from secagg.configuration import NodeDirectory
+from secagg.concurrency import get_monotonic_time, repeat_forever, run_until_first_raises
+from secagg.configuration import NodeAddress, NodeDirectory
 from secagg.errors import UnavailableError
 from secagg.identity.tls import create_peer_client_context, create_peer_server_context
-from secagg.protocol.health import Degradations
 from secagg.storage.etcd_gateway import EtcdGateway
 
 logger = logging.getLogger(__name__)
 
-REPORT_INTERVAL_SECONDS = 0.5
-MEMBERSHIP_POLL_SECONDS = 1.0
-VERSION_POLL_SECONDS = 2.0
-PROMOTION_TIMEOUT_SECONDS = 5.0
-"""For a resumed learner, whose promotion may be committed but not yet applied."""
-_CRASH_EXIT_CODES = {-signal.SIGABRT, -signal.SIGBUS, -signal.SIGSEGV}
+READ_ONLY_DELAY_SECONDS = 2.0
+"""An ordinary start enters a generation sooner, and then starts its children only once."""
+WAIT_WARNING_SECONDS = 5.0
+_EARLY_POLL_SECONDS = 0.05
+_POLL_SECONDS = 0.3
+_RECORD_POLL_SECONDS = 1.0
 
 
 class ReplicaMember:
-    def __init__(
-        self,
-        directory: NodeDirectory,
-        status: StatusWriter,
-        run_children: Callable[[], Coroutine[Any, Any, None]],
-        get_degradations: Callable[[], Degradations],
-    ) -> None:
-        self._directory = directory
-        self._config = config = directory.config
-        self._majority_size = get_quorum_size(len(config.replicas))
+    def __init__(self, directory: NodeDirectory, status: StatusWriter, children: ChildGroup):
+        config = directory.config
+        self._config = config
         self._status = status
-        self._run_children = run_children
-        self._may_serve = self._is_serving = False
-        self._serving_changed = Notifier()
-        client_context = create_peer_client_context(directory)
-        local_context = create_local_gateway_context(directory)
         self._server_context = create_peer_server_context(directory)
-        self._peers = PeerClient(config, client_context)
-        self._gateways = {
-            replica.name: EtcdGateway(get_client_url(replica), client_context)
-            for replica in config.replicas
-        }
-        self._gateway = EtcdGateway(get_local_gateway_url(config), local_context)
-        self._gateways[config.name] = self._gateway
-        self._disk = disk = GuardedDisk(directory)
-        self._exchange = exchange = ReportExchange(config, disk, self._peers, get_degradations)
-        self._planner = LaunchPlanner(
-            directory, disk, exchange, self._peers, self._gateways, status, self._stop_children
+        self._peers = PeerClient(config, create_peer_client_context(directory))
+        self._gateway = EtcdGateway(
+            get_local_gateway_url(config), create_local_gateway_context(directory)
         )
-        self._witness = Witness(config, disk, self._gateway, lambda: exchange.reports)
-        self._restart_causes = RestartCauses(directory, self._gateways, disk, exchange)
+        self._disk = disk = ReplicaDisk(directory)
+        self._exchange = ReportExchange(config, disk, self._peers, children.collect_degradations)
+        self._runtime = ReplicaRuntime(directory, self._gateway, self._exchange, children, status)
+        self._participant = Participant(config, disk, self._peers, self._exchange, self._runtime)
+        self._coordinator = RebuildCoordinator(
+            config, disk, self._peers, self._exchange, self._handle_request
+        )
 
     async def run_forever(self) -> NoReturn:
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(self._peers.close)
-            for gateway in self._gateways.values():
-                stack.push_async_callback(gateway.close)
-            await self._disk.reload_state()
-            if self._disk.state.voter_count == 1:  # Reject an override before a peer can see it.
-                await self._exchange.collect_reports()
+            stack.push_async_callback(self._gateway.close)
             await stack.enter_async_context(
-                serve_peers(
-                    self._config,
-                    self._server_context,
-                    self._exchange.create_report,
-                    self._serve_barrier,
-                    self._disk.etcd_directory,
-                )
+                serve_peers(self._config, self._server_context, self._handle_request)
             )
             await run_until_first_raises(
-                self._run_member_forever(), repeat_forever(self._run_children_while_permitted, 0)
+                self._runtime.run_forever(),
+                self._restart_etcd_forever(),
+                repeat_forever(self._update_recovery_records, _RECORD_POLL_SECONDS),
             )
 
-    async def _run_member_forever(self) -> NoReturn:
-        exchange, backoff = self._exchange, RestartBackoff()
+    async def _restart_etcd_forever(self) -> NoReturn:
+        backoff = RestartBackoff()
         while True:
-            try:
-                launch = await self._planner.wait_for_admission()
-                restart = await run_until_first_returns(
-                    self._run_etcd(launch),
-                    self._watch_peers(),
-                    self._serve(launch),
-                    repeat_forever(
-                        Maintenance(self._gateway).disarm_space_alarm, MAINTENANCE_INTERVAL_SECONDS
-                    ),
-                )
-            except (UnavailableError, OSError) as error:
-                restart = Restart(str(error))
-            exchange.is_running = exchange.is_verified = exchange.is_rejoining = False
-            if isinstance(restart, EtcdProcess):
-                restart = Restart(await self._classify_exit(restart))
-            logger.warning("the etcd member stopped: %s", restart.reason)
-            self._status.set_status(SupervisorState.WAITING, restart.reason)
-            await asyncio.sleep(restart.delay_seconds)
+            await self._wait_for_launch()
+            await self._runtime.etcd.wait_until_stopped()
+            await asyncio.sleep(self._runtime.last_restart.delay_seconds)
             await backoff.wait_before_restart()
 
-    async def _run_children_while_permitted(self) -> None:
-        async def wait_for_prohibition() -> None:
-            await self._serving_changed.wait_until(lambda: not self._may_serve)
+    async def _wait_for_launch(self) -> None:
+        etcd = self._runtime.etcd
+        start_time = get_monotonic_time()
+        warned_reason = ""
+        while etcd.requested is None:
+            reason = await self._attempt_launch()
+            waited_seconds = get_monotonic_time() - start_time
+            if reason and etcd.requested is None:
+                self._status.set_status(SupervisorState.WAITING, reason)
+                if waited_seconds > WAIT_WARNING_SECONDS and reason != warned_reason:
+                    warned_reason = reason
+                    logger.warning("not serving: %s", reason)
+                if waited_seconds > READ_ONLY_DELAY_SECONDS and not self._participant.is_busy:
+                    self._runtime.start_read_only_children()
+            is_early = waited_seconds < WAIT_WARNING_SECONDS
+            # Two replicas that yield to each other must not retry in step.
+            poll_seconds = _EARLY_POLL_SECONDS if is_early else _POLL_SECONDS
+            await etcd.wait_until_requested(random.uniform(0.2, 1.8) * poll_seconds)
 
-        await self._serving_changed.wait_until(lambda: self._may_serve)
-        self._is_serving = True
-        try:
-            await run_until_first_returns(self._run_children(), wait_for_prohibition())
-        finally:
-            self._is_serving = False
-            self._serving_changed.notify()
-
-    async def _stop_children(self) -> None:
-        self._may_serve = False
-        self._serving_changed.notify()
-        await self._serving_changed.wait_until(lambda: not self._is_serving)
-
-    async def _serve_barrier(self, requester_name: str) -> BarrierReply:
-        if not self._exchange.is_verified:
-            raise UnavailableError("its member is not verified")
-        if not (await self._gateway.get_status()).leader:
-            raise UnavailableError("its member has no leader")
-        voters = [member for member in await self._witness.run_barrier() if not member.is_learner]
-        voter_names = membership.list_replica_names(voters, self._config)
-        return BarrierReply(len(voters), requester_name in voter_names)
-
-    async def _run_etcd(self, launch: Launch) -> Restart | EtcdProcess:
-        """Run etcd until it needs admission again. Return why, or the process if it exited."""
-        command = build_etcd_command(
-            self._directory,
-            self._disk.etcd_directory,
-            [*launch.flags, *await self._restart_causes.revocation_list.prepare_flags()],
-            self._restart_causes.election_timeout.milliseconds,
-        )
-        start_time = time.monotonic()
-        async with start_etcd(command, self._disk.path / "etcd.log") as process:
-            outcome: int | Restart = await run_until_first_returns(
-                process.wait_for_exit(), self._restart_causes.wait_for_any(bool(launch.learner_id))
-            )
-            if not (isinstance(outcome, Restart) and outcome.min_log_position):
-                self._exchange.is_verified = False
-        if outcome is LOST_ANNOUNCEMENT:  # A learner has acknowledged nothing.
-            return await self._run_etcd(Launch(launch.flags))
-        if time.monotonic() - start_time > STABLE_RUN_SECONDS:
-            self._exchange.failure_count = 0
-        if not isinstance(outcome, Restart):
-            return process
-        if outcome.min_log_position and await self._has_complete_log(outcome.min_log_position):
-            logger.warning("restarting etcd: %s", outcome.reason)
-            return await self._run_etcd(Launch())
-        return outcome
-
-    async def _has_complete_log(self, min_position: LogPosition) -> bool:
-        position = await asyncio.to_thread(read_log_position, self._disk.etcd_directory)
-        (term, index), (min_term, min_index) = position or (0, 0), min_position
-        return term >= min_term and index >= min_index and await self._disk.is_unchanged()
-
-    async def _classify_exit(self, process: EtcdProcess) -> str:
-        """An exit counts against the data only if etcd then runs on an empty directory."""
-        exit_code, failure = await process.wait_for_exit(), process.find_environment_failure()
-        if exit_code == 0:  # After a signal, etcd ends with that signal.
-            self._exchange.observed_condition = DiskCondition.REMOVED
-            return "its peers have removed it"
-        if failure is None and (exit_code > 0 or exit_code in _CRASH_EXIT_CODES):
-            failure = await probe_etcd(self._directory, self._disk.path)
-            self._exchange.failure_count += failure is None
-        cause = failure or f"see {self._disk.path / 'etcd.log'}"
-        return f"etcd exited with exit_code={exit_code} ({cause})"
-
-    async def _watch_peers(self) -> Restart:
-        """Keep the peers' reports current. Return once this disk must no longer be used."""
-        while True:
-            reports = await self._exchange.collect_reports()
-            for report in reports.values():
-                if report.state.generation > self._disk.state.generation:
-                    return Restart(f"{report.name} has adopted an operator override")
-            if self._exchange.is_override_rejected:
-                return Restart("its override was rejected")
-            if is_last_voter(self._config.name, self._gateways, reports):
-                return Restart("the other voters have lost their disks")
-            with contextlib.suppress(OSError):  # A failed read says nothing about the files.
-                if self._exchange.is_verified and not await self._disk.is_unchanged():
-                    return Restart("the data directory was changed by another program")
-            await asyncio.sleep(REPORT_INTERVAL_SECONDS)
-
-    async def _serve(self, launch: Launch) -> Restart:
-        """Verify the member, then permit the children and run the periodic work."""
-        await retry_until_available(self._gateway.get_status, START_POLL_SECONDS)
-        if launch.learner_id:
-            await self._promote_learner(launch)
-        await self._require_vote()
-        await retry_until_available(self._witness.verify_member, START_POLL_SECONDS)
+    async def _attempt_launch(self) -> str | None:
+        """Return the reason to wait, if there is a new one."""
         exchange = self._exchange
-        self._disk.condition = exchange.observed_condition = DiskCondition.PRESENT
-        exchange.is_verified, exchange.is_rejoining = True, False
-        eviction = Eviction(self._directory, self._gateways, exchange)
-        return await run_until_first_returns(
-            self._serve_until_damaged(),
-            repeat_forever(self._witness.record_membership, MEMBERSHIP_POLL_SECONDS),
-            repeat_forever(self._witness.record_progress, START_POLL_SECONDS),
-            repeat_forever(self._witness.record_cluster_version, VERSION_POLL_SECONDS),
-            repeat_forever(eviction.run_step, EVICTION_POLL_SECONDS),
-            repeat_forever(Maintenance(self._gateway).run_step, MAINTENANCE_INTERVAL_SECONDS),
-        )
-
-    async def _promote_learner(self, launch: Launch) -> None:
-        """A quorum records the learner as a member, and its own disk is usable, before it votes."""
-        replies = await retry_until_available(self._planner.request_barriers, PEER_POLL_SECONDS)
-        voter_count = 1 + min(reply.voter_count for reply in replies.values())
-        await self._disk.update_state(
-            lambda state: replace(self._disk.claim_files(state), voter_count=voter_count)
-        )
-        self._disk.condition = DiskCondition.PRESENT
-        with contextlib.suppress(UnavailableError):  # The voter may fail after the promotion.
-            await membership.promote_learner(self._gateways[launch.voter_name], launch.learner_id)
-
-    async def _require_vote(self) -> None:
-        deadline = time.monotonic() + PROMOTION_TIMEOUT_SECONDS
-        get_status = self._gateway.get_status
-        while (await retry_until_available(get_status, START_POLL_SECONDS)).is_learner:
-            if time.monotonic() > deadline:
-                raise UnavailableError("its rejoin was interrupted before the promotion")
-            await asyncio.sleep(START_POLL_SECONDS)
-
-    async def _serve_until_damaged(self) -> Restart:
-        await retry_until_available(self._wait_for_majority, START_POLL_SECONDS)
-        self._may_serve = True
-        self._serving_changed.notify()
-        self._status.set_status(SupervisorState.SERVING)
-        name, exchange = self._config.name, self._exchange
-        store = open_local_store(self._directory)
-        scrub = Scrub(name, store, self._gateways, lambda: exchange.reports)
+        await exchange.collect_reports()
+        has_coordinator = any(report.is_coordinating for report in exchange.list_peer_reports())
         try:
-            while not (damage := await scrub.find_damage()):
-                with contextlib.suppress(OSError):
-                    await self._disk.update_state(lambda s: replace(s, is_unchecked_copy=False))
-                await scrub.wait_for_next_pass()
-        finally:
-            await store.close()
+            if has_coordinator and self._participant.is_in_rebuild:
+                return None
+            if exchange.find_running_generation():
+                await self._participant.join_generation()
+            elif not has_coordinator and self._runtime.etcd.requested is None:
+                await self._coordinator.attempt_rebuild()
+        except UnavailableError as error:
+            return str(error)
+        except OSError as error:
+            return f"its disk fails: {error or 'it does not answer'}"
+        return None
 
-        # The log is intact, so the member votes until the others are a quorum without it.
-        exchange.observed_condition = DiskCondition.DAMAGED
-        await self._stop_children()
-        reason = f"{damage.reason}; the repair requires {self._majority_size} other replicas"
-        self._status.set_status(SupervisorState.WAITING, reason)
-        while True:
-            await retry_until_available(
-                lambda: membership.transfer_leadership(name, self._gateways, damage.intact_names),
-                REPORT_INTERVAL_SECONDS,
-            )
-            reports = await exchange.collect_reports()
-            remaining_count = sum(
-                peer > name or reports[peer].condition is not DiskCondition.DAMAGED
-                for peer in list_verified_peers(name, len(self._gateways), reports)
-            )
-            if remaining_count >= self._majority_size:
-                return Restart(damage.reason)
-            await asyncio.sleep(REPORT_INTERVAL_SECONDS)
+    async def _update_recovery_records(self) -> None:
+        """A replica that has lost its disk gets the rejected recoveries back from its peers."""
+        if self._exchange.has_leader:
+            reports = self._exchange.reports.values()
+            rejected_ids = frozenset[bytes]().union(*(report.rejected_ids for report in reports))
+            if not rejected_ids <= self._disk.rejected_ids:
+                await asyncio.to_thread(self._disk.add_rejections, rejected_ids)
+            await asyncio.to_thread(self._disk.delete_used_token)
 
-    async def _wait_for_majority(self) -> None:
-        """After an override, a write must not be acknowledged before it needs a majority."""
-        while get_quorum_size(self._disk.state.voter_count) < self._majority_size:
-            self._status.set_status(
-                SupervisorState.WAITING, f"fewer than {self._majority_size} replicas have rejoined"
+    async def _handle_request(self, request: messages.AnyRequest) -> object:
+        match request:
+            case messages.ReportRequest():
+                return self._exchange.create_report()
+            case messages.SummaryRequest():
+                return await self._exchange.create_summary()
+            case messages.EntriesRequest():
+                return await asyncio.to_thread(self._read_entries, request)
+            case messages.OfferRequest():
+                return await self._create_offer(request.sender)
+            case messages.ConfirmRequest():
+                await self._participant.confirm_start(request)
+            case messages.LaunchRequest():
+                await self._participant.launch_generation(request)
+            case messages.RejectRequest():
+                await asyncio.to_thread(self._disk.add_rejections, request.recovery_ids)
+            case messages.JoinRequest():
+                return await self._admit_replica(request)
+            case _:
+                assert_never(request)
+        return None
+
+    def _read_entries(self, request: messages.EntriesRequest) -> list[bytes]:
+        if request.skips_entry:
+            return self._disk.read_chain_page(self._disk.find_preceding_entry(request.entry_id))
+        return self._disk.read_chain_page(request.entry_id)
+
+    def _check_address(self, address: NodeAddress) -> None:
+        """This also keeps a replaced machine from evicting its replacement."""
+        if address not in (self._config.address, *self._config.replicas):
+            raise UnavailableError(
+                f"its node.json has another address for {address.name}; make the two agree"
             )
-            await asyncio.sleep(PEER_POLL_SECONDS)
-            peers = list_verified_peers(
-                self._config.name, len(self._gateways), self._exchange.reports
-            )
-            if len(peers) + 1 >= self._majority_size:
-                await membership.add_placeholder(self._gateway, len(self._gateways))
-            await self._witness.record_membership()
+
+    async def _create_offer(self, sender: NodeAddress) -> messages.Offer:
+        """A replica that reaches only a part of a working quorum must not stop that quorum."""
+        self._check_address(sender)
+        if self._exchange.has_running_majority() and await is_member_healthy(self._gateway):
+            raise UnavailableError(f"it runs in a quorum that {sender.name} does not reach")
+        return await self._participant.create_offer()
+
+    async def _admit_replica(self, request: messages.JoinRequest) -> dict[str, str]:
+        self._check_address(request.sender)
+        if not await is_member_healthy(self._gateway):
+            raise UnavailableError("its etcd has no leader yet")
+        cluster_version = await self._gateway.get_cluster_version()
+        if conflict := find_version_conflict(request.etcd_version, cluster_version):
+            raise UnavailableError(f"{request.sender.name} {conflict}")
+        start = self._exchange.start
+        peer_urls = await membership.replace_member(self._gateway, self._config, request.sender)
+        # A joiner must not take a member of one generation for one of another.
+        if start is None or start.id != request.start_id or self._exchange.start != start:
+            raise UnavailableError("it has left that generation")
+        return peer_urls

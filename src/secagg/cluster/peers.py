@@ -1,81 +1,64 @@
-"""The protocol between supervisors: three JSON requests over mutual TLS on the supervisor port."""
+"""The transport between supervisors: one request and one reply over mutual TLS."""
 
 import asyncio
 import contextlib
 import ssl
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection
-from pathlib import Path
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable
 from typing import TypeVar, cast
 
 import aiohttp
-import msgspec
 from aiohttp import web
 
-from secagg.cluster.admission import Report
-from secagg.cluster.disk_bounds import DiskBounds, read_disk_bounds
-from secagg.configuration import NodeAddress, NodeConfig, format_url
+from secagg.cluster.peer_messages import (
+    AnyRequest,
+    EntriesRequest,
+    Report,
+    ReportRequest,
+    Request,
+    SummaryRequest,
+)
+from secagg.cluster.rebuild_rules import LedgerSummary
+from secagg.configuration import NodeConfig, format_url
 from secagg.connection_pool import LifoConnector
-from secagg.errors import ConfigurationError, UnavailableError
+from secagg.errors import ConfigurationError, ProtocolError, SecaggError, UnavailableError
+from secagg.protocol.wire import decode_message, encode
+from secagg.storage.ledger.entry import Entry, EntryId, decode_entry
+from secagg.storage.ledger.index import MissingEntryError
 from secagg.transport.bounded_server import serve_bounded
 from secagg.transport.listeners import create_listener
 
 REPORT_TIMEOUT_SECONDS = 1.0
-LOG_REPORT_TIMEOUT_SECONDS = 3.0
-BARRIER_TIMEOUT_SECONDS = 30.0
-BOUNDS_TIMEOUT_SECONDS = 60.0
+SUMMARY_TIMEOUT_SECONDS = 3.0
 CONNECTION_TIMEOUT_SECONDS = 5.0
 """A late request continues for this long, so that the next one finds its connection open."""
+DISK_TIMEOUT_SECONDS = 120.0
+"""For a request that reads or copies a whole ledger."""
+_PAGE_TIMEOUT_SECONDS = 30.0
+_MAX_REQUEST_BYTES = 4 * 2**20
+_PATH = "/v2/supervisor"
 
 ReplyT = TypeVar("ReplyT")
 
 
-class BarrierReply(msgspec.Struct, frozen=True):
-    """The peer now holds every write that was acknowledged before the request."""
-
-    voter_count: int = 0
-    is_requester_voter: bool = True
-    refusal: str = ""
+class RefusalError(UnavailableError):
+    """A supervisor has answered that it cannot serve a request."""
 
 
 @contextlib.asynccontextmanager
 async def serve_peers(
     config: NodeConfig,
     ssl_context: ssl.SSLContext,
-    create_report: Callable[[bool], Awaitable[Report]],
-    run_barrier: Callable[[str], Awaitable[BarrierReply]],
-    etcd_directory: Path,
+    handle_request: Callable[[AnyRequest], Awaitable[object]],
 ) -> AsyncIterator[None]:
-    async def handle_report(request: web.Request) -> web.Response:
+    async def send_reply(request: web.Request) -> web.Response:
         try:
-            report = await create_report("log" in request.query)
-        except OSError as error:
-            raise web.HTTPServiceUnavailable(text=str(error)) from None
-        return web.Response(body=msgspec.json.encode(report))
+            message = decode_message(await request.read(), AnyRequest, "the other replica")
+            return web.Response(body=encode(await handle_request(message)))
+        except (SecaggError, OSError) as error:
+            return web.Response(status=web.HTTPConflict.status_code, text=str(error))
 
-    async def handle_bounds(_request: web.Request) -> web.Response:
-        try:
-            bounds = await asyncio.to_thread(read_disk_bounds, etcd_directory)
-        except OSError as error:
-            raise web.HTTPServiceUnavailable(text=str(error)) from None
-        return web.Response(body=msgspec.json.encode(bounds))
-
-    async def handle_barrier(request: web.Request) -> web.Response:
-        try:
-            address = msgspec.json.decode(await request.read(), type=NodeAddress)
-            # This also keeps a replaced machine from evicting its replacement.
-            if address not in config.replicas:
-                raise UnavailableError(
-                    f"its node.json has another address for {address.name}; make the two agree"
-                )
-            reply = await run_barrier(address.name)
-        except (UnavailableError, OSError, msgspec.DecodeError) as error:
-            reply = BarrierReply(refusal=str(error))
-        return web.Response(body=msgspec.json.encode(reply))
-
-    application = web.Application(client_max_size=4096)
-    application.router.add_get("/v1/report", handle_report)
-    application.router.add_get("/v1/bounds", handle_bounds)
-    application.router.add_post("/v1/barrier", handle_barrier)
+    application = web.Application(client_max_size=_MAX_REQUEST_BYTES)
+    application.router.add_post(_PATH, send_reply)
     runner = web.AppRunner(
         application, access_log=None, shutdown_timeout=0.1, handler_cancellation=True
     )
@@ -95,59 +78,86 @@ async def serve_peers(
 
 
 class PeerClient:
+    """Reaches the other replicas. It ignores this replica's own name among its arguments."""
+
     def __init__(self, config: NodeConfig, ssl_context: ssl.SSLContext) -> None:
-        self._address = config.address
         self._peers = {peer.name: peer for peer in config.replicas if peer.name != config.name}
         self._session = aiohttp.ClientSession(connector=LifoConnector(ssl=ssl_context))
         self._requests: set[asyncio.Task[None]] = set()
 
-    async def fetch_reports(
-        self, names: Collection[str], *, with_log_position: bool = False, timeout_seconds: float = 0
-    ) -> dict[str, Report]:
-        """Return the report of each reachable peer among `names`. A timeout of 0 is the default."""
-        names = self._peers.keys() & set(names)
-        path = "report?log" if with_log_position else "report"
-        timeout = LOG_REPORT_TIMEOUT_SECONDS if with_log_position else REPORT_TIMEOUT_SECONDS
-        reports = await self._request_all(names, path, None, Report, timeout_seconds or timeout)
-        return {name: report for name, report in reports.items() if report.name == name}
+    async def send_request(
+        self, name: str, request: Request, reply_type: type[ReplyT], timeout_seconds: float
+    ) -> ReplyT:
+        """Raise `RefusalError` if the peer refuses, and else `UnavailableError` for a failure."""
+        peer = self._peers[name]
+        url = f"{format_url(peer.host, peer.ports.supervisor)}{_PATH}"
+        try:
+            async with (
+                asyncio.timeout(timeout_seconds),
+                self._session.post(url, data=encode(request)) as response,
+            ):
+                body = await response.read()
+            if response.status == web.HTTPConflict.status_code:
+                raise RefusalError(f"{name}: {body.decode(errors='replace')}")
+            response.raise_for_status()
+            return decode_message(body, reply_type, name)
+        except (aiohttp.ClientError, OSError, ProtocolError) as error:
+            cause = str(error) or f"no reply within {timeout_seconds:g} s"
+            raise UnavailableError(f"{name} is unreachable: {cause}") from None
 
-    async def fetch_bounds(self, names: Collection[str]) -> dict[str, DiskBounds]:
-        """Each peer reads its whole store for this."""
-        return await self._request_all(names, "bounds", None, DiskBounds, BOUNDS_TIMEOUT_SECONDS)
-
-    async def request_barriers(self, names: Collection[str]) -> dict[str, BarrierReply]:
-        body = msgspec.json.encode(self._address)
-        return await self._request_all(
-            names, "barrier", body, BarrierReply, BARRIER_TIMEOUT_SECONDS
-        )
-
-    async def _request_all(
+    async def request_all(
         self,
         names: Collection[str],
-        path: str,
-        body: bytes | None,
+        request: Request,
         reply_type: type[ReplyT],
         timeout_seconds: float,
     ) -> dict[str, ReplyT]:
+        """Return the replies that arrive within `timeout_seconds`."""
         replies: dict[str, ReplyT] = {}
 
-        async def request_one(peer: NodeAddress) -> None:
-            url = f"{format_url(peer.host, peer.ports.supervisor)}/v1/{path}"
-            with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
-                async with (
-                    asyncio.timeout(max(timeout_seconds, CONNECTION_TIMEOUT_SECONDS)),
-                    self._session.request("POST" if body else "GET", url, data=body) as response,
-                ):
-                    response.raise_for_status()
-                    replies[peer.name] = msgspec.json.decode(await response.read(), type=reply_type)
+        async def request_one(name: str) -> None:
+            timeout = max(timeout_seconds, CONNECTION_TIMEOUT_SECONDS)
+            with contextlib.suppress(UnavailableError):
+                replies[name] = await self.send_request(name, request, reply_type, timeout)
 
-        requests = [asyncio.create_task(request_one(self._peers[name])) for name in names]
-        for request in requests:
-            self._requests.add(request)
-            request.add_done_callback(self._requests.discard)
+        requests = [asyncio.create_task(request_one(name)) for name in self._peers.keys() & names]
+        for task in requests:
+            self._requests.add(task)
+            task.add_done_callback(self._requests.discard)
         if requests:
             await asyncio.wait(requests, timeout=timeout_seconds)
         return dict(replies)
+
+    async def fetch_reports(
+        self, names: Collection[str], timeout_seconds: float = REPORT_TIMEOUT_SECONDS
+    ) -> dict[str, Report]:
+        reports = await self.request_all(names, ReportRequest(), Report, timeout_seconds)
+        return {name: report for name, report in reports.items() if report.name == name}
+
+    async def fetch_summaries(
+        self, names: Collection[str], timeout_seconds: float = SUMMARY_TIMEOUT_SECONDS
+    ) -> dict[str, LedgerSummary]:
+        return await self.request_all(names, SummaryRequest(), LedgerSummary, timeout_seconds)
+
+    async def fetch_page(self, name: str, request: EntriesRequest) -> list[Entry]:
+        page = await self.send_request(name, request, list[bytes], _PAGE_TIMEOUT_SECONDS)
+        return [decode_entry(data) for data in page]
+
+    async def fetch_chain_page(self, names: Iterable[str], entry_id: EntryId) -> list[Entry]:
+        """Return the entry and some of its chain, newest first, from the first peer that has it.
+
+        Raise `MissingEntryError` only if every peer has answered that it lacks the entry.
+        """
+        failure: UnavailableError = MissingEntryError(entry_id)
+        for name in filter(self._peers.__contains__, names):
+            try:
+                page = await self.fetch_page(name, EntriesRequest(entry_id))
+            except UnavailableError as error:
+                failure = error
+                continue
+            if page and page[0].id == entry_id:
+                return page
+        raise failure
 
     async def close(self) -> None:
         for request in self._requests:

@@ -7,11 +7,12 @@ import logging
 import os
 import signal
 import time
-from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from typing import Any, NoReturn
 
 from secagg.cluster.heartbeats import HangDetector, read_heartbeat
-from secagg.concurrency import run_until_first_returns
+from secagg.concurrency import Notifier, run_until_first_returns, wait_until_cancelled
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.protocol.health import Degradations
 
@@ -110,26 +111,31 @@ class Child:
         name: str,
         command: Sequence[str],
         on_revocation: Callable[[bytes], None] = lambda signed_revocation: None,
+        on_exit: Callable[[int], None] = lambda exit_code: None,
     ) -> None:
+        self._on_exit = on_exit
         self._on_revocation = on_revocation
         self.degradations: Degradations = {}
         """From the last heartbeat."""
         self._name, self._command = name, command
         self._hang_detector = HangDetector()
 
-    async def run(self) -> NoReturn:
+    async def run(self, variables: Mapping[str, str] | None = None) -> NoReturn:
+        """`variables` are added to the environment of this process."""
         backoff = RestartBackoff()
         while True:
             try:
-                reason = await self._run_process()
+                reason = await self._run_process({**os.environ, **(variables or {})})
             finally:
                 self.degradations = {}
             await backoff.wait_before_restart()
             logger.warning("restarting %s, which %s", self._name, reason)
 
-    async def _run_process(self) -> str:
+    async def _run_process(self, environment: Mapping[str, str]) -> str:
         async def wait_for_exit() -> str:
-            return f"exited with exit_code={await process.wait()}"
+            exit_code = await process.wait()
+            self._on_exit(exit_code)
+            return f"exited with exit_code={exit_code}"
 
         async def receive_heartbeat() -> None:
             while isinstance(message := await read_heartbeat(process.stdout), bytes):
@@ -138,12 +144,42 @@ class Child:
             self.degradations = message
 
         async with start_process(
-            self._command, CHILD_STOP_TIMEOUT_SECONDS, stdout=asyncio.subprocess.PIPE
+            self._command,
+            CHILD_STOP_TIMEOUT_SECONDS,
+            stdout=asyncio.subprocess.PIPE,
+            env=environment,
         ) as process:
             return await run_until_first_returns(
                 wait_for_exit(), self._hang_detector.wait_for_hang(receive_heartbeat)
             )
 
 
-def collect_degradations(children: Iterable[Child]) -> Degradations:
-    return {name: cause for child in children for name, cause in child.degradations.items()}
+class ChildGroup:
+    """The core and the workers of a node, which start and stop together."""
+
+    def __init__(
+        self, commands: Mapping[str, Sequence[str]], on_revocation: Callable[[bytes], None]
+    ) -> None:
+        self._children = [
+            Child(name, command, on_revocation, self._count_exit)
+            for name, command in commands.items()
+        ]
+        self._exit_counts: Counter[int] = Counter()
+        self._exited = Notifier()
+
+    async def run(self, variables: Mapping[str, str] | None = None) -> None:
+        """Run until cancelled."""
+        runs = (child.run(variables) for child in self._children)
+        await run_until_first_returns(wait_until_cancelled(), *runs)
+
+    def _count_exit(self, exit_code: int) -> None:
+        self._exit_counts[exit_code] += 1
+        self._exited.notify()
+
+    async def wait_for_exit(self, exit_code: int) -> None:
+        """Return after the next exit of a child with `exit_code`."""
+        earlier_count = self._exit_counts[exit_code]
+        await self._exited.wait_until(lambda: self._exit_counts[exit_code] > earlier_count)
+
+    def collect_degradations(self) -> Degradations:
+        return {name: cause for item in self._children for name, cause in item.degradations.items()}

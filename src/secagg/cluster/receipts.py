@@ -1,8 +1,8 @@
 """How a single replica learns from its sites that its disk was rolled back.
 
 It authenticates each head that it announces, and a site keeps that receipt. The key is outside the
-data directory, so a receipt for a version that the store lacks proves a loss, and no site can forge
-one. `recover` and `restore` accept the loss by changing the key's salt.
+data directory, so a receipt for a version that the ledger lacks proves a loss, and no site can
+forge one. `recover` and `restore` accept the loss by changing the key's salt.
 """
 
 import asyncio
@@ -13,9 +13,9 @@ from pathlib import Path
 
 from secagg.configuration import NodeDirectory
 from secagg.errors import UnavailableError
-from secagg.protocol.rounds.state import get_version_key
+from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.storage.files import write_durably
-from secagg.storage.sqlite_store import SqliteStore
+from secagg.storage.ledger.directory import open_node_ledger
 
 POLL_SECONDS = 0.5
 _VERSION_BYTES = 8
@@ -28,7 +28,7 @@ def is_single_replica(directory: NodeDirectory) -> bool:
 
 
 def _get_path(directory: NodeDirectory, suffix: str) -> Path:
-    """The store's name as a prefix makes an override replace the file together with the store."""
+    """The files keep the names that they had beside the SQLite store of earlier releases."""
     return directory.sqlite_path.with_name(f"{directory.sqlite_path.name}.{suffix}")
 
 
@@ -48,7 +48,7 @@ def _compute_successor_tag(directory: NodeDirectory) -> bytes:
 
 
 def write_successor_tag(directory: NodeDirectory) -> None:
-    """Record that `recover` or `restore` has accepted this store under this key."""
+    """Record that `recover` or `restore` has accepted this ledger under this key."""
     for suffix in _SUCCESSOR_TAG_SUFFIXES:
         write_durably(_get_path(directory, suffix), _compute_successor_tag(directory))
 
@@ -60,6 +60,14 @@ def _has_successor_tag(directory: NodeDirectory) -> bool:
         return _compute_successor_tag(directory) in tags
     except OSError:
         return True
+
+
+def _read_head_version(directory: NodeDirectory) -> int:
+    """Return -1 without a ledger. A running core deletes no entry that has published a version."""
+    ledger = open_node_ledger(directory)
+    entries = filter(None, map(ledger.read_entry, reversed(ledger.list_ids())))
+    state = next((entry.state for entry in entries if entry.state), None)
+    return upgrade_state(state).state.head_manifest.version if state else -1
 
 
 class HeadReceipts:
@@ -86,11 +94,11 @@ class HeadReceipts:
                 self._stored_version = version
 
     async def find_rollback(self) -> str | None:
-        """Return why the replica must not serve, if the store lacks the receipt's version."""
+        """Return why the replica must not serve, if the ledger lacks the receipt's version."""
         marker_path = self._directory.successor_marker_path
         with contextlib.suppress(OSError, UnavailableError):
             if marker_path.exists() and not (
-                self._directory.sqlite_path.exists() and _has_successor_tag(self._directory)
+                self._directory.ledger_directory.exists() and _has_successor_tag(self._directory)
             ):
                 return (  # Its new key verifies no receipt.
                     "this successor of the only replica may lack versions. Stop it. If the "
@@ -102,12 +110,7 @@ class HeadReceipts:
             version = self._decode_version(_read_file(self._path))
             if version <= self._stored_version:
                 return None
-            store = SqliteStore(self._directory.sqlite_path)
-            try:
-                record = await store.get(get_version_key(version))
-            finally:
-                await store.close()
-            if record is None:
+            if await asyncio.to_thread(_read_head_version, self._directory) < version:
                 return (
                     f"a site has shown that this replica published version {version}, which its "
                     "disk lacks. Stop it, and put back the current disk, or accept the loss with "

@@ -1,88 +1,96 @@
-"""What a supervisor tells its peers about its member, and what they last told it."""
+"""What a supervisor tells its peers about itself, and what they last told it."""
 
-import contextlib
-from collections.abc import Callable, Mapping
+import asyncio
+from collections.abc import Callable, Collection, Mapping
 
 from msgspec.structs import replace
 
-from secagg.cluster.admission import DiskCondition, Report
-from secagg.cluster.guarded_disk import GuardedDisk
-from secagg.cluster.log_position_reader import LogPositionReader
-from secagg.cluster.override import list_rejected_generations
-from secagg.cluster.override_record import OverrideRecord
+from secagg.cluster import rebuild_rules
+from secagg.cluster.peer_messages import Report
 from secagg.cluster.peers import PeerClient
+from secagg.cluster.rebuild_rules import LedgerSummary, RebuildPlan
+from secagg.cluster.replica_disk import ReplicaDisk
+from secagg.concurrency import get_monotonic_time
 from secagg.configuration import NodeConfig
 from secagg.protocol.health import Degradations
+from secagg.storage.ledger.entry import EntryHeader
 
-MAX_FAILURE_COUNT = 2
-"""After this many consecutive failures of etcd on its data alone, that data counts as corrupt."""
+_STORE_FAILURE_SECONDS = 10.0
+"""For this long after a failed write, a rebuild only reads this replica's disk."""
 
 
 class ReportExchange:
+    """Its public flags are the fields of `Report`. Other parts of the supervisor set them."""
+
     def __init__(
         self,
         config: NodeConfig,
-        disk: GuardedDisk,
+        disk: ReplicaDisk,
         peers: PeerClient,
         get_degradations: Callable[[], Degradations],
     ) -> None:
-        self._config, self._name = config, config.name
+        self._name = config.name
         self._replica_names = [replica.name for replica in config.replicas]
-        self._disk, self._peers, self._get_degradations = disk, peers, get_degradations
+        self._disk = disk
+        self._peers = peers
+        self._get_degradations = get_degradations
+        self._store_failure_time = -_STORE_FAILURE_SECONDS
+        self.majority_size = rebuild_rules.get_majority_size(len(config.replicas))
         self.reports: Mapping[str, Report] = {}
-        """Of the reachable replicas, this one included, without peers with a rejected override."""
-        self.is_override_rejected = False
-        self.is_running = self.is_verified = self.is_rejoining = False
-        self.observed_condition = DiskCondition.PRESENT
-        """What the scrub or etcd has found since the member last caught up."""
-        self.blocking_names: frozenset[str] = frozenset()
-        self.failure_count = 0
-        self._log_reader = LogPositionReader(disk.etcd_directory)
+        """The last reports of the reachable replicas, this one included."""
+        self.start: EntryHeader | None = None
+        self.has_leader = False
+        self.is_coordinating = False
+        self.is_restart_planned = False
 
-    async def create_report(self, with_log_position: bool) -> Report:
-        condition, log_position = self._disk.condition, None
-        is_removed = self.observed_condition is DiskCondition.REMOVED
-        if condition is DiskCondition.PRESENT or (condition is DiskCondition.COPIED and is_removed):
-            condition = self.observed_condition
-        has_unranked_log = self._disk.has_unranked_log
-        if with_log_position and condition is not DiskCondition.UNUSABLE:
-            log_position = self._disk.loaded_log_position or await self._log_reader.read_position()
-            # A running member can lose its log files after `load_state`.
-            has_unranked_log = log_position is None and self._disk.state.version_count > 0
-        is_corrupt = self.failure_count >= MAX_FAILURE_COUNT
+    def create_report(self) -> Report:
         return Report(
             name=self._name,
-            state=self._disk.state,
-            condition=DiskCondition.UNUSABLE if is_corrupt else condition,
-            is_running=self.is_running,
-            is_verified=self.is_verified,
-            is_rejoining=self.is_rejoining,
-            blocking_names=self.blocking_names,
-            reachable_names=frozenset(self.reports),
+            start=self.start,
+            has_leader=self.has_leader,
+            is_coordinating=self.is_coordinating,
+            is_restart_planned=self.is_restart_planned,
+            rejected_ids=self._disk.rejected_ids,
             degradations=self._get_degradations(),
-            log_position=log_position,
-            has_unranked_log=has_unranked_log,
-            override_names=OverrideRecord(self._config, self._disk.state.generation).read_names(),
         )
 
-    async def collect_reports(self, *, with_log_position: bool = False) -> dict[str, Report]:
-        # The slower request for logs goes only to the peers that have just answered.
-        names = self.reports.keys() if with_log_position else self._replica_names
-        reports = await self._peers.fetch_reports(names, with_log_position=with_log_position)
-        reports[self._name] = await self.create_report(with_log_position)
-        rejected_generations = list_rejected_generations(self._config, reports.values())
-        if not rejected_generations <= self._disk.state.rejected_generations:
-            with contextlib.suppress(OSError):  # The next poll retries, and peers record it too.
-                await self._disk.update_state(
-                    lambda state: replace(
-                        state,
-                        rejected_generations=state.rejected_generations | rejected_generations,
-                    )
-                )
-        self.is_override_rejected = self._disk.state.generation in rejected_generations
-        self.reports = reports = {
-            name: report
-            for name, report in reports.items()
-            if name == self._name or report.state.generation not in rejected_generations
-        }
-        return reports
+    async def collect_reports(self, names: Collection[str] | None = None) -> Mapping[str, Report]:
+        """Asking only the `names` that have just answered avoids a timeout for a silent replica."""
+        reports = await self._peers.fetch_reports(self._replica_names if names is None else names)
+        self.reports = reports | {self._name: self.create_report()}
+        return self.reports
+
+    def list_peer_reports(self) -> list[Report]:
+        return [report for name, report in sorted(self.reports.items()) if name != self._name]
+
+    def find_running_generation(self) -> EntryHeader | None:
+        """Return the start entry of the generation in which a majority of the others runs."""
+        starts = (report.start for report in self.list_peer_reports())
+        return rebuild_rules.find_running_generation(starts, len(self._replica_names))
+
+    def has_running_majority(self) -> bool:
+        """Whether etcd runs on a majority in this replica's generation, this replica included."""
+        peer_count = sum(report.start == self.start for report in self.list_peer_reports())
+        return self.start is not None and peer_count + 1 >= self.majority_size
+
+    def has_quorum_of_peers(self) -> bool:
+        return sum(report.has_leader for report in self.list_peer_reports()) >= self.majority_size
+
+    def record_store_failure(self) -> None:
+        self._store_failure_time = get_monotonic_time()
+
+    async def create_summary(self, *, rereads_entries: bool = False) -> LedgerSummary:
+        summary = await asyncio.to_thread(
+            self._disk.create_summary, rereads_entries=rereads_entries
+        )
+        has_failed = get_monotonic_time() < self._store_failure_time + _STORE_FAILURE_SECONDS
+        return replace(summary, can_store=False) if has_failed else summary
+
+    async def forecast_rebuild(self) -> RebuildPlan | str:
+        """Return the outcome of a rebuild by the reachable replicas, without stopping them."""
+        summaries, own_summary = await asyncio.gather(
+            self._peers.fetch_summaries(self.reports.keys()), self.create_summary()
+        )
+        return rebuild_rules.plan_rebuild(
+            self._replica_names, summaries | {self._name: own_summary}
+        )

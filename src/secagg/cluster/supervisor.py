@@ -7,16 +7,15 @@ import socket
 from collections.abc import Mapping, Sequence
 from typing import NoReturn
 
-from secagg.cluster.data_replacement import finish_replacement
+from secagg.cluster.data_replacement import finish_replacement, lock_node_directory
 from secagg.cluster.etcd_binary import require_etcd
 from secagg.cluster.etcd_process import runs_etcd_member
-from secagg.cluster.guarded_disk import lock_node_directory
 from secagg.cluster.member import ReplicaMember
-from secagg.cluster.processes import Child, collect_degradations
-from secagg.cluster.receipts import HeadReceipts, is_single_replica
-from secagg.cluster.sqlite_scrub import repair_damaged_store, wait_for_store_damage
+from secagg.cluster.processes import ChildGroup
+from secagg.cluster.receipts import is_single_replica
+from secagg.cluster.single_replica import run_single_replica
 from secagg.cluster.status import StatusWriter, SupervisorState
-from secagg.concurrency import run_until_first_returns, wait_until_cancelled
+from secagg.concurrency import run_until_first_returns
 from secagg.configuration import NodeConfig, NodeDirectory
 from secagg.errors import ConfigurationError
 from secagg.identity.revocations import RevocationSet, load_revocations
@@ -58,38 +57,28 @@ async def run_supervisor(
 ) -> None:
     """Run the node until SIGINT or SIGTERM. Must be called on the main thread.
 
-    On a replica of a replicated cluster, `child_commands` run only while the etcd member is
-    verified as caught up. They keep running if that member merely loses its quorum.
+    On a replica of a replicated cluster, `child_commands` restart with each generation, whose start
+    entry they get in their environment. They keep running if etcd merely loses its quorum.
     """
     has_member = runs_etcd_member(directory.config)
     if has_member:
         require_etcd()
     status = status or StatusWriter(directory)
     revocations = load_revocations(directory)
-    children = [
-        Child(name, command, revocations.apply_entry) for name, command in child_commands.items()
-    ]
+    children = ChildGroup(child_commands, revocations.apply_entry)
     stop_requested = asyncio.Event()
 
     async def wait_for_stop() -> None:
         await stop_requested.wait()
 
-    async def run_children() -> None:
-        status.set_status(SupervisorState.SERVING)
-        await run_until_first_returns(wait_until_cancelled(), *(child.run() for child in children))
-
-    async def run_without_member() -> None:
-        if not is_single_replica(directory):
-            return await run_children()
-        receipts, reason = HeadReceipts(directory), None
-        while not reason:
-            repair_damaged_store(directory)
-            reason = await receipts.find_rollback() or await run_until_first_returns(
-                run_children(), receipts.wait_for_rollback(), wait_for_store_damage(directory)
-            )
-        logger.error("not serving: %s", reason)
-        status.set_status(SupervisorState.WAITING, reason)
-        await wait_until_cancelled()
+    async def run_role() -> None:
+        if has_member:
+            await ReplicaMember(directory, status, children).run_forever()
+        elif is_single_replica(directory):
+            await run_single_replica(directory, status, children)
+        else:
+            status.set_status(SupervisorState.SERVING)
+            await children.run()
 
     loop = asyncio.get_running_loop()
     with lock_node_directory(directory), _reserve_site_port(directory.config):
@@ -99,13 +88,7 @@ async def run_supervisor(
         try:
             status.set_status(SupervisorState.STARTING)
             await run_until_first_returns(
-                wait_for_stop(),
-                _follow_revocations(revocations),
-                ReplicaMember(
-                    directory, status, run_children, lambda: collect_degradations(children)
-                ).run_forever()
-                if has_member
-                else run_without_member(),
+                wait_for_stop(), _follow_revocations(revocations), run_role()
             )
         finally:
             status.set_status(SupervisorState.STOPPED)

@@ -1,0 +1,139 @@
+"""How a replica enters a generation: as a participant of a rebuild, or by joining a majority.
+
+Invariant: the nonce exists only while the replica has been stopped since it created that nonce. So
+once every participant has confirmed, there was an instant at which a majority was stopped with the
+ledgers that it had offered. No earlier generation can release an entry or be joined after that.
+"""
+
+import asyncio
+import logging
+import random
+import secrets
+
+from secagg.cluster import rebuild_rules
+from secagg.cluster.etcd_binary import read_etcd_version
+from secagg.cluster.peer_messages import (
+    ConfirmRequest,
+    JoinRequest,
+    LaunchRequest,
+    Offer,
+    RejectRequest,
+)
+from secagg.cluster.peers import CONNECTION_TIMEOUT_SECONDS, PeerClient
+from secagg.cluster.replica_disk import ReplicaDisk
+from secagg.cluster.reports import ReportExchange
+from secagg.cluster.runtime import Launch, ReplicaRuntime
+from secagg.concurrency import run_in_thread_to_completion
+from secagg.configuration import NodeConfig
+from secagg.errors import UnavailableError
+from secagg.storage.ledger.entry import Entry, EntryHeader, decode_entry
+
+logger = logging.getLogger(__name__)
+
+_NONCE_BYTES = 16
+_JOIN_TIMEOUT_SECONDS = 10.0
+
+
+class Participant:
+    def __init__(
+        self,
+        config: NodeConfig,
+        disk: ReplicaDisk,
+        peers: PeerClient,
+        exchange: ReportExchange,
+        runtime: ReplicaRuntime,
+    ) -> None:
+        self._config = config
+        self._disk = disk
+        self._peers = peers
+        self._exchange = exchange
+        self._runtime = runtime
+        self._lock = asyncio.Lock()
+        self._nonce: bytes | None = None
+        self._stored_start: EntryHeader | None = None
+        """The start entry that this replica has confirmed as a member, until its launch."""
+
+    @property
+    def is_busy(self) -> bool:
+        return self._lock.locked()
+
+    @property
+    def is_in_rebuild(self) -> bool:
+        return self._nonce is not None or self._stored_start is not None or self.is_busy
+
+    async def create_offer(self) -> Offer:
+        async with self._lock:
+            self._stored_start = None
+            await self._runtime.leave_generation()
+            self._nonce = self._nonce or secrets.token_bytes(_NONCE_BYTES)
+            summary = await self._exchange.create_summary(rereads_entries=True)
+            return Offer(self._config.address, summary, self._nonce)
+
+    async def confirm_start(self, request: ConfirmRequest) -> None:
+        start = decode_entry(request.encoded_start)
+        async with self._lock:
+            if request.nonce != self._nonce:
+                raise UnavailableError("it has run, or confirmed another rebuild, since its offer")
+            self._nonce = None
+            if self._config.name not in start.members:
+                return
+            try:
+                await self._store_start(start, request.source_names)
+            except (OSError, asyncio.CancelledError):  # A hung disk ends with a cancellation.
+                self._exchange.record_store_failure()
+                raise
+            self._stored_start = start.header
+
+    async def _store_start(self, start: Entry, source_names: tuple[str, ...]) -> None:
+        async def write_entries(entries: list[Entry]) -> None:
+            await run_in_thread_to_completion(lambda: self._disk.write_entries(entries))
+
+        entry_id = start.previous
+        while entry_id := await asyncio.to_thread(self._disk.find_missing_entry, entry_id):
+            await write_entries(await self._peers.fetch_chain_page(source_names, entry_id))
+        await write_entries([start])
+
+    async def launch_generation(self, request: LaunchRequest) -> None:
+        async with self._lock:
+            start, self._stored_start = self._stored_start, None
+            if start is None or start.id != request.start_id:
+                raise UnavailableError("it has left that rebuild")
+            self._runtime.enter_generation(Launch(start, request.peer_urls, is_new_cluster=True))
+
+    async def join_generation(self) -> None:
+        """Join the majority that the last reports show, or raise `UnavailableError`."""
+        exchange = self._exchange
+        async with self._lock:
+            if self._runtime.etcd.requested is not None:  # A launch has come first.
+                return
+            self._nonce = self._stored_start = None
+            # Only reports that were requested after the nonce was discarded may admit the replica.
+            await exchange.collect_reports(exchange.reports.keys())
+            if (start := exchange.find_running_generation()) is None:
+                raise UnavailableError("the running majority has ended")
+            names = [item.name for item in exchange.list_peer_reports() if item.start == start]
+            if not self._runtime.is_in_generation(start):
+                await self._runtime.leave_generation()
+                await self._leave_other_history(start, names)
+            version = await asyncio.to_thread(read_etcd_version)
+            peer_urls = await self._peers.send_request(
+                random.choice(names),
+                JoinRequest(self._config.address, start.id, version),
+                dict[str, str],
+                _JOIN_TIMEOUT_SECONDS,
+            )
+            logger.info("joining generation %d", start.id.generation)
+            self._runtime.enter_generation(Launch(start, peer_urls, is_new_cluster=False))
+
+    async def _leave_other_history(self, start: EntryHeader, names: list[str]) -> None:
+        summary = await self._exchange.create_summary()
+        if conflict := rebuild_rules.find_join_conflict(start, summary):
+            raise UnavailableError(conflict)
+        if recovery_ids := rebuild_rules.list_recoveries_to_reject(start, summary):
+            replies = await self._peers.request_all(
+                names, RejectRequest(recovery_ids), type(None), CONNECTION_TIMEOUT_SECONDS
+            )
+            if len(replies) < self._exchange.majority_size:
+                raise UnavailableError("no majority has recorded this disk's recovery as rejected")
+        self._disk.token.delete_file()
+        await run_in_thread_to_completion(lambda: self._disk.discard_foreign_entries(start))

@@ -1,0 +1,99 @@
+"""The requests that supervisors send to each other, and their replies."""
+
+import msgspec
+
+from secagg.cluster.etcd_binary import Version
+from secagg.cluster.rebuild_rules import LedgerSummary
+from secagg.configuration import NodeAddress
+from secagg.protocol.health import Degradations
+from secagg.storage.ledger.entry import EntryHeader, EntryId
+
+
+class Request(msgspec.Struct, frozen=True, tag=True):
+    """The name of the subclass selects the handler."""
+
+
+class ReportRequest(Request, frozen=True):
+    """The reply is a `Report`, which needs no disk access."""
+
+
+class Report(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    start: EntryHeader | None = None
+    """The start entry of the generation in which both its etcd and its core run."""
+    has_leader: bool = False
+    """Its etcd member has caught up, and follows a leader without an alarm."""
+    is_coordinating: bool = False
+    """It runs a rebuild. It says so before it asks, so that one of two sees the other."""
+    is_restart_planned: bool = False
+    """It will restart its etcd once no replica with a lower name plans the same."""
+    rejected_ids: frozenset[bytes] = frozenset()
+    degradations: Degradations = {}
+    """Why each node counts as lost, according to this replica's children."""
+
+
+class SummaryRequest(Request, frozen=True):
+    """The reply is a `LedgerSummary`. It only forecasts an offer, as the core keeps running."""
+
+
+class EntriesRequest(Request, frozen=True):
+    """The reply lists the encodings of an entry and of some of its chain, newest first."""
+
+    entry_id: EntryId
+    skips_entry: bool = False
+    """Begin at the highest entry with records below `entry_id`, which is lost everywhere."""
+
+
+class OfferRequest(Request, frozen=True):
+    """Stop etcd and the core for a rebuild. The reply is an `Offer`."""
+
+    sender: NodeAddress
+
+
+class Offer(msgspec.Struct, frozen=True):
+    address: NodeAddress
+    summary: LedgerSummary
+    nonce: bytes
+    """It exists only in memory, and only until the replica confirms or tries to join."""
+
+
+class ConfirmRequest(Request, frozen=True):
+    """Confirm that the replica has not run since its offer. A member also stores the entry."""
+
+    nonce: bytes
+    encoded_start: bytes
+    source_names: tuple[str, ...]
+    """The participants, from which a member copies what it lacks of the chain."""
+
+
+class LaunchRequest(Request, frozen=True):
+    """Every participant has confirmed, so the members form the new etcd cluster."""
+
+    start_id: EntryId
+    peer_urls: dict[str, str]
+
+
+class RejectRequest(Request, frozen=True):
+    """Durably record recoveries that have met the running majority."""
+
+    recovery_ids: frozenset[bytes]
+
+
+class JoinRequest(Request, frozen=True):
+    """Replace the sender's etcd member with a new one. The reply has the members' peer URLs."""
+
+    sender: NodeAddress
+    start_id: EntryId
+    etcd_version: Version
+
+
+AnyRequest = (
+    ReportRequest
+    | SummaryRequest
+    | EntriesRequest
+    | OfferRequest
+    | ConfirmRequest
+    | LaunchRequest
+    | RejectRequest
+    | JoinRequest
+)

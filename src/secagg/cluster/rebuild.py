@@ -1,0 +1,149 @@
+"""The coordinator of a rebuild, which starts a new etcd cluster from the participants' ledgers.
+
+Any replica without etcd may coordinate. Two coordinators can make each other fail, but the nonces
+of `participant.py` let at most one of them launch.
+"""
+
+import asyncio
+import logging
+import secrets
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Mapping
+from typing import Any, NoReturn, TypeVar, cast
+
+from msgspec.structs import replace
+
+from secagg.cluster import rebuild_rules
+from secagg.cluster.etcd_process import get_peer_url
+from secagg.cluster.peer_messages import (
+    AnyRequest,
+    ConfirmRequest,
+    LaunchRequest,
+    Offer,
+    OfferRequest,
+)
+from secagg.cluster.peers import DISK_TIMEOUT_SECONDS, PeerClient
+from secagg.cluster.rebuild_rules import LOSS_REMEDY, RebuildPlan
+from secagg.cluster.replica_disk import ReplicaDisk
+from secagg.cluster.reports import ReportExchange
+from secagg.concurrency import run_until_first_returns
+from secagg.configuration import NodeConfig
+from secagg.errors import UnavailableError
+from secagg.storage.ledger.entry import Entry, create_start_entry
+from secagg.storage.ledger.index import MissingEntryError
+
+logger = logging.getLogger(__name__)
+
+RANDOM_ID_BYTES = 12
+_WATCH_INTERVAL_SECONDS = 1.0
+_MAX_MISSED_REPORT_COUNT = 3
+
+ReplyT = TypeVar("ReplyT")
+
+
+class RebuildCoordinator:
+    def __init__(
+        self,
+        config: NodeConfig,
+        disk: ReplicaDisk,
+        peers: PeerClient,
+        exchange: ReportExchange,
+        handle_request: Callable[[AnyRequest], Awaitable[object]],
+    ) -> None:
+        """`handle_request` serves the requests of this replica to itself."""
+        self._config = config
+        self._disk = disk
+        self._peers = peers
+        self._exchange = exchange
+        self._handle_request = handle_request
+
+    async def attempt_rebuild(self) -> None:
+        """Rebuild with the replicas of the last reports, or raise `UnavailableError`."""
+        exchange = self._exchange
+        names = set(exchange.reports)
+        if len(names) >= exchange.majority_size:
+            self._disk.token.name_quorum(names)
+        if isinstance(forecast := await exchange.forecast_rebuild(), str):
+            raise UnavailableError(forecast)
+        exchange.is_coordinating = True
+        try:
+            await exchange.collect_reports(names)
+            if any(report.is_coordinating for report in exchange.list_peer_reports()):
+                raise UnavailableError("another replica rebuilds the cluster")
+            if exchange.start is None and exchange.find_running_generation() is None:
+                await run_until_first_returns(self._run_steps(names), self._watch_replicas(names))
+        finally:
+            exchange.is_coordinating = False
+
+    async def _watch_replicas(self, names: set[str]) -> NoReturn:
+        """A step may copy a whole ledger, so its own timeout is too long to notice a pause."""
+        missed_count = 0
+        while missed_count < _MAX_MISSED_REPORT_COUNT:
+            await asyncio.sleep(_WATCH_INTERVAL_SECONDS)
+            absent_names = names - (await self._exchange.collect_reports(names)).keys()
+            missed_count = missed_count + 1 if absent_names else 0
+        raise UnavailableError(f"{', '.join(sorted(absent_names))} left the rebuild")
+
+    async def _send_request(
+        self, name: str, request: AnyRequest, reply_type: type[ReplyT]
+    ) -> ReplyT:
+        if name != self._config.name:
+            return await self._peers.send_request(name, request, reply_type, DISK_TIMEOUT_SECONDS)
+        async with asyncio.timeout(DISK_TIMEOUT_SECONDS):
+            return cast(ReplyT, await self._handle_request(request))
+
+    async def _run_steps(self, names: set[str]) -> None:
+        request = OfferRequest(self._config.address)
+        offers = await _gather_replies(
+            {name: self._send_request(name, request, Offer) for name in sorted(names)}
+        )
+        plan = rebuild_rules.plan_rebuild(
+            [replica.name for replica in self._config.replicas],
+            {name: offer.summary for name, offer in offers.items()},
+        )
+        if isinstance(plan, str):
+            raise UnavailableError(plan)
+
+        def request_confirmation(name: str) -> Coroutine[Any, Any, None]:
+            request = ConfirmRequest(offers[name].nonce, start.encoded, tuple(offers))
+            return self._send_request(name, request, type(None))
+
+        try:
+            start = await self._create_start(plan, offers.keys())
+            # This replica reaches all participants, so its copy of the chain serves the others.
+            await request_confirmation(self._config.name)
+        except MissingEntryError as error:
+            raise UnavailableError(
+                f"{error} on {', '.join(offers)}. Start the other replicas, or copy it from a "
+                f"backup with `secagg coordinator copy-files`. If no copy exists: {LOSS_REMEDY}"
+            ) from None
+        other_names = names - {self._config.name}
+        await _gather_replies({name: request_confirmation(name) for name in other_names})
+        logger.info(
+            "starting generation %d on %s from the entry %s",
+            plan.generation,
+            ", ".join(plan.members),
+            plan.head.id,
+        )
+        peer_urls = {name: get_peer_url(offers[name].address) for name in plan.members}
+        launch = LaunchRequest(start.id, peer_urls)
+        await _gather_replies(
+            {name: self._send_request(name, launch, type(None)) for name in plan.members}
+        )
+
+    async def _create_start(self, plan: RebuildPlan, names: Collection[str]) -> Entry:
+        head = await asyncio.to_thread(self._disk.ledger.read_entry, plan.head.id)
+        head = head or (await self._peers.fetch_chain_page(names, plan.head.id))[0]
+        random_bytes = secrets.token_bytes(RANDOM_ID_BYTES)
+        start = create_start_entry(head, plan.generation, plan.members, random_bytes)
+        # The first ID tells apart two clusters that were started from one configuration.
+        recovery_ids = plan.recovery_ids or (rebuild_rules.create_recovery_id(0, random_bytes),)
+        return replace(start, recovery_ids=recovery_ids)
+
+
+async def _gather_replies(requests: Mapping[str, Awaitable[ReplyT]]) -> dict[str, ReplyT]:
+    """Raise a failure only after all requests have ended, so that none outlives its step."""
+    outcomes = await asyncio.gather(*requests.values(), return_exceptions=True)
+    for outcome in outcomes:
+        if isinstance(outcome, BaseException):
+            raise outcome
+    return dict(zip(requests, cast(list[ReplyT], outcomes), strict=True))

@@ -1,0 +1,272 @@
+"""The decisions of a rebuild, of a join and of `recover`. Nothing here does I/O.
+
+Invariant: while a minority of the disks is faulty, every generation that starts continues from an
+entry whose history includes every released entry. A faulty disk may return any subset of the
+entries that have ever existed. Only `recover` and `restore` may discard released entries.
+`docs/consensus.md` gives the argument, and `tests/cluster/rebuild_model.py` searches the schedules.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import dataclass
+
+import msgspec
+
+from secagg.storage.ledger.chain import knows_recoveries, select_head
+from secagg.storage.ledger.entry import EntryHeader, EntryId
+
+_GENERATION_BYTES = 8
+
+ABSENCE_REMEDY = (
+    "Start the unreachable replicas. If one is lost for good, start its successor from "
+    "`secagg coordinator replace`"
+)
+LOSS_REMEDY = "Follow 'Quorum loss' in docs/operations.md"
+_FORK_REMEDY = (
+    "Stop a replica that has the history to keep, and run `secagg coordinator recover` there while "
+    "the others run"
+)
+
+
+class LedgerSummary(msgspec.Struct, frozen=True, kw_only=True):
+    """What the decisions need to know about one replica's disk."""
+
+    headers: tuple[EntryHeader, ...] = ()
+    """The result of `summarize_headers`."""
+    has_ledger: bool = False
+    """False for an empty disk, and for one that has not completed its first copy of a chain."""
+    lost_id: EntryId | None = None
+    """The entry that the disk names as released, if the disk has no intact copy of it."""
+    rejected_ids: frozenset[bytes] = frozenset()
+    """The recoveries that did not take effect, because they met a running majority."""
+    recovery_quorum: tuple[EntryId, tuple[str, ...]] | None = None
+    """This replica's own recovery entry, and the majority that stands in for its members."""
+    can_store: bool = True
+    """False if the disk is full or fails. A rebuild then only reads it."""
+
+
+@dataclass(frozen=True)
+class RebuildPlan:
+    head: EntryHeader
+    generation: int
+    recovery_ids: tuple[bytes, ...]
+    members: tuple[str, ...]
+    """The participants that store the start entry and form the new etcd cluster."""
+
+
+def get_majority_size(replica_count: int) -> int:
+    return replica_count // 2 + 1
+
+
+def create_recovery_id(generation: int, random_bytes: bytes) -> bytes:
+    """`generation` is that of the recovery entry, or 0 for the ID that names a new history."""
+    return generation.to_bytes(_GENERATION_BYTES) + random_bytes
+
+
+def is_recovery_entry(header: EntryHeader) -> bool:
+    """Whether `recover` or `restore` wrote the entry. Every rebuild selects a later generation."""
+    prefix = header.id.generation.to_bytes(_GENERATION_BYTES)
+    return bool(header.recovery_ids) and header.recovery_ids[-1].startswith(prefix)
+
+
+def summarize_headers(headers: Iterable[EntryHeader]) -> tuple[EntryHeader, ...]:
+    """Return the start entries, and the highest other entry for each set of recovery IDs."""
+    ordered = sorted((item for item in headers if item.has_state), key=lambda item: item.position)
+    heads = {item.recovery_ids: item for item in ordered if not item.is_start}
+    return (*heads.values(), *(item for item in ordered if item.is_start))
+
+
+def list_head_candidates(summary: LedgerSummary) -> list[EntryHeader]:
+    """A start entry repeats an earlier state, and its rebuild may have failed on stale offers."""
+    return [header for header in summary.headers if not header.is_start]
+
+
+def list_rejected_entries(summaries: Collection[LedgerSummary]) -> set[EntryHeader]:
+    """A recovery that has a successor is not affected, because that successor outranks it."""
+    rejected_ids = frozenset[bytes]().union(*(summary.rejected_ids for summary in summaries))
+    return {
+        header
+        for summary in summaries
+        for header in list_head_candidates(summary)
+        if is_recovery_entry(header) and header.recovery_ids[-1] in rejected_ids
+    }
+
+
+def list_outvoted_entries(
+    ledgers: Collection[Collection[EntryHeader]], majority_size: int
+) -> set[EntryHeader]:
+    """Return the entries of histories that are unrelated to the one that a majority continues.
+
+    An unused recovery entry is a recent decision of the operator, so it is never among them.
+    """
+    heads = [max(ledger, key=lambda item: item.position) for ledger in ledgers if ledger]
+    counts = Counter(head.recovery_ids for head in heads)
+    reference = next((head for head in heads if counts[head.recovery_ids] >= majority_size), None)
+    headers = {header for ledger in ledgers for header in ledger}
+    used_ids = {header.recovery_ids for header in headers if not is_recovery_entry(header)}
+    return {
+        header
+        for header in headers
+        if reference is not None
+        and header.recovery_ids in used_ids
+        and not knows_recoveries(reference, header)
+        and not knows_recoveries(header, reference)
+    }
+
+
+def list_forked_entries(head: EntryHeader, headers: Iterable[EntryHeader]) -> list[EntryHeader]:
+    """Return the entries that follow a recovery of which `head` does not know."""
+    return [header for header in headers if not knows_recoveries(head, header)]
+
+
+def get_head_members(head: EntryHeader, summaries: Collection[LedgerSummary]) -> frozenset[str]:
+    """A recovery entry names all replicas, because any of them may have continued from it."""
+    for summary in summaries:
+        if summary.recovery_quorum and summary.recovery_quorum[0] == head.id:
+            return frozenset(summary.recovery_quorum[1])
+    return frozenset(head.members)
+
+
+def list_later_start_members(
+    head: EntryHeader, summaries: Collection[LedgerSummary]
+) -> list[frozenset[str]]:
+    """Each of these generations may have released entries that only its members hold."""
+    return [
+        frozenset(header.members)
+        for summary in summaries
+        for header in summary.headers
+        if header.is_start and header.position > head.position
+    ]
+
+
+def list_required_groups(
+    head: EntryHeader, summaries: Collection[LedgerSummary]
+) -> list[frozenset[str]]:
+    """Return the sets of replicas within which a majority may have stored a later entry."""
+    return [get_head_members(head, summaries), *list_later_start_members(head, summaries)]
+
+
+def is_visible_to_groups(
+    members: Collection[str], groups: Iterable[frozenset[str]], majority_size: int
+) -> bool:
+    """Whether a later rebuild by any of `groups` finds the start entry on an intact disk."""
+    return all(len(group.intersection(members)) >= majority_size for group in groups)
+
+
+def list_empty_names(summaries: Mapping[str, LedgerSummary]) -> list[str]:
+    return sorted(name for name, summary in summaries.items() if not summary.has_ledger)
+
+
+def compute_next_generation(summaries: Collection[LedgerSummary]) -> int:
+    generations = (header.id.generation for item in summaries for header in item.headers)
+    return 1 + max(generations, default=0)
+
+
+def merge_recovery_ids(headers: Iterable[EntryHeader]) -> tuple[bytes, ...]:
+    return tuple(sorted({item for header in headers for item in header.recovery_ids}))
+
+
+def plan_rebuild(
+    replica_names: Collection[str], summaries: Mapping[str, LedgerSummary]
+) -> RebuildPlan | str:
+    """Return how the participants, the keys of `summaries`, start a generation, or why they wait.
+
+    The caller must stop each participant before it reads that participant's summary, and must
+    start etcd only after every participant has confirmed that it is still stopped.
+    """
+    majority_size = get_majority_size(len(replica_names))
+    empty_names = list_empty_names(summaries)
+    findings = [f"{name} has no ledger" for name in empty_names]
+    findings += [f"{name} is unreachable" for name in sorted(set(replica_names) - set(summaries))]
+
+    def describe_wait(cause: str, remedy: str) -> str:
+        return f"{cause}{': ' if findings else ''}{'; '.join(findings)}. {remedy}"
+
+    if len(summaries) < majority_size:
+        return describe_wait(f"fewer than {majority_size} replicas answer", ABSENCE_REMEDY)
+    values = summaries.values()
+    rejected = list_rejected_entries(values)
+    ledgers = [set(list_head_candidates(summary)) - rejected for summary in values]
+    candidates = set[EntryHeader]().union(*ledgers) - list_outvoted_entries(ledgers, majority_size)
+    head = max(candidates, key=lambda header: (header.position, header.id), default=None)
+    is_recovered = head is not None and is_recovery_entry(head)
+    if head is None or (len(empty_names) >= majority_size and not is_recovered):
+        return describe_wait("a majority of the disks is lost", LOSS_REMEDY)
+    if forked := list_forked_entries(head, candidates):
+        names = sorted(name for name, item in summaries.items() if set(item.headers) & {*forked})
+        return describe_wait(f"{', '.join(names)} and the others hold two histories", _FORK_REMEDY)
+
+    groups = list_required_groups(head, values)
+    if not all(group <= summaries.keys() for group in groups):
+        return describe_wait("an absent member may hold later entries", ABSENCE_REMEDY)
+    for name, summary in sorted(summaries.items()):
+        if summary.lost_id and summary.lost_id > head.id and not is_recovered:
+            cause = f"no replica has the entry {summary.lost_id}, which {name} knows as released"
+            return describe_wait(cause, LOSS_REMEDY)
+
+    # An empty replica joins afterwards if it can, so that nobody waits for its copy of the chain.
+    writable_names = sorted(name for name, summary in summaries.items() if summary.can_store)
+    for members in ([name for name in writable_names if name not in empty_names], writable_names):
+        if is_visible_to_groups(members, groups, majority_size):
+            # With the IDs of the ignored entries, the new generation outranks them for good.
+            ids = merge_recovery_ids(item for s in values for item in list_head_candidates(s))
+            return RebuildPlan(head, compute_next_generation(values), ids, tuple(members))
+    unwritable_names = ", ".join(sorted(summaries.keys() - writable_names))
+    return describe_wait(f"{unwritable_names} cannot write", "Free some space, or repair the disk")
+
+
+def find_running_generation(
+    peer_starts: Iterable[EntryHeader | None], replica_count: int
+) -> EntryHeader | None:
+    """Return the start entry of the generation in which a majority runs without this replica.
+
+    A rebuild stops a majority, so no replica can join a generation that has been superseded.
+    """
+    counts = Counter(filter(None, peer_starts))
+    return next((item for item in counts if counts[item] >= get_majority_size(replica_count)), None)
+
+
+def list_recoveries_to_reject(start: EntryHeader, summary: LedgerSummary) -> frozenset[bytes]:
+    """A majority records these before the replica joins, in case its disk is rolled back later."""
+    forked = list_forked_entries(start, list_head_candidates(summary))
+    return frozenset(header.recovery_ids[-1] for header in forked if is_recovery_entry(header))
+
+
+def find_join_conflict(start: EntryHeader, summary: LedgerSummary) -> str | None:
+    """Return why the replica must keep its ledger: the running majority has been rolled back."""
+    head = select_head(summary.headers)
+    if head is None or is_recovery_entry(head) or knows_recoveries(start, head):
+        return None
+    if not knows_recoveries(head, start):
+        return None
+    return (
+        "this disk continues a recovery of which the running replicas do not know. To keep this "
+        "disk's history, stop all replicas and start them again. To keep theirs, stop this "
+        "replica, move its data/ledger elsewhere, and start it"
+    )
+
+
+@dataclass(frozen=True)
+class RecoveryPlan:
+    head: EntryHeader | None
+    """The entry from which the recovery continues, or None if no source has one."""
+    discarded_heads: tuple[EntryHeader, ...]
+    """The highest entry of each history that is unrelated to that of `head`."""
+    generation: int
+    known_ids: tuple[bytes, ...]
+    """The recovery entry has these IDs and a new one, so it outranks every source."""
+
+
+def plan_recovery(own: LedgerSummary, others: Collection[LedgerSummary]) -> RecoveryPlan:
+    """Select the highest entry of any source. Among unrelated histories, `own` has priority."""
+    summaries = [own, *others]
+    headers = {header for summary in summaries for header in list_head_candidates(summary)}
+    candidates = headers - list_rejected_entries(summaries)
+    own_head = select_head(candidates.intersection(own.headers))
+    head = select_head(
+        header for header in candidates if own_head is None or knows_recoveries(header, own_head)
+    )
+    discarded = list_forked_entries(head, candidates) if head else []
+    discarded_heads = summarize_headers(discarded)
+    known_ids = merge_recovery_ids(headers)
+    return RecoveryPlan(head, discarded_heads, compute_next_generation(summaries), known_ids)

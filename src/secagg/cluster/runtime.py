@@ -1,0 +1,184 @@
+"""A replica's etcd member and its children, in one generation or in none.
+
+Invariant: etcd starts only on an empty directory, and at most once for each member ID, so it never
+forgets a vote or an entry. Only children that were started in a generation acknowledge its entries.
+"""
+
+import asyncio
+import contextlib
+import logging
+import shutil
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import NoReturn
+
+from secagg.cluster.etcd_process import EtcdProcess, build_etcd_command, start_etcd
+from secagg.cluster.eviction import EVICTION_POLL_SECONDS, Eviction
+from secagg.cluster.maintenance import COMPACTION_INTERVAL_SECONDS, Compaction
+from secagg.cluster.membership import format_cluster_flags
+from secagg.cluster.processes import ChildGroup
+from secagg.cluster.reports import ReportExchange
+from secagg.cluster.restart_causes import Restart, RestartCauses
+from secagg.cluster.status import StatusWriter, SupervisorState
+from secagg.cluster.switch import TaskSwitch
+from secagg.concurrency import (
+    repeat_forever,
+    retry_until_available,
+    run_in_thread_to_completion,
+    run_until_first_raises,
+    run_until_first_returns,
+)
+from secagg.configuration import NodeDirectory
+from secagg.errors import UnavailableError
+from secagg.storage.etcd_gateway import EtcdGateway
+from secagg.storage.ledger.core_interface import START_ENTRY_VARIABLE, STORE_DAMAGE_EXIT_CODE
+from secagg.storage.ledger.entry import EntryHeader
+
+logger = logging.getLogger(__name__)
+
+_START_POLL_SECONDS = 0.03
+_REPORT_INTERVAL_SECONDS = 0.5
+_BOOTSTRAP_STAGGER_SECONDS = 0.1
+"""A new etcd member queries its peers before it answers them, with a timeout of 1 s each."""
+_READ_ONLY = ""
+
+
+@dataclass(frozen=True, eq=False)
+class Launch:
+    """One start of etcd."""
+
+    start: EntryHeader
+    peer_urls: Mapping[str, str]
+    """Of all members of the etcd cluster, by name."""
+    is_new_cluster: bool
+
+
+class ReplicaRuntime:
+    def __init__(
+        self,
+        directory: NodeDirectory,
+        gateway: EtcdGateway,
+        exchange: ReportExchange,
+        children: ChildGroup,
+        status: StatusWriter,
+    ) -> None:
+        self._directory = directory
+        self._gateway = gateway
+        self._exchange = exchange
+        self._child_group = children
+        self._status = status
+        self._path = directory.data_directory / "consensus"
+        self._etcd_directory = self._path / "etcd.temporary"
+        self._restart_causes = RestartCauses(directory, gateway, exchange, self._path)
+        self._eviction = Eviction(directory, gateway, exchange)
+        self._children: TaskSwitch[str] = TaskSwitch(self._run_children)
+        """Its value is the name of the start entry, or `_READ_ONLY`."""
+        self.etcd: TaskSwitch[Launch] = TaskSwitch(self._run_member)
+        self.last_restart = Restart("")
+        """Why etcd last stopped by itself, until it has served again."""
+
+    async def run_forever(self) -> NoReturn:
+        await run_until_first_raises(self._children.run_forever(), self.etcd.run_forever())
+
+    def is_in_generation(self, start: EntryHeader) -> bool:
+        return self._children.requested == str(start.id)
+
+    def enter_generation(self, launch: Launch) -> None:
+        """Children of the same generation keep running. They need no etcd to acknowledge."""
+        self._children.request_task(str(launch.start.id))
+        self.etcd.request_task(launch)
+        self._exchange.start = launch.start
+        state = SupervisorState.STARTING if launch.is_new_cluster else SupervisorState.REJOINING
+        self._status.set_status(state, self.last_restart.reason or "catching up with the quorum")
+
+    async def leave_generation(self) -> None:
+        """Return once no process can acknowledge an entry or write to the ledger."""
+        self.etcd.request_task(None)
+        self._exchange.start = None
+        if self._children.requested != _READ_ONLY:
+            self._children.request_task(None)
+            await self._children.wait_until_stopped()
+        await self.etcd.wait_until_stopped()
+
+    def start_read_only_children(self) -> None:
+        if self._children.requested is None:
+            self._children.request_task(_READ_ONLY)
+
+    async def _run_children(self, start_name: str) -> None:
+        await self._child_group.run({START_ENTRY_VARIABLE: start_name})
+
+    async def _run_member(self, launch: Launch) -> None:
+        try:
+            restart = await self._run_etcd(launch)
+        except (UnavailableError, OSError) as error:
+            restart = Restart(f"etcd cannot start: {error}")
+        finally:
+            self._exchange.start = None
+            self._exchange.has_leader = self._exchange.is_restart_planned = False
+            await self._delete_etcd_directory()
+        logger.warning("the etcd member stopped: %s", restart.reason)
+        self.last_restart = restart
+        self._status.set_status(SupervisorState.WAITING, restart.reason)
+
+    async def _delete_etcd_directory(self) -> None:
+        await run_in_thread_to_completion(
+            lambda: shutil.rmtree(self._etcd_directory, ignore_errors=True)
+        )
+
+    async def _run_etcd(self, launch: Launch) -> Restart:
+        await self._delete_etcd_directory()
+        self._etcd_directory.mkdir(mode=0o700, parents=True)  # It fails if any file has remained.
+        flags = [
+            *format_cluster_flags(launch.peer_urls, is_new_cluster=launch.is_new_cluster),
+            f"--initial-cluster-token={launch.start.id.digest.hex()}",
+            *await self._restart_causes.revocation_list.prepare_flags(),
+        ]
+        if launch.is_new_cluster:
+            index = sorted(launch.peer_urls).index(self._directory.config.name)
+            await asyncio.sleep(index * _BOOTSTRAP_STAGGER_SECONDS)
+        command = build_etcd_command(self._directory, self._etcd_directory, flags)
+        async with start_etcd(command, self._path / "etcd.log") as process:
+            return await run_until_first_returns(
+                self._wait_for_exit(process),
+                self._wait_for_store_damage(),
+                self._wait_for_other_generation(launch.start),
+                self._restart_causes.wait_for_any(),
+                self._serve_forever(),
+            )
+
+    async def _wait_for_exit(self, process: EtcdProcess) -> Restart:
+        if (exit_code := await process.wait_for_exit()) == 0:  # A signal gives another code.
+            return Restart("its peers have removed it")
+        cause = process.find_environment_failure() or f"see {self._path / 'etcd.log'}"
+        return Restart(f"etcd exited with exit_code={exit_code} ({cause})")
+
+    async def _wait_for_store_damage(self) -> Restart:
+        await self._child_group.wait_for_exit(STORE_DAMAGE_EXIT_CODE)
+        return Restart("the core has found its record damaged")
+
+    async def _wait_for_other_generation(self, start: EntryHeader) -> Restart:
+        """This also keeps the peers' reports current."""
+        while True:
+            await self._exchange.collect_reports()
+            if self._exchange.find_running_generation() not in (start, None):
+                self._children.request_task(None)
+                return Restart("the other replicas have started another generation")
+            with contextlib.suppress(OSError):  # A failed read says nothing about the files.
+                if not await asyncio.to_thread(self._etcd_directory.exists):
+                    self._children.request_task(None)  # The core's view of the ledger is wrong.
+                    return Restart("the data directory was changed by another program")
+            await asyncio.sleep(_REPORT_INTERVAL_SECONDS)
+
+    async def _serve_forever(self) -> NoReturn:
+        await retry_until_available(self._gateway.get_status, _START_POLL_SECONDS)
+        await retry_until_available(  # A linearizable read returns once the member has caught up.
+            lambda: self._gateway.call_with_resend("kv/range", {"key": b"cluster/probe"}),
+            _START_POLL_SECONDS,
+        )
+        self._exchange.has_leader = True
+        self.last_restart = Restart("")
+        self._status.set_status(SupervisorState.SERVING)
+        await run_until_first_raises(
+            repeat_forever(self._eviction.remove_revoked_members, EVICTION_POLL_SECONDS),
+            repeat_forever(Compaction(self._gateway).run_step, COMPACTION_INTERVAL_SECONDS),
+        )

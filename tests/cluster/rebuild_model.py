@@ -1,0 +1,698 @@
+"""A search of the schedules of commits, joins, rebuilds and recoveries, on the production rules.
+
+    python -m tests.cluster.rebuild_model --replica-count 5 --entry-count 3
+
+Every decision comes from `secagg.cluster.rebuild_rules`. The model supplies the environment:
+
+- etcd orders the entries of a generation. It may commit at any time after its launch, even without
+  a quorum, and the leader may then add or remove any one member. That covers every removal timeout.
+- Each step is one replica's durable write or one message, and any step may be omitted for ever,
+  which is a crash before it. A restart is part of that replica's next step.
+- A minority of the disks is faulty. Such a disk returns its `disk` mask and any other entries. Once
+  it has caught up, any other disk may take its place.
+- One participant of a rebuild may have run again since it was read. It then contributes any
+  entries and never confirms.
+- One participant may be unable to store, and only confirms. It then counts as faulty, unless the
+  head is the newest entry that exists.
+- `recover` first copies a chain and then writes its entry, and may crash in between or before it
+  creates its token. The token may also never be used, as after a reboot.
+- A disk that missed a recovery counts as faulty until it has caught up. Alternatively it is intact,
+  and the recovered disk returns to any state since the command.
+
+A set of entries is a bit mask of their indexes. Replicas have no names, and each state sorts them.
+"""
+
+import argparse
+import enum
+import functools
+import itertools
+import random
+from collections import deque
+from typing import NamedTuple
+
+from secagg.cluster import rebuild_rules as rules
+from secagg.storage.ledger.entry import EntryHeader, EntryId
+
+STOPPED = -1
+NAMES = "abcde"
+
+
+class Safeguard(enum.Enum):
+    """The rules that are steps of the protocol instead of functions."""
+
+    CONFIRM_NONCE = "A participant that has run since its offer does not confirm."
+    CONFIRM_ALL = "etcd starts only after every participant has confirmed."
+    STORE_CHAIN = "A replica stores the chain before it acknowledges an entry."
+    FENCE_GENERATION = "A replica acknowledges only entries of the generation in which it runs."
+    COUNT_VOTERS = "Only members of both an entry and its predecessor count."
+    FIX_QUORUM_ONCE = "The token of a recovery names one majority, and never another."
+
+
+class Bounds(NamedTuple):
+    replica_count: int = 3
+    entry_count: int = 3
+    """Of the entries after the initial one."""
+    recovery_count: int = 0
+    has_stale_offers: bool = True
+    has_full_disks: bool = True
+    removed: Safeguard | None = None
+
+
+class Entry(NamedTuple):
+    generation: int
+    offset: int
+    recovery_ids: tuple
+    has_records: bool
+    start: int
+    """The index of its generation's start entry. A recovery entry names itself."""
+    history: int
+    chain: int
+    """Its predecessors with records."""
+
+
+class Replica(NamedTuple):
+    is_faulty: bool
+    disk: int
+    running: int
+    member_of: int
+    voter_of: int
+    """The entries that count its acknowledgement, and the start entries that need it."""
+    acknowledged: int = 0
+    """Only of entries that are not yet complete."""
+    offers: int = 0
+    """The start entries that name its current nonce."""
+    token: int = 0
+    """The recovery entry for which it holds the token."""
+    quorum_of: int = 0
+    """The recovery entries whose token names it."""
+    rejections: int = 0
+    is_wiped: bool = False
+
+
+class State(NamedTuple):
+    entries: tuple
+    replicas: tuple
+    complete: int = 1
+    """The released entries, and the start entries whose etcd has been launched."""
+    released: int = 0
+    adoption: int = 0
+    """The start entry with which the last recovery took effect. It overrides earlier ones."""
+    rejected: int = 0
+    requires_all: bool = True
+    """False without `Safeguard.CONFIRM_ALL`."""
+    is_damaged: bool = False
+    """A majority of the disks is lost, and no recovery has taken effect since."""
+
+
+class InvariantError(Exception):
+    pass
+
+
+@functools.cache
+def list_bits(mask):
+    return tuple(index for index in range(mask.bit_length()) if mask >> index & 1)
+
+
+@functools.cache
+def list_submasks(mask):
+    return tuple(item for item in range(mask + 1) if item & mask == item)
+
+
+def update_replica(state, index, **changes):
+    replicas = list(state.replicas)
+    replicas[index] = replicas[index]._replace(**changes)
+    return state._replace(replicas=tuple(replicas))
+
+
+def normalize_state(state):
+    """Forget the progress of the rebuilds that can no longer launch, and sort the replicas."""
+    start_mask = sum(1 << index for index, entry in enumerate(state.entries) if not entry.offset)
+    failed = 0
+    for item in state.replicas:
+        failed |= item.voter_of & start_mask & ~item.acknowledged & ~item.offers
+    replicas = state.replicas
+    if failed and state.requires_all:
+        replicas = [
+            item._replace(
+                running=STOPPED
+                if item.running > 0 and failed >> item.running & 1
+                else item.running,
+                voter_of=item.voter_of | failed,
+                acknowledged=item.acknowledged & ~failed,
+                offers=item.offers & (item.member_of | ~failed),
+            )
+            for item in replicas
+        ]
+    return state._replace(replicas=tuple(sorted(replicas)))
+
+
+def create_initial_state(bounds):
+    replica_count = bounds.replica_count
+    genesis = Entry(1, 1, (rules.create_recovery_id(0, b"\0"),), True, 0, 1, 0)
+    faulty_count = replica_count // 2
+    replicas = [
+        Replica(index < faulty_count, int(index >= faulty_count), 0, 1, 1)
+        for index in range(replica_count)
+    ]
+    return normalize_state(
+        State((genesis,), tuple(replicas), requires_all=bounds.removed is not Safeguard.CONFIRM_ALL)
+    )
+
+
+@functools.lru_cache(1 << 16)
+def create_headers(entries, memberships):
+    return tuple(
+        EntryHeader(
+            EntryId(entry.generation, entry.offset, bytes([index])),
+            entry.recovery_ids,
+            tuple(NAMES[i] for i, mask in enumerate(memberships) if mask >> index & 1),
+            None,
+            True,
+            (),
+            (),
+        )
+        for index, entry in enumerate(entries)
+    )
+
+
+def get_headers(state):
+    return create_headers(state.entries, tuple(item.member_of for item in state.replicas))
+
+
+def get_index(header):
+    return header.id.digest[0]
+
+
+def get_stored_mask(state, index):
+    return state.entries[index].chain | 1 << index
+
+
+def append_entry(state, parent_index, members, voters, **fields):
+    index = len(state.entries)
+    parent = state.entries[parent_index]
+    entry = parent._replace(
+        history=parent.history | 1 << index,
+        chain=parent.chain | parent.has_records << parent_index,
+        **fields,
+    )
+    replicas = tuple(
+        item._replace(
+            member_of=item.member_of | (i in members) << index,
+            voter_of=item.voter_of | (i in voters) << index,
+        )
+        for i, item in enumerate(state.replicas)
+    )
+    return state._replace(entries=(*state.entries, entry), replicas=replicas)
+
+
+def list_recoveries(state):
+    return [
+        index
+        for index, item in enumerate(state.entries)
+        if index and item.start == index and item.offset
+    ]
+
+
+class Model:
+    def __init__(self, bounds, generator=None):
+        """With a `generator`, each read of a faulty disk has only a few random outcomes."""
+        self._generator = generator
+        self._bounds = bounds
+        self._indexes = range(bounds.replica_count)
+        self._names = NAMES[: bounds.replica_count]
+        self._majority_size = rules.get_majority_size(bounds.replica_count)
+        self._majorities = [
+            group
+            for size in range(self._majority_size, bounds.replica_count + 1)
+            for group in itertools.combinations(self._indexes, size)
+        ]
+        self._get_plans = functools.lru_cache(1 << 18)(self._list_plans)
+        self._check_disks = functools.lru_cache(1 << 18)(self._check_plans)
+        self._get_summaries = functools.lru_cache(1 << 16)(self._list_summaries)
+
+    def _has(self, safeguard):
+        return self._bounds.removed is not safeguard
+
+    def list_step_kinds(self, state):
+        kinds = [self._deliver_entries, self._join_generations, self._move_fault, self._use_tokens]
+        if len(state.entries) <= self._bounds.entry_count:
+            kinds += [self._commit_entries, self._begin_rebuilds, self._run_recoveries]
+        return [self._check_rebuilds, *kinds]
+
+    def _find_tail(self, state, start):
+        return max(index for index, entry in enumerate(state.entries) if entry.start == start)
+
+    def _commit_entries(self, state):
+        for start in {item.running for item in state.replicas} - {STOPPED}:
+            tail = self._find_tail(state, start)
+            if not state.complete >> tail & 1:
+                continue
+            current = {i for i in self._indexes if state.replicas[i].member_of >> tail & 1}
+            changes = [current ^ {i} for i in self._indexes]
+            for members in [current, *(m for m in changes if len(m) >= self._majority_size)]:
+                voters = members & current if self._has(Safeguard.COUNT_VOTERS) else self._indexes
+                offset = state.entries[tail].offset + 1
+                successor = append_entry(
+                    state, tail, members, voters, offset=offset, has_records=members == current
+                )
+                yield f"commit {len(state.entries)} with members {sorted(members)}", successor
+
+    def _write_entries(self, state, index, mask, *, is_partial=False):
+        replica = state.replicas[index]
+        is_wiped = replica.is_wiped and is_partial
+        if replica.is_faulty or (not mask & ~replica.disk and is_wiped == replica.is_wiped):
+            return state
+        return update_replica(state, index, disk=replica.disk | mask, is_wiped=is_wiped)
+
+    def _has_chain(self, state, index):
+        available = functools.reduce(int.__or__, (item.disk for item in state.replicas))
+        return not state.entries[index].chain & ~available
+
+    def _deliver_entries(self, state):
+        for i, replica in enumerate(state.replicas):
+            for index in list_bits(replica.offers):
+                yield from self._accept_start_entry(state, i, index)
+            for index, entry in enumerate(state.entries):
+                is_fenced = self._has(Safeguard.FENCE_GENERATION) and replica.running != entry.start
+                if entry.start == index or is_fenced:
+                    continue
+                mask = get_stored_mask(state, index)
+                if not self._has(Safeguard.STORE_CHAIN):
+                    mask = 1 << index
+                successor = self._write_entries(state, i, mask)
+                if not state.complete >> index & 1 and replica.voter_of >> index & 1:
+                    successor = self._acknowledge_entry(successor, i, index, self._majority_size)
+                if successor is not state:
+                    yield f"replica {i} stores {index}", self._delete_obsolete_entries(successor)
+
+    def _accept_start_entry(self, state, i, index):
+        state = self._discard_nonce(state, i)
+        has_reader = any((item.voter_of & ~item.member_of) >> index & 1 for item in state.replicas)
+        if state.replicas[i].member_of >> index & 1:
+            state = self._write_entries(state, i, state.entries[index].chain, is_partial=True)
+            yield f"replica {i} crashes before it stores start {index}", state
+            state = update_replica(self._write_entries(state, i, 1 << index), i, running=index)
+        required_count = sum(item.voter_of >> index & 1 for item in state.replicas)
+        if not self._has(Safeguard.CONFIRM_ALL):
+            required_count = self._majority_size
+        if not state.complete >> index & 1:
+            state = self._acknowledge_entry(state, i, index, required_count)
+        yield f"replica {i} confirms start {index}", state
+        if state.adoption == index and not has_reader:
+            yield from self._assign_faults_after_adoption(state, index)
+
+    def _discard_nonce(self, state, i):
+        return update_replica(state, i, offers=0) if self._has(Safeguard.CONFIRM_NONCE) else state
+
+    def _acknowledge_entry(self, state, i, index, required_count):
+        bit = 1 << index
+        state = update_replica(state, i, acknowledged=state.replicas[i].acknowledged | bit)
+        if sum(bool(item.acknowledged & bit) for item in state.replicas) < required_count:
+            return state
+        replicas = tuple(
+            item._replace(acknowledged=item.acknowledged & ~bit, voter_of=item.voter_of & ~bit)
+            for item in state.replicas
+        )
+        return self._complete_entry(state._replace(replicas=replicas), index)
+
+    def _complete_entry(self, state, index):
+        """Check the invariant for an entry that is released, or a generation that is launched."""
+        entry = state.entries[index]
+        released = state.entries[state.released]
+        state = state._replace(complete=state.complete | 1 << index)
+        if entry.start < state.adoption:
+            return state
+        if entry.offset == 0 and index < released.start:
+            return state  # A delayed launch. A majority has left it, so it releases nothing.
+        if (recovery := self._find_adopted_recovery(state, index, f"entry {index}")) is not None:
+            return self._adopt_recovery(state, index, recovery)
+        return state._replace(released=index) if entry.offset else state
+
+    def _adopt_recovery(self, state, start, recovery):
+        """The members have just stored the chain, and every other disk counts as faulty."""
+        mask = get_stored_mask(state, start)
+        replicas = tuple(
+            item._replace(is_faulty=False, disk=item.disk | mask)
+            if item.member_of >> start & 1
+            else item._replace(is_faulty=True)
+            for item in state.replicas
+        )
+        return state._replace(
+            replicas=replicas, released=recovery, adoption=start, is_damaged=False
+        )
+
+    def _assign_faults_after_adoption(self, state, start):
+        """The recovered disk may return to a snapshot from just after the command."""
+        mask = get_stored_mask(state, state.released)
+        for i, replica in enumerate(state.replicas):
+            if replica.token >> state.released & 1:
+                intact = tuple(item._replace(is_faulty=False) for item in state.replicas)
+                successor = update_replica(
+                    state._replace(replicas=intact), i, is_faulty=True, disk=mask
+                )
+                yield f"start {start} is launched, and replica {i} is faulty", successor
+
+    def _delete_obsolete_entries(self, state):
+        index = state.released
+        obsolete = state.entries[index].history & ~get_stored_mask(state, index)
+        replicas = tuple(
+            item._replace(disk=item.disk & ~obsolete) if item.disk >> index & 1 else item
+            for item in state.replicas
+        )
+        return state._replace(replicas=replicas)
+
+    def _join_generations(self, state):
+        headers = get_headers(state)
+        for i, replica in enumerate(state.replicas):
+            peers = [j for j in self._indexes if j != i and state.replicas[j].running != STOPPED]
+            peers = [j for j in peers if state.complete >> state.replicas[j].running & 1]
+            start = rules.find_running_generation(
+                [headers[state.replicas[j].running] for j in peers], len(self._names)
+            )
+            if start is None or replica.running == get_index(start):
+                continue
+            summary = self._create_summary(headers, replica.disk)
+            if rules.find_join_conflict(start, summary):
+                continue
+            successor = update_replica(self._discard_nonce(state, i), i, running=get_index(start))
+            foreign = [h for h in headers if not set(h.recovery_ids) <= set(start.recovery_ids)]
+            foreign_mask = sum(1 << get_index(header) for header in foreign) & replica.disk
+            recovery_mask = sum(1 << index for index in list_recoveries(state)) & foreign_mask
+            rejected_ids = rules.list_recoveries_to_reject(start, summary)
+            rejections = sum(
+                1 << index
+                for index in list_bits(recovery_mask)
+                if headers[index].recovery_ids[-1] in rejected_ids
+            )
+            for j in [j for j in peers if state.replicas[j].running == get_index(start)]:
+                if not state.replicas[j].is_faulty:
+                    mask = state.replicas[j].rejections | rejections
+                    successor = update_replica(successor, j, rejections=mask)
+            successor = update_replica(successor, i, disk=replica.disk & ~foreign_mask, token=0)
+            successor = successor._replace(rejected=state.rejected | recovery_mask)
+            yield f"replica {i} joins {get_index(start)}", successor
+
+    def _move_fault(self, state):
+        """A faulty replica that runs has copied the released tail and its peers' rejections."""
+        start = state.entries[state.released].start
+        if state.is_damaged or not state.complete >> start & 1:
+            return
+        if self._find_tail(state, start) != state.released:
+            return
+        if sum(item.running == start for item in state.replicas) < self._majority_size:
+            return
+        rejections = functools.reduce(int.__or__, (item.rejections for item in state.replicas))
+        repaired_states = []
+        if sum(item.is_faulty for item in state.replicas) < len(self._names) // 2:
+            repaired_states.append(state)
+        for i, replica in enumerate(state.replicas):
+            if replica.is_faulty and replica.running == start:
+                disk = replica.disk | get_stored_mask(state, state.released)
+                changes = {"disk": disk, "rejections": rejections, "is_wiped": False}
+                repaired_states.append(update_replica(state, i, is_faulty=False, **changes))
+        for repaired in repaired_states:
+            for i, replica in enumerate(state.replicas):
+                if not (replica.is_faulty or self._holds_unused_recovery(state, replica)):
+                    broken = update_replica(repaired, i, is_faulty=True, disk=0, rejections=0)
+                    yield f"replica {i} becomes faulty instead of a repaired one", broken
+
+    def _holds_unused_recovery(self, state, replica):
+        """Losing that entry undoes the command, which the search covers by omitting it."""
+        history = state.entries[state.released].history
+        return any((replica.disk & ~history) >> index & 1 for index in list_recoveries(state))
+
+    def _create_summary(self, headers, mask, **fields):
+        selected = rules.summarize_headers(headers[index] for index in list_bits(mask))
+        return rules.LedgerSummary(headers=selected, **fields)
+
+    def _list_summaries(self, headers, disk, is_uncertain, is_wiped, rejections, quorum, can_store):
+        extra_masks = list_submasks((1 << len(headers)) - 1 & ~disk) if is_uncertain else [0]
+        if self._generator and len(extra_masks) > 3:
+            extra_masks = [0, *self._generator.sample(extra_masks, 2)]
+        rejected_ids = frozenset(headers[index].recovery_ids[-1] for index in list_bits(rejections))
+        fields = {"rejected_ids": rejected_ids, "recovery_quorum": quorum, "can_store": can_store}
+        summaries = (
+            self._create_summary(
+                headers, disk | mask, has_ledger=bool(disk | mask) and not is_wiped, **fields
+            )
+            for mask in extra_masks
+        )
+        return tuple(dict.fromkeys(summaries))
+
+    def _describe_offer(self, state, i, is_stale=False, can_store=True):
+        replica = state.replicas[i]
+        quorum = None
+        for index in list_bits(replica.token):
+            names = tuple(
+                NAMES[j] for j in self._indexes if state.replicas[j].quorum_of >> index & 1
+            )
+            quorum = (get_headers(state)[index].id, names) if names else None
+        disk = 0 if is_stale else replica.disk
+        is_uncertain = replica.is_faulty or is_stale
+        return i, (disk, is_uncertain, replica.is_wiped, replica.rejections, quorum, can_store)
+
+    def _list_plans(self, headers, offers):
+        """Return the outcome for every content that the uncertain disks can have."""
+        names = [NAMES[i] for i, _ in offers]
+        choices = [self._get_summaries(headers, *offer) for _, offer in offers]
+        plans = (
+            rules.plan_rebuild(self._names, dict(zip(names, summaries, strict=True)))
+            for summaries in itertools.product(*choices)
+        )
+        return tuple(dict.fromkeys("wait" if isinstance(plan, str) else plan for plan in plans))
+
+    def _check_rebuilds(self, state):
+        """Check every rebuild that could run now, without counting it toward the bound."""
+        replicas = tuple(
+            item._replace(running=0, voter_of=0, acknowledged=0, offers=0)
+            for item in state.replicas
+        )
+        self._check_disks(normalize_state(state._replace(replicas=replicas)))
+        return ()
+
+    def _check_plans(self, state):
+        headers = get_headers(state)
+        recoveries = list_recoveries(state)
+        # With all replicas, or with the members of a released tail, no operator is needed.
+        sufficient_groups = []
+        if not state.is_damaged and len(recoveries) <= 1:
+            sufficient_groups.append(tuple(self._indexes))
+        if not recoveries and not state.is_damaged and state.released == len(headers) - 1:
+            if state.complete == (1 << len(headers)) - 1:
+                sufficient_groups.append(tuple(map(NAMES.index, headers[-1].members)))
+        for group in self._majorities:
+            offers = tuple(self._describe_offer(state, i) for i in group)
+            for plan in self._get_plans(headers, offers):
+                if plan == "wait":
+                    if group in sufficient_groups:
+                        raise InvariantError(f"a rebuild by replicas {group} waits")
+                    continue
+                head = get_index(plan.head)
+                if [group] == sufficient_groups[:1] and not self._has_chain(state, head):
+                    raise InvariantError(f"no intact disk has the chain of head {head}")
+                self._find_adopted_recovery(state, head, f"a rebuild by {group} from {head}")
+
+    def _find_adopted_recovery(self, state, index, action):
+        """Raise if a generation that continues from `index` would violate the invariant."""
+        history = state.entries[index].history
+        released = state.entries[state.released]
+        recoveries = [i for i in list_recoveries(state) if (history & ~released.history) >> i & 1]
+        if not recoveries:
+            if not history >> state.released & 1:
+                raise InvariantError(f"{action} omits the released entry {state.released}")
+            return None
+        recovery = recoveries[-1]
+        is_aware = set(released.recovery_ids) < set(state.entries[recovery].recovery_ids)
+        if state.rejected >> recovery & 1 or not (is_aware or recovery > state.adoption):
+            raise InvariantError(f"{action} adopts the outdated recovery {recovery}")
+        return recovery
+
+    def _begin_rebuilds(self, state):
+        headers = get_headers(state)
+        index = len(state.entries)
+        groups = (
+            self._generator.sample(self._majorities, 2) if self._generator else self._majorities
+        )
+        for group in groups:
+            stopped = state
+            for i in group:
+                offers = state.replicas[i].offers | 1 << index
+                stopped = update_replica(stopped, i, running=STOPPED, offers=offers)
+            variants = [(None, None)]
+            # Equal replicas are adjacent, and exchanging them gives the same state.
+            distinct = list({state.replicas[i]: i for i in group}.values())
+            variants += [(i, None) for i in distinct if self._bounds.has_stale_offers]
+            variants += [(None, i) for i in distinct if self._bounds.has_full_disks]
+            if self._generator:  # Most rebuilds of a walk must be able to launch.
+                variants = [self._generator.choice([variants[0]] * len(variants) + variants)]
+            for stale, full in variants:
+                offers = tuple(self._describe_offer(state, i, i == stale, i != full) for i in group)
+                base = stopped
+                if stale is not None:
+                    replica = state.replicas[stale]
+                    base = update_replica(
+                        base, stale, running=replica.running, offers=replica.offers
+                    )
+                for plan in self._get_plans(headers, offers):
+                    if plan == "wait":
+                        continue
+                    newest = max(i for i, entry in enumerate(state.entries) if entry.offset)
+                    is_intact = full is not None and not state.replicas[full].is_faulty
+                    if is_intact and get_index(plan.head) != newest:
+                        continue
+                    successor = append_entry(
+                        base,
+                        get_index(plan.head),
+                        [NAMES.index(name) for name in plan.members],
+                        group,
+                        generation=plan.generation,
+                        offset=0,
+                        recovery_ids=plan.recovery_ids,
+                        has_records=False,
+                        start=index,
+                    )
+                    action = f"rebuild {index} by {group} from {get_index(plan.head)}"
+                    yield f"{action} (stale={stale}, full={full})", successor
+
+    def _run_recoveries(self, state):
+        """The sources are the replica's disk, one other disk or none, and one backup or none."""
+        if len(list_recoveries(state)) >= self._bounds.recovery_count:
+            return
+        headers = get_headers(state)
+        index = len(state.entries)
+        history = list_bits(state.entries[state.released].history)
+        backups = [get_stored_mask(state, i) for i in history if state.entries[i].offset]
+        for i, replica in enumerate(state.replicas):
+            stopped = update_replica(self._discard_nonce(state, i), i, running=STOPPED, token=0)
+            situations = [
+                (stopped, mask) for mask in {0, *backups, *(r.disk for r in state.replicas)}
+            ]
+            if not (replica.is_faulty or replica.is_wiped or state.adoption):
+                situations.append((self._wipe_other_disks(stopped, i), 0))
+            for base, source in situations:
+                own = self._create_summary(headers, replica.disk)
+                plan = rules.plan_recovery(own, [self._create_summary(headers, source)])
+                if plan.head is None:
+                    continue
+                head = get_index(plan.head)
+                offered = (replica.disk | source) & get_stored_mask(state, state.released)
+                is_plain = not list_recoveries(state)
+                if is_plain and offered & ~state.entries[head].history and state.released >= head:
+                    raise InvariantError(f"recover from {head} omits an offered, released entry")
+                chain = state.entries[head].chain | state.entries[head].has_records << head
+                copied = self._write_entries(base, i, chain, is_partial=True)
+                yield f"recover on replica {i} crashes after its copy from {head}", copied
+                new_id = rules.create_recovery_id(plan.generation, bytes([index]))
+                successor = append_entry(
+                    base,
+                    head,
+                    self._indexes,
+                    (),
+                    generation=plan.generation,
+                    offset=1,
+                    recovery_ids=(*plan.known_ids, new_id),
+                    has_records=True,
+                    start=index,
+                )
+                successor = update_replica(
+                    successor, i, disk=replica.disk | chain | 1 << index, is_wiped=False
+                )
+                action = f"recover {index} on replica {i} from {head}"
+                yield f"{action}, without a token", successor
+                yield action, update_replica(successor, i, token=1 << index)
+
+    def _wipe_other_disks(self, state, i):
+        replicas = tuple(
+            item
+            if j == i
+            else item._replace(
+                is_faulty=False,
+                disk=0,
+                running=STOPPED,
+                offers=0,
+                token=0,
+                rejections=0,
+                is_wiped=True,
+            )
+            for j, item in enumerate(state.replicas)
+        )
+        return state._replace(replicas=replicas, is_damaged=True)
+
+    def _use_tokens(self, state):
+        for i, replica in enumerate(state.replicas):
+            is_fixed = any(item.quorum_of & replica.token for item in state.replicas)
+            if not replica.token or (is_fixed and self._has(Safeguard.FIX_QUORUM_ONCE)):
+                continue
+            for group in (group for group in self._majorities if i in group):
+                replicas = tuple(
+                    item._replace(
+                        quorum_of=item.quorum_of & ~replica.token | replica.token * (j in group)
+                    )
+                    for j, item in enumerate(state.replicas)
+                )
+                yield f"replica {i} names the quorum {group}", state._replace(replicas=replicas)
+
+
+def search_exhaustively(bounds):
+    """Return the count of states, and a shortest counterexample or an empty list."""
+    model = Model(bounds)
+    initial = create_initial_state(bounds)
+    predecessors = {initial: None}
+    queue = deque([initial])
+    while queue:
+        state = queue.popleft()
+        try:
+            for list_steps in model.list_step_kinds(state):
+                for action, successor in list_steps(state):
+                    if (successor := normalize_state(successor)) not in predecessors:
+                        predecessors[successor] = (action, state)
+                        queue.append(successor)
+        except InvariantError as error:
+            trace = [str(error)]
+            while predecessors[state]:
+                action, state = predecessors[state]
+                trace.append(action)
+            return len(predecessors), trace[::-1]
+    return len(predecessors), []
+
+
+def search_randomly(bounds, walk_count, seed=0):
+    """Like `search_exhaustively`, for bounds that are too large for it."""
+    generator = random.Random(seed)
+    model = Model(bounds, generator)
+    step_count = 0
+    for _ in range(walk_count):
+        state = create_initial_state(bounds)
+        trace = []
+        try:
+            for _ in range(12 * bounds.entry_count):
+                kinds = model.list_step_kinds(state)
+                weights = [1, 6, 1, 1, 1, 1, 0.4, 0.3][: len(kinds)]
+                (list_steps,) = generator.choices(kinds, weights)
+                if steps := [step for step in list_steps(state) if step[1] != state]:
+                    action, state = generator.choice(steps)
+                    trace.append(action)
+        except InvariantError as error:
+            return step_count, [*trace, str(error)]
+        step_count += len(trace)
+    return step_count, []
+
+
+def run_command():
+    parser = argparse.ArgumentParser(description="Search the schedules of the rebuild.")
+    for name in ("replica_count", "entry_count", "recovery_count"):
+        default = Bounds._field_defaults[name]
+        parser.add_argument(f"--{name.replace('_', '-')}", type=int, default=default)
+    parser.add_argument("--walk-count", type=int, help="Search randomly instead.")
+    arguments = parser.parse_args()
+    bounds = Bounds(arguments.replica_count, arguments.entry_count, arguments.recovery_count)
+    if arguments.walk_count:
+        count, trace = search_randomly(bounds, arguments.walk_count)
+    else:
+        count, trace = search_exhaustively(bounds)
+    print(f"{bounds}: {count} states", *(trace or ["no violation"]), sep="\n  ")
+    return bool(trace)
+
+
+if __name__ == "__main__":
+    raise SystemExit(run_command())
