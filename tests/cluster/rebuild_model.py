@@ -346,7 +346,9 @@ class Model:
         mask = get_stored_mask(state, state.released)
         for i, replica in enumerate(state.replicas):
             if replica.token >> state.released & 1:
-                intact = tuple(item._replace(is_faulty=False) for item in state.replicas)
+                intact = tuple(
+                    item._replace(is_faulty=False, disk=item.disk | 1) for item in state.replicas
+                )
                 successor = update_replica(
                     state._replace(replicas=intact), i, is_faulty=True, disk=mask
                 )
@@ -400,6 +402,10 @@ class Model:
         if self._find_tail(state, start) != state.released:
             return
         if sum(item.running == start for item in state.replicas) < self._majority_size:
+            return
+        recoveries = sum(1 << index for index in list_recoveries(state))
+        adopted = recoveries & state.entries[state.released].history
+        if any(adopted & ~item.disk and not item.is_faulty for item in state.replicas):
             return
         rejections = functools.reduce(int.__or__, (item.rejections for item in state.replicas))
         repaired_states = []

@@ -8,9 +8,9 @@ from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.cluster.data_replacement import (
     finish_replacement,
     has_committed_replacement,
+    lock_node_directory,
     require_service_user,
 )
-from secagg.cluster.guarded_disk import lock_node_directory
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
 from secagg.protocol.wire import BlobRef

@@ -139,26 +139,41 @@ def replace_node(
 @coordinator_app.command("recover")
 def recover_cluster(
     directory: NodePath,
+    source_paths: Annotated[
+        list[Path] | None,
+        typer.Option(
+            "--from", metavar="DIRECTORY", help="Also read this backup or disk. Repeatable."
+        ),
+    ] = None,
     version: LastVersion = None,
     is_confirmed: Confirmed = False,
 ) -> None:
-    """Restart the cluster from this stopped replica's disk, after a majority of disks was lost."""
+    """Restart the cluster from this stopped replica, after a majority of the disks was lost.
+
+    It continues from the newest entry of this disk, the running replicas and each --from.
+    """
     import asyncio
 
     from secagg.administration.directories import require_node_directory
-    from secagg.administration.restore import recover_from_disk
+    from secagg.administration.recovery import Findings, recover_from_disk
+
+    def confirm_findings(findings: Findings) -> None:
+        print_notes(findings.losses)
+        if is_confirmed:
+            return
+        prompt = f"The cluster will continue from version {findings.version}"
+        if findings.newest_version > findings.version:
+            prompt += f", and discard versions {findings.version + 1} to {findings.newest_version}"
+        if findings.unreachable_names:
+            prompt += (
+                f". Later versions and commands on {', '.join(findings.unreachable_names)}, which "
+                "did not answer, will be lost, unless you offer those disks with --from"
+            )
+        typer.confirm(f"{prompt}. Continue?", abort=True, err=True)
 
     node = require_node_directory(directory)
-    lost_versions = (
-        f"that {node.config.name} does not hold" if version is None else f"after {version}"
-    )
-    prompt = (
-        f"Every other replica will discard its log, and versions {lost_versions} will be lost. "
-        "Continue?"
-    )
-    if not is_confirmed:
-        typer.confirm(prompt, abort=True, err=True)
-    print_restart_steps(node.config.name, asyncio.run(recover_from_disk(node, version)))
+    report = asyncio.run(recover_from_disk(node, version, source_paths or (), confirm_findings))
+    print_restart_steps(node.config.name, report)
 
 
 @coordinator_app.command("copy-files")

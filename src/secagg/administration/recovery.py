@@ -1,0 +1,392 @@
+"""Continues a cluster from the entries that survive the loss of a majority of its disks.
+
+The command runs on one stopped replica. It copies the chain there, and commits by writing one
+recovery entry, whose new recovery ID outranks every other entry. The next rebuild starts from it.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import secrets
+import time
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from secagg.administration.blob_copy import copy_missing_blobs
+from secagg.administration.client import EncodedManifest
+from secagg.administration.launcher import validate_node
+from secagg.administration.recovery_losses import (
+    derive_lost_records,
+    describe_gap,
+    describe_lost_successor,
+)
+from secagg.administration.recovery_sources import (
+    EntryPool,
+    Survey,
+    get_entry_version,
+    open_entry_pool,
+    open_offered_ledger,
+    survey_replicas,
+)
+from secagg.administration.recovery_state import advance_counters, discard_later_versions
+from secagg.cluster.data_replacement import (
+    finish_replacement,
+    lock_node_directory,
+    require_service_user,
+)
+from secagg.cluster.rebuild import RANDOM_ID_BYTES
+from secagg.cluster.rebuild_rules import LedgerSummary, create_recovery_id, plan_recovery
+from secagg.cluster.receipts import invalidate_receipts, is_single_replica, write_successor_tag
+from secagg.cluster.recovery_token import RecoveryToken
+from secagg.cluster.replica_disk import summarize_ledger
+from secagg.configuration import Genesis, NodeDirectory
+from secagg.errors import ConfigurationError, SecaggError
+from secagg.identity.revocations import load_revocations, read_unsent_revocations
+from secagg.identity.tls import create_peer_client_context
+from secagg.protocol import wire
+from secagg.protocol.manifest import Manifest
+from secagg.protocol.membership import verify_policy
+from secagg.protocol.messages import Endpoint
+from secagg.protocol.rounds.state import ClusterState, get_roster_key, get_version_key
+from secagg.protocol.rounds.upgrade import upgrade_state
+from secagg.storage.blobs import BlobStore
+from secagg.storage.files import sync_directory
+from secagg.storage.history import is_snapshot, list_stored_blobs, read_intact_blob, read_model
+from secagg.storage.ledger.chain import Chain, trace_chain
+from secagg.storage.ledger.directory import LedgerDirectory, open_node_ledger
+from secagg.storage.ledger.entry import Entry, EntryId, create_import_entries
+from secagg.storage.ledger.genesis import create_genesis_entry
+from secagg.storage.ledger.index import MissingEntryError, RecordIndex, read_records
+from secagg.transport.client import HttpClient
+
+_BLOB_TIMEOUT_SECONDS = 600.0
+
+
+@dataclass(frozen=True)
+class RestoreReport:
+    head: EncodedManifest
+    replaced_path: Path | None
+    """Where the entries of a discarded branch will be, if this disk has any."""
+    unreachable_names: Sequence[str]
+    incomplete_versions: Sequence[int] = ()
+    """The versions of which the replica lacks a file."""
+    backup_damage: Sequence[str] = ()
+
+
+@dataclass(frozen=True)
+class Findings:
+    """What the operator must confirm before `recover` changes the ledger."""
+
+    version: int
+    """The version from which training will continue."""
+    newest_version: int
+    losses: Sequence[str]
+    unreachable_names: Sequence[str]
+
+
+@dataclass(frozen=True)
+class _Source:
+    """A head, the surviving records of its chain, and a way to read that chain's entries."""
+
+    head: Entry
+    chain: Chain
+    records: dict[str, bytes]
+    read_entry: Callable[[EntryId], Entry | None]
+
+
+@dataclass(frozen=True)
+class _Continuation:
+    state: ClusterState
+    items: Sequence[EncodedManifest]
+    """The manifests that remain."""
+    deleted_keys: Sequence[str]
+
+
+def select_version(version: int | None, head_version: int, source: Path) -> int:
+    if version is not None and not 0 <= version <= head_version:
+        raise ConfigurationError(f"{source} has no version={version}: expected 0 to {head_version}")
+    return head_version if version is None else version
+
+
+def _read_genesis(node: NodeDirectory) -> Genesis:
+    return wire.decode(node.genesis_path.read_bytes(), Genesis)
+
+
+def check_replica(node: NodeDirectory) -> tuple[Genesis, float]:
+    """Return the genesis and its time."""
+    if not node.config.is_replica:
+        raise ConfigurationError(f"{node.path} is an aggregator, expected a replica")
+    validate_node(node)
+    require_service_user(node)
+    genesis = _read_genesis(node)
+    return genesis, wire.decode(genesis.manifest, Manifest).published_at
+
+
+async def recover_from_disk(
+    node: NodeDirectory,
+    version: int | None = None,
+    source_paths: Sequence[Path] = (),
+    confirm: Callable[[Findings], None] = lambda findings: None,
+) -> RestoreReport:
+    """Continue from the newest entry of this stopped replica, its running peers and `source_paths`.
+
+    `confirm` may raise, and the ledger is then unchanged.
+    """
+    check_replica(node)
+    offered = [open_offered_ledger(path) for path in source_paths]
+    with lock_node_directory(node):
+        finish_replacement(node)
+        node.data_directory.mkdir(mode=0o700, exist_ok=True)
+        survey = await survey_replicas(node)
+        summaries = [summarize_ledger(item, item.read_headers().values()) for item in offered]
+        for path, ledger, summary in zip(source_paths, offered, summaries, strict=True):
+            _check_federation(node, path, ledger, summary)
+        summaries += survey.peer_summaries.values()
+        async with open_entry_pool(node, offered, survey) as pool:
+            source, losses = await _select_source(node, pool, survey, summaries, offered)
+            for path in source_paths:
+                with contextlib.suppress(ConfigurationError):  # It may hold only entries.
+                    copy_missing_blobs(path, node)
+            continuation = await _prepare_continuation(node, source, version, survey, losses)
+            final_version = continuation.state.head_manifest.version
+            newest_version = get_entry_version(source.head)
+            confirm(Findings(final_version, newest_version, losses, survey.unreachable_names))
+            return await _commit_recovery(node, source, continuation, survey, summaries)
+
+
+async def install_chain(
+    node: NodeDirectory, entries: Sequence[Entry], survey: Survey, version: int | None = None
+) -> RestoreReport:
+    """Continue from the last of `entries`, which hold its chain, even if a disk has later ones.
+
+    The caller must lock the stopped replica, and must have copied the blobs.
+    """
+    entries_by_id = {entry.id: entry for entry in entries}
+    chain = trace_chain(
+        entries[-1].header, {key: item.header for key, item in entries_by_id.items()}
+    )
+    source = _read_source(node, entries[-1], chain, entries_by_id.get)
+    continuation = await _prepare_continuation(node, source, version, survey, ())
+    summaries = [LedgerSummary(headers=(source.head.header,)), *survey.peer_summaries.values()]
+    return await _commit_recovery(node, source, continuation, survey, summaries)
+
+
+def _check_federation(
+    node: NodeDirectory, path: Path, ledger: LedgerDirectory, summary: LedgerSummary
+) -> None:
+    """Only this federation's authority signs its policies."""
+    for entry in filter(None, (ledger.read_entry(header.id) for header in summary.headers)):
+        try:
+            verify_policy(node.config.authority_key, upgrade_state(entry.state).state.signed_policy)
+        except SecaggError:
+            raise ConfigurationError(
+                f"{path} belongs to another federation than {node.path}"
+            ) from None
+
+
+def _read_source(
+    node: NodeDirectory, head: Entry, chain: Chain, read_entry: Callable[[EntryId], Entry | None]
+) -> _Source:
+    records = dict(read_records(RecordIndex(chain.headers).list_locations(), read_entry))
+    if chain.gaps:
+        state = upgrade_state(head.state).state
+        genesis_entry = create_genesis_entry(_read_genesis(node), ())
+        deleted_keys = {key for header in chain.headers for key in header.deleted_keys}
+        derived = genesis_entry.records | derive_lost_records(chain.gaps, read_entry)
+        records = {key: item for key, item in derived.items() if key not in deleted_keys} | records
+        records[get_version_key(state.head_manifest.version)] = state.head
+        records[get_roster_key(state.roster.digest)] = wire.encode(state.roster)
+    return _Source(head, chain, records, read_entry)
+
+
+async def _select_source(
+    node: NodeDirectory,
+    pool: EntryPool,
+    survey: Survey,
+    other_summaries: Sequence[LedgerSummary],
+    offered: Sequence[LedgerDirectory],
+) -> tuple[_Source, list[str]]:
+    """Return the newest history, and a description of everything that it lacks."""
+    plan = plan_recovery(survey.own_summary, other_summaries)
+    if plan.head is None:
+        raise ConfigurationError(
+            f"{node.data_directory} holds no cluster state; choose another replica, offer a disk "
+            "or a backup with --from, or run `secagg restore`"
+        )
+    head = await pool.load_entry(plan.head.id)
+    source = _read_source(node, head, await pool.load_chain(plan.head), pool.read_entry)
+    losses = [describe_gap(gap, source.records, pool.read_entry) for gap in source.chain.gaps[::-1]]
+    # A file name and the file `released` each outlast damage to an entry's content.
+    named_ids = [item.lost_id for item in (survey.own_summary, *other_summaries) if item.lost_id]
+    named_ids += (key for item in (open_node_ledger(node), *offered) for key in item.list_ids())
+    if lost_ids := [key for key in named_ids if key > head.id and pool.read_entry(key) is None]:
+        losses.append(describe_lost_successor(max(lost_ids), head))
+    for header in plan.discarded_heads:
+        version = get_entry_version(await pool.load_entry(header.id))
+        losses.append(
+            f"Another history, from a `recover` or `restore` of which this one does not know, "
+            f"ends with version {version} in the entry {header.id}. It will be discarded."
+        )
+    return source, losses
+
+
+def _list_linked_manifests(
+    records: Mapping[str, bytes], last_version: int
+) -> list[EncodedManifest]:
+    """Return the manifests before the first one that is absent or follows another predecessor."""
+    items: list[EncodedManifest] = []
+    while len(items) <= last_version and (data := records.get(get_version_key(len(items)))):
+        item = EncodedManifest(data)
+        if items and item.manifest.previous_digest != items[-1].digest:
+            return items[:-1]  # The earlier one is of a discarded branch that bridged a gap.
+        items.append(item)
+    return items
+
+
+async def _prepare_continuation(
+    node: NodeDirectory, source: _Source, version: int | None, survey: Survey, losses: Sequence[str]
+) -> _Continuation:
+    """Refuse unless training can continue from `version`. This writes only blobs."""
+    blobs = BlobStore(node.blob_directory)
+    state = upgrade_state(source.head.state).state
+    head_version = state.head_manifest.version
+    version = select_version(version, head_version, node.data_directory)
+    items = _list_linked_manifests(source.records, head_version)
+    if version >= len(items):
+        raise ConfigurationError(
+            f"no source has an intact record of version {len(items)}, and nothing was changed; "
+            "offer another disk or a backup with --from"
+            + (f", or pass --version {len(items) - 1} to discard the later ones" if items else "")
+            + "".join(f"\n  {loss}" for loss in losses)
+        )
+    deleted_keys: list[str] = []
+    if version < head_version:
+        await _fetch_blobs(node, survey, [item.manifest.evidence for item in items[version:][:2]])
+        state, deleted_keys = discard_later_versions(
+            state, source.records, items, version, lambda blob: read_intact_blob(blobs, blob)
+        )
+    # Other nodes and a restored authority may lack what this directory has stored.
+    revocations = (*load_revocations(node).entries, *read_unsent_revocations(node))
+    state = replace(
+        state,
+        signed_revocations=tuple(dict.fromkeys((*state.signed_revocations, *revocations))),
+        attempt_count=max([state.attempt_count, *blobs.list_attempts()]),
+    )
+    created_at = wire.decode(_read_genesis(node).manifest, Manifest).published_at
+    state = advance_counters(state, created_at, time.time())
+    head = items[version].manifest
+    base = state.signed_base.model if state.signed_base else None
+    await _fetch_blobs(node, survey, [state.roster, base, head.model, head.evidence])
+    _prepare_head(node, [item.manifest for item in items[: version + 1]], state)
+    return _Continuation(state, items[: version + 1], deleted_keys)
+
+
+async def _fetch_blobs(
+    node: NodeDirectory, survey: Survey, references: Iterable[wire.BlobRef | None]
+) -> None:
+    """Copy from the running replicas what this disk lacks, as far as they have it."""
+    blobs = BlobStore(node.blob_directory)
+    peers = [item for item in node.config.replicas if item.name in survey.peer_summaries]
+    async with HttpClient(create_peer_client_context(node)) as client:
+        for blob, peer in itertools.product(filter(None, references), peers):
+            if read_intact_blob(blobs, blob) is None:
+                with contextlib.suppress(SecaggError):
+                    data = await client.request(
+                        Endpoint(peer.name, peer.host, peer.ports.peer),
+                        "GET",
+                        f"/v1/blobs/{blob.attempt}/{blob.digest.hex()}",
+                        timeout_seconds=_BLOB_TIMEOUT_SECONDS,
+                        max_response_bytes=blob.size,
+                    )
+                    wire.verify_digest(data, blob.digest, f"the blob from {peer.name}")
+                    blobs.write_known_blob(blob, data)
+
+
+def _prepare_head(node: NodeDirectory, manifests: list[Manifest], state: ClusterState) -> None:
+    """Refuse a head that training cannot continue from, and store its model whole."""
+    blobs, head = BlobStore(node.blob_directory), manifests[-1]
+    remedy = f"copy them with `secagg coordinator copy-files BACKUP {node.path}`"
+    if read_intact_blob(blobs, state.roster) is None:
+        raise ConfigurationError(f"this disk lacks the roster's files; {remedy}")
+    if state.signed_base and read_intact_blob(blobs, state.signed_base.model) is None:
+        raise ConfigurationError(f"this disk lacks the files of the next round's base; {remedy}")
+    model = read_model(blobs, manifests)
+    if model is None or (head.evidence and read_intact_blob(blobs, head.evidence) is None):
+        raise ConfigurationError(
+            f"this disk lacks files of version {head.version}, and nothing was changed; {remedy}, "
+            "or pass an earlier --version"
+        )
+    if read_intact_blob(blobs, head.model) is None:
+        blobs.write_known_blob(head.model, model)
+
+
+def _write_chain(ledger: LedgerDirectory, source: _Source) -> EntryId | None:
+    """Store a whole chain with the source's records, oldest entry first, and return its tip."""
+    tip_id = None
+    if source.chain.gaps:
+        for entry in create_import_entries(sorted(source.records.items())):
+            ledger.write_entries([entry])
+            tip_id = entry.id
+        return tip_id
+    for header in source.chain.headers:
+        if ledger.scrub_entry(header.id) is None:
+            if (copy := source.read_entry(header.id)) is None:
+                raise MissingEntryError(header.id)
+            ledger.write_entries([copy])
+    return source.head.header.chain_tip
+
+
+async def _commit_recovery(
+    node: NodeDirectory,
+    source: _Source,
+    continuation: _Continuation,
+    survey: Survey,
+    other_summaries: Sequence[LedgerSummary],
+) -> RestoreReport:
+    ledger = open_node_ledger(node)
+    state = continuation.state
+    plan = plan_recovery(survey.own_summary, other_summaries)
+    # The file of a damaged entry may have a higher number than any intact one.
+    generation = max([plan.generation, *(item.generation + 1 for item in ledger.list_ids())])
+    recovery_id = create_recovery_id(generation, secrets.token_bytes(RANDOM_ID_BYTES))
+    names = tuple(sorted(replica.name for replica in node.config.replicas))
+    await load_revocations(node).add_entries(state.signed_revocations)  # For etcd's start.
+    entry = Entry(
+        job_id=source.head.job_id,
+        recovery_ids=(*plan.known_ids, recovery_id),
+        generation=generation,
+        offset=1,
+        members=names,
+        voters=names,
+        previous=await asyncio.to_thread(_write_chain, ledger, source),
+        state=wire.encode(state),
+        # A record makes the entry a part of the chain, so that no replica deletes it.
+        records={get_version_key(state.head_manifest.version): state.head},
+        deleted_keys=tuple(continuation.deleted_keys),
+    )
+    ledger.write_entries([entry])
+    ledger.write_released(entry.id)
+    sync_directory(node.path)
+    if is_single_replica(node):
+        invalidate_receipts(node)
+        if node.successor_marker_path.exists():
+            write_successor_tag(node)
+    else:
+        RecoveryToken(node.config).create_file(entry.id)
+
+    has_blob = BlobStore(node.blob_directory).has_blob
+    incomplete_versions = [
+        manifest.version
+        for manifest in (item.manifest for item in continuation.items)
+        if not all(map(has_blob, list_stored_blobs(manifest, is_whole=is_snapshot(manifest))))
+    ]
+    has_other_branch = survey.versions.get(node.config.name, 0) > get_entry_version(source.head)
+    return RestoreReport(
+        continuation.items[-1],
+        ledger.forks.path if has_other_branch else None,
+        survey.unreachable_names,
+        incomplete_versions,
+    )
