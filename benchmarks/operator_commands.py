@@ -30,16 +30,14 @@ from msgspec.structs import replace
 import secagg
 from secagg.administration.authority import read_authority_state
 from secagg.administration.directories import FederationDirectory
-from secagg.cluster.local_store import open_local_store
 from secagg.cluster.status import read_supervisor_status
 from secagg.configuration import Genesis
-from secagg.coordinator.leader.state_store import read_state
 from secagg.identity.certificates import load_signing_key
 from secagg.protocol import wire
 from secagg.protocol.descriptor import Descriptor, RunKind
 from secagg.protocol.manifest import Certificate, Evidence, Manifest, Statement
 from secagg.protocol.operations import AttemptRecord, Exclusion
-from secagg.protocol.rounds.state import STATE_KEY, get_attempt_key, get_version_key
+from secagg.protocol.rounds.state import ClusterState, get_attempt_key, get_version_key
 from secagg.protocol.signatures import sign_payload
 from secagg.protocol.topology import Topology
 from secagg.protocol.vector.delta import create_delta, encode_delta_header
@@ -47,7 +45,8 @@ from secagg.protocol.vector.model import Model
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import RECENT_VERSION_COUNT, SNAPSHOT_INTERVAL, list_history_blobs
-from secagg.storage.store import MAX_OPERATION_COUNT
+from secagg.storage.ledger.directory import open_node_ledger
+from secagg.storage.ledger.entry import create_successor
 
 ATTEMPT_RECORD_COUNT = 1000
 CATCH_UP_TIMEOUT_SECONDS = 1800
@@ -162,23 +161,26 @@ def link_blob(stores, attempt, data):
     return blob
 
 
-async def commit_history(cluster, manifests, records):
-    await cluster.get_leader_name()
-    items = [(get_version_key(version), data) for version, data in enumerate(manifests)]
-    items += [(get_attempt_key(record.attempt), wire.encode(record)) for record in records]
-    store = open_local_store(cluster.nodes["replica-1"])
-    for start in range(0, len(items), MAX_OPERATION_COUNT):
-        await store.commit({}, dict(items[start : start + MAX_OPERATION_COUNT]))
-    stored = await read_state(store)
+def write_history(nodes, manifests, records):
+    """Append one entry for each version to the ledgers of replicas that have never run."""
+    ledgers = [open_node_ledger(node) for node in nodes]
+    entry = ledgers[0].read_entry(ledgers[0].read_released())
     state = replace(
-        stored.state,
+        wire.decode(entry.state, ClusterState),
         head=manifests[-1],
         attempt_count=records[-1].attempt,
         last_attempt=records[-1],
-        sequence_number=stored.state.sequence_number + 1,
     )
-    await store.commit({STATE_KEY: stored.revision}, {STATE_KEY: wire.encode(state)})
-    await store.close()
+    attempts = {
+        item.version: {get_attempt_key(item.attempt): wire.encode(item)} for item in records
+    }
+    for version, data in enumerate(manifests[1:], 1):
+        puts = {get_version_key(version): data, **attempts.get(version, {})}
+        entry = create_successor(entry, wire.encode(state), puts)
+        for ledger in ledgers:
+            ledger.list_paths(entry.id)[0].write_bytes(entry.encoded)
+    for ledger in ledgers:
+        ledger.write_released(entry.id)
 
 
 def wait_until_serving(cluster):
@@ -256,9 +258,7 @@ class Benchmark:
         )
         manifests, records = fabricate_history(self.federation, case)
         with LocalCluster(path) as cluster:
-            cluster.start_all_nodes()
-            wait_until_serving(cluster)
-            asyncio.run(commit_history(cluster, manifests, records))
+            write_history(cluster.nodes.values(), manifests, records)
             os.sync()
             for _ in range(self.repetition_count):
                 cluster.stop_nodes(*cluster.nodes)

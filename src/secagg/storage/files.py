@@ -34,6 +34,16 @@ def evict_cached_pages(descriptor: int) -> None:
     os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
 
 
+def start_readahead(path: str) -> None:
+    """Start to load the file into the page cache. The later read reports any error."""
+    with contextlib.suppress(OSError):
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_WILLNEED)
+        finally:
+            os.close(descriptor)
+
+
 def read_from_disk(path: Path) -> bytes:
     with path.open("rb") as file:
         evict_cached_pages(file.fileno())

@@ -3,7 +3,7 @@
 import contextlib
 import errno
 import os
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
 from secagg.configuration import NodeDirectory
@@ -12,6 +12,7 @@ from secagg.storage import files
 from secagg.storage.ledger.entry import Entry, EntryHeader, EntryId, decode_entry, parse_entry_id
 
 _RELEASED_NAME = "released"
+_PREFETCH_COUNT = 256
 _DAMAGE_ERRORS = frozenset(
     {errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.EIO, errno.EBADMSG, errno.EUCLEAN}
 )
@@ -78,8 +79,15 @@ class LedgerDirectory:
 
     def read_headers(self) -> dict[EntryId, EntryHeader]:
         """Verify every entry, and return the intact ones."""
-        entries = filter(None, map(self.read_entry, self.list_ids()))
-        return {entry.id: entry.header for entry in entries}
+        return {entry.id: entry.header for entry in self.iterate_entries(self.list_ids())}
+
+    def iterate_entries(self, entry_ids: Sequence[EntryId]) -> Iterator[Entry]:
+        """Yield the intact ones. The disk reads each batch concurrently, not one file at a time."""
+        for index in range(0, len(entry_ids), _PREFETCH_COUNT):
+            batch = entry_ids[index : index + _PREFETCH_COUNT]
+            for entry_id in batch:
+                files.start_readahead(f"{self.path}/{entry_id}")
+            yield from filter(None, map(self.read_entry, batch))
 
     def scrub_entry(self, entry_id: EntryId) -> Entry | None:
         """Read each copy from the disk, and rewrite the damaged ones from an intact one."""
@@ -148,9 +156,10 @@ class LedgerUnion:
         self._directories = directories
         self.headers: dict[EntryId, EntryHeader] = {}
         for directory in directories:
-            for entry_id in directory.list_ids():
-                if entry_id not in self.headers and (entry := directory.read_entry(entry_id)):
-                    self.headers[entry.id] = entry.header
+            new_ids = [item for item in directory.list_ids() if item not in self.headers]
+            self.headers.update(
+                (item.id, item.header) for item in directory.iterate_entries(new_ids)
+            )
 
     def read_entry(self, entry_id: EntryId) -> Entry | None:
         entries = (directory.read_entry(entry_id) for directory in self._directories)
