@@ -39,7 +39,7 @@ class Group:
         self.store = MemoryStore()
         self.names = names
         self.directories = {
-            name: LedgerDirectory(path / name, has_two_copies=len(names) == 1) for name in names
+            name: LedgerDirectory(path / name, has_two_copies=True) for name in names
         }
         for directory in self.directories.values():
             directory.write_entries(history)
@@ -215,7 +215,8 @@ def test_replica_with_an_empty_disk_copies_the_chain_from_damaged_peers(run_grou
         await group.stop_replica("c")
         shutil.rmtree(group.directories["c"].path)
         for index, entry_id in enumerate(group.directories["a"].list_ids()[1:6:2]):
-            flip_bit(group.directories["ab"[index % 2]].list_paths(entry_id)[0], 9)
+            for path in group.directories["ab"[index % 2]].list_paths(entry_id):
+                flip_bit(path, 9)
         async with group.lead() as leader:
             await group.start_replica("c")
             await group.wait_for_release(leader)
@@ -248,14 +249,18 @@ def test_returning_replica_moves_a_discarded_branch_to_forks(run_group):
     run_group(script)
 
 
-@pytest.mark.parametrize("names", [("a",), NAMES])
+@pytest.mark.parametrize(("names", "copy_count"), [(("a",), 1), (NAMES, 2)])
 @pytest.mark.parametrize("damage", [lambda path: flip_bit(path, 9), lambda path: path.unlink()])
-def test_scrub_repairs_entries_that_nobody_reads(run_group, names, damage):
+def test_scrub_repairs_entries_that_nobody_reads(run_group, names, copy_count, damage):
     async def script(group):
         async with group.lead() as leader:
             await group.wait_for_release(leader)
             directory = group.directories["a"]
-            paths = [directory.list_paths(item)[0] for item in leader.ledger.list_stored_chain()]
+            paths = [
+                path
+                for entry_id in leader.ledger.list_stored_chain()
+                for path in directory.list_paths(entry_id)[:copy_count]
+            ]
             contents = [path.read_bytes() for path in paths]
 
             for path in paths:
@@ -290,7 +295,7 @@ def test_read_falls_back_to_a_peer_and_names_what_no_replica_has(run_group):
 
 
 def test_leader_with_a_full_disk_releases_through_the_others(run_group, monkeypatch):
-    def fail_to_write(entries):
+    def fail_to_write(entries, **options):
         raise OSError(errno.ENOSPC, "No space left on device")
 
     async def script(group):

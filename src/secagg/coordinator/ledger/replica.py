@@ -286,7 +286,10 @@ class LedgerReplica:
             self.changed.notify()
 
     async def _write_entries(self, entries: list[Entry]) -> None:
-        await asyncio.to_thread(self.directory.write_entries, entries)
+        """Only a single replica pays for a second copy of each state, as it has no peer."""
+        await asyncio.to_thread(
+            self.directory.write_entries, entries, copies_only_records=not self._is_single
+        )
         for entry in entries:
             self._unwritten.pop(entry.id, None)
 

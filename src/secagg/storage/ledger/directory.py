@@ -99,11 +99,17 @@ class LedgerDirectory:
             self.write_entries([entry])
         return entry
 
-    def write_entries(self, entries: Iterable[Entry]) -> None:
-        """Return once every copy is durable. Damaged files of the same names are replaced."""
+    def write_entries(self, entries: Iterable[Entry], *, copies_only_records: bool = False) -> None:
+        """Return once every copy is durable. Damaged files of the same names are replaced.
+
+        With `copies_only_records`, an entry without records gets no second copy.
+        """
         self._create_directories()
         for entry in entries:
-            for path in self.list_paths(entry.id):
+            paths = self.list_paths(entry.id)
+            for path in (
+                paths[:1] if copies_only_records and not entry.header.has_records else paths
+            ):
                 files.write_durably(path, entry.encoded)
 
     def delete_entries(self, entry_ids: Iterable[EntryId]) -> None:
@@ -145,8 +151,8 @@ class LedgerDirectory:
 
 
 def open_node_ledger(node: NodeDirectory) -> LedgerDirectory:
-    """A single replica keeps two copies, because no peer can repair its entries."""
-    return LedgerDirectory(node.ledger_directory, has_two_copies=len(node.config.replicas) == 1)
+    """With two copies, a damaged sector costs nothing even on the last remaining disk."""
+    return LedgerDirectory(node.ledger_directory, has_two_copies=True)
 
 
 class LedgerUnion:
