@@ -81,8 +81,10 @@ def test_replica_without_its_disk_forms_no_quorum_with_a_stale_one(tmp_path, act
                     ),
                 )
                 assert read_supervisor_status(cluster.nodes[name]).state is SupervisorState.WAITING
+                with pytest.raises((UnavailableError, RequestError)):
+                    await read_model(control, name, 2)
                 with pytest.raises(UnavailableError):
-                    await read_model(control, name, 1)
+                    await read_path(control, name, "/v1/status")
             cluster.start_nodes(intact)
             await control.wait_for_recovery()
         with control.record_fault(intact):

@@ -1,173 +1,135 @@
-"""Damage to an index, an attempt record, a log entry or a guard state hides no intact record."""
+"""Damage to a running replica's ledger or etcd, and reads from a replica without a quorum."""
 
-import contextlib
-import os
-import sqlite3
+import shutil
 
 import pytest
-from msgspec.structs import replace
 
-from secagg.cluster.data_replacement import list_archives
-from secagg.cluster.etcd_wal import read_log_position
-from secagg.cluster.guarded_disk import GuardedDisk
-from secagg.protocol.rounds.state import get_attempt_key, get_audit_key, get_version_key
-from tests.administration.test_interruptions import write_record
-from tests.administration.test_state_rebuild import corrupt_record, read_row_ids
-from tests.support.commands import read_error_output, read_json_output, run_command
-from tests.support.corruption import flip_bit
-from tests.support.replica_group import (
-    Replica,
-    create_replicas,
-    has_exited,
-    start_replicas,
-    wait_until,
-    wait_until_serving,
+from secagg.protocol.rounds.state import get_attempt_key, get_version_key
+from secagg.storage.ledger.directory import open_node_ledger
+from tests.integration.base_case import ALL_SITES, assert_version
+from tests.integration.test_corrupt_state import (
+    AUDIT_PREFIX,
+    continue_training,
+    read_history,
+    train_and_stop,
+    wait_for_whole_ledgers,
 )
-
-SHORT_SCRUB_PREAMBLE = "import secagg.cluster.sqlite_scrub as m; m.SCRUB_INTERVAL_SECONDS = 0.1"
-
-
-def damage_index_key(node, key):
-    """Make the index entry sort after its range, so that a scan ends there."""
-    with contextlib.closing(sqlite3.connect(node.sqlite_path)) as connection:
-        query = "SELECT rootpage FROM sqlite_master WHERE type = 'index' AND tbl_name = 'records'"
-        [(page,)] = connection.execute(query)
-    with node.sqlite_path.open("r+b") as file:
-        offset = file.read().index(key.encode(), (page - 1) * 4096, page * 4096)
-        os.pwrite(file.fileno(), b"secagg/z", offset)
+from tests.support.commands import read_error_output, read_json_output, run_command
+from tests.support.ledger_files import destroy_files, find_entry_paths
+from tests.support.replica_group import wait_until
 
 
-@pytest.mark.parametrize("is_restored", [False, True])
-def test_damaged_index_hides_no_command(create_deployment, tmp_path, is_restored):
-    deployment = create_deployment()
-    [(name, node)] = deployment.cluster.nodes.items()
+def read_files(paths):
+    return [path.exists() and path.read_bytes() for path in paths]
+
+
+@pytest.mark.parametrize(("replica_count", "copy_count"), [(1, 1), (3, 2)])
+def test_running_replica_repairs_its_ledger(create_deployment, replica_count, copy_count):
+    deployment, history = train_and_stop(create_deployment, replica_count)
+    deployment.cluster.start_all_nodes()
+    wait_for_whole_ledgers(deployment)
+    node = deployment.cluster.nodes[deployment.get_status().leader]
+    damages = {get_version_key(0): "deletion", get_version_key(1): "bits", AUDIT_PREFIX: "sector"}
+    paths = {key: find_entry_paths(node, key)[:copy_count] for key in damages}
+    contents = {key: read_files(paths[key]) for key in damages}
+
+    for key, damage in damages.items():
+        destroy_files(paths[key], damage)
+
+    assert read_history(deployment) == history
+    wait_until(lambda: contents == {key: read_files(paths[key]) for key in damages}, "it repairs")
+
+
+def test_entry_without_any_copy_is_reported_until_a_backup_supplies_it(create_deployment, tmp_path):
+    deployment, history = train_and_stop(create_deployment, 1)
+    [node] = deployment.cluster.nodes.values()
+    deployment.cluster.start_all_nodes()
     run_command("backup", deployment.path, tmp_path / "backup", "--timeout", 90)
-    for max_versions in range(2, 10):
-        deployment.change_settings(max_versions=max_versions)
-    expected_records = read_json_output("audit", deployment.path)
-    deployment.cluster.stop_nodes(name)
-    damage_index_key(node, get_audit_key(expected_records[1]["sequence_number"]))
+    first, *other_attempts = history[-1]
+    paths = find_entry_paths(node, get_attempt_key(first.attempt))
 
-    if is_restored:
-        run_command("restore", tmp_path / "backup", node.path, "--yes")
-    deployment.cluster.start_nodes(name)
+    def read_status():
+        return run_command("status", deployment.path, expected_exit_code=None).stdout
 
-    assert read_json_output("audit", deployment.path, "--timeout", 90) == expected_records
+    destroy_files(paths)
 
-
-def test_running_replica_stops_its_children_to_rebuild_its_index(tmp_path):
-    with create_replicas(tmp_path, 1) as [replica]:
-        node = replica.directory
-        write_record(node, key := get_audit_key(1), b"value")
-        start_replicas(replica, preamble=SHORT_SCRUB_PREAMBLE)
-        child = replica.find_process("sleep")
-
-        damage_index_key(node, key)
-
-        wait_until(lambda: list_archives(node), "the store is replaced")
-        assert has_exited(child)
-        wait_until_serving(replica)
-        assert list(read_row_ids(node)) == [key]
+    assert deployment.list_attempts() == other_attempts
+    wait_until(lambda: paths[0].name in read_status(), "the status names the entry")
+    assert "no leader answers" not in read_status()
+    run_command("coordinator", "copy-files", tmp_path / "backup", node.path)
+    wait_until(lambda: paths[0].name not in read_status(), "the entry is repaired")
+    assert read_history(deployment) == history
 
 
-def test_restart_repairs_a_corrupt_version_record(create_deployment):
-    deployment = create_deployment(max_versions=2)
-    [(name, node)] = deployment.cluster.nodes.items()
-    deployment.start_training()
-    deployment.wait_for_version(2)
-    deployment.cluster.stop_nodes(name)
-    corrupt_record(node, get_version_key(1))
+@pytest.mark.parametrize("is_leader", [True, False])
+def test_corrupt_etcd_database_costs_nothing(create_deployment, is_leader):
+    deployment, history = train_and_stop(create_deployment, 3)
+    cluster = deployment.cluster
+    cluster.start_all_nodes()
+    wait_for_whole_ledgers(deployment)
+    leader = deployment.get_status().leader
+    node = next(node for name, node in cluster.nodes.items() if (name == leader) == is_leader)
+    [path] = node.data_directory.glob("**/member/snap/db")
+    wait_until(lambda: b"signed_policy" in path.read_bytes(), "etcd has written its database")
 
-    deployment.cluster.start_nodes(name)
+    with path.open("r+b") as file:  # etcd reads the file through a mapping.
+        content = file.read().replace(b"signed_policy", b"signed_polic?")
+        file.seek(0)
+        file.write(content)
+
+    assert read_history(deployment) == history
+    continue_training(deployment)
+
+
+def test_replica_without_a_quorum_serves_reads_and_backups(create_deployment, tmp_path):
+    deployment, _ = train_and_stop(create_deployment, 3)
+
+    deployment.cluster.start_nodes("replica-3")
 
     assert read_json_output("model", "verify", deployment.path, "--timeout", 90)["model_count"] == 3
+    report = read_json_output("backup", deployment.path, tmp_path / "backup", "--timeout", 20)
+    assert report["head_version"] == 2
+    assert "no leader" in read_error_output("resume", deployment.path, "--timeout", 1)
+    deployment.cluster.start_all_nodes()
+    continue_training(deployment)
 
 
-def test_corrupt_attempt_record_costs_no_other_one(create_deployment):
-    deployment = create_deployment(max_versions=2)
-    [(name, node)] = deployment.cluster.nodes.items()
-    deployment.start_training()
-    deployment.wait_for_version(2)
-    first, *expected_records = deployment.list_attempts()
-    deployment.cluster.stop_nodes(name)
-    corrupt_record(node, get_attempt_key(first.attempt))
-    deployment.cluster.start_nodes(name)
-    deployment.get_status()
-
-    output = run_command("status", deployment.path, expected_exit_code=None).stdout
-
-    assert "no leader answers" not in output
-    assert deployment.list_attempts() == expected_records
-
-
-def test_recover_prefers_a_later_disk_whose_guard_state_is_corrupt(create_deployment):
-    deployment = create_deployment(replica_count=3)
+def test_stale_replica_without_a_quorum_shows_no_client_an_older_version(
+    create_deployment, tmp_path
+):
+    deployment, _ = train_and_stop(create_deployment, 3)
     cluster = deployment.cluster
-    damaged, _, lagging = replicas = [Replica(node.path) for node in cluster.nodes.values()]
-    deployment.get_status()
-    damaged.read_value("absent")  # The member catches up before it answers.
+    unused_directory = shutil.copytree(deployment.path / "operator", tmp_path / "operator")
+    cluster.start_all_nodes()
+    wait_for_whole_ledgers(deployment)
+    cluster.stop_nodes("replica-3")
+    continue_training(deployment)
     cluster.stop_nodes(*cluster.nodes)
-    run_command("coordinator", "recover", damaged.path, "--yes")  # The generation is no longer 0.
-    generation = damaged.read_guard_state().generation
-    cluster.start_all_nodes()
-    wait_until(
-        lambda: all(
-            (state.generation, state.voter_count) == (generation, len(replicas)) and state.revision
-            for state in map(Replica.read_guard_state, replicas)
-        ),
-        "every replica has rejoined as a voter",
-    )
-    for name in cluster.nodes:
-        deployment.wait_until_complete(name)
-    lagging_log = GuardedDisk(lagging.directory).etcd_directory
-    cluster.stop_nodes("replica-3")
-    # As after a checkpoint: each uncounted entry could otherwise be a version.
-    state = replace(lagging.read_guard_state(), log_index=read_log_position(lagging_log)[1])
-    GuardedDisk(lagging.directory).write_state(state)
-    deployment.change_settings(paused=False)
-    deployment.start_training()
-    deployment.wait_for_version(1)
-    deployment.wait_until_complete("replica-1")
-    cluster.stop_nodes("replica-1", "replica-2")
-    flip_bit(GuardedDisk(damaged.directory).path / "guard.json", 100)
-    cluster.start_nodes("replica-1")
-    damaged.wait_for_reason("unreachable")
 
-    output = read_error_output("coordinator", "recover", lagging.path, "--yes")
-
-    assert "replica-1 has lost its guard.json" in output
-    cluster.stop_nodes("replica-1")
     cluster.start_nodes("replica-3")
-    lagging.wait_for_reason("unreachable")
-    run_command("coordinator", "recover", damaged.path, "--yes")
-    cluster.start_nodes("replica-1")
-    assert deployment.get_status().head_version == 1
+
+    versions = read_json_output("model", "list", unused_directory, "--timeout", 90)
+    assert len(versions) == 3
+    assert "records version 3" in read_error_output(
+        "model", "list", deployment.path, "--timeout", 2
+    )
+    cluster.start_all_nodes()
+    assert_version(deployment, 3, ALL_SITES)
 
 
-def test_recover_uses_the_database_after_a_corrupt_log_entry(create_deployment):
+def test_member_restarts_unaided_once_a_version_has_missed_a_lost_replica(create_deployment):
     deployment = create_deployment(replica_count=3)
     cluster = deployment.cluster
-    damaged, _, lagging = (Replica(node.path) for node in cluster.nodes.values())
-    for name in cluster.nodes:
-        deployment.wait_until_complete(name)
-    lagging.read_value("absent")  # The member catches up before it answers.
-    cluster.stop_nodes("replica-3")
-    damaged.write_value("early", b"e" * 100)
+    wait_for_whole_ledgers(deployment)
+    cluster.kill_nodes("replica-3")
     deployment.start_training()
     deployment.wait_for_version(1)
-    deployment.wait_until_complete("replica-1")
-    wait_until(lambda: damaged.read_guard_state().version_count == 2, "the version is counted")
-    damaged.call_gateway(lambda gateway: gateway.call_method("maintenance/hash", {}))  # Flushes.
-    cluster.stop_nodes("replica-1", "replica-2")
-    [path] = GuardedDisk(damaged.directory).etcd_directory.glob("member/wal/*.wal")
-    flip_bit(path, path.read_bytes().index(b"e" * 100))
-    cluster.start_nodes("replica-1")
-    damaged.wait_for_reason("unreachable")
-    output = read_error_output("coordinator", "recover", lagging.path, "--yes")
-    assert "replica-1 has a more recent disk" in output
-    cluster.stop_nodes("replica-1")
 
-    run_command("coordinator", "recover", damaged.path, "--yes")
+    for version, name in enumerate(("replica-1", "replica-2"), 2):
+        cluster.kill_nodes(name)
+        cluster.start_nodes(name)
+        deployment.change_settings(max_versions=version)
+        deployment.wait_for_version(version)
 
-    cluster.start_all_nodes()
-    assert deployment.get_status().head_version == 1
+    ledger = open_node_ledger(cluster.nodes["replica-1"])
+    assert ledger.read_headers()[ledger.list_ids()[-1]].members == ("replica-1", "replica-2")

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from secagg.administration.backup import Backup
 from secagg.administration.backup_verification import verify_backup
 from secagg.administration.ports import allocate_ports
-from secagg.administration.restore import advance_counters
+from secagg.administration.recovery_state import advance_counters
 from secagg.configuration import NodeDirectory, encode_config
 from secagg.errors import ConfigurationError
 from secagg.protocol.operations import AbortReason
@@ -219,14 +219,14 @@ def test_recovery_during_reveal_keeps_the_retry_rule(create_deployment):
     assert_version(deployment, 1, ALL_SITES)
 
 
-def test_files_of_published_versions_outlive_a_store_that_was_rolled_back(create_deployment):
+def test_files_of_published_versions_outlive_a_ledger_that_was_rolled_back(create_deployment):
     deployment = create_deployment()
     [(name, node)] = deployment.cluster.nodes.items()
     store = BlobStore(node.blob_directory)
     deployment.start_training()
     deployment.wait_for_version(1)
     deployment.cluster.stop_nodes(name)
-    old_files = {path: path.read_bytes() for path in node.data_directory.glob("store.sqlite*")}
+    old_ledger = shutil.copytree(node.ledger_directory, deployment.path / "old-ledger")
     deployment.cluster.start_nodes(name)
     deployment.change_settings(max_versions=2)
     lost = deployment.wait_for_version(2).manifest
@@ -234,10 +234,8 @@ def test_files_of_published_versions_outlive_a_store_that_was_rolled_back(create
     wait_until(lambda: len(list(directory.glob("*.published"))) == 3, "the files are marked")
     deployment.stop_sites(*ALL_SITES)
     deployment.cluster.stop_nodes(name)
-    for path in node.data_directory.glob("store.sqlite*"):
-        path.unlink()
-    for path, data in old_files.items():
-        path.write_bytes(data)
+    shutil.rmtree(node.ledger_directory)
+    old_ledger.rename(node.ledger_directory)
     for path in (deployment.path / "operator", *(deployment.path / "sites").iterdir()):
         shutil.rmtree(path / "data")
     (unpublished_path := directory / ("00" * 32)).touch()

@@ -1,59 +1,44 @@
-"""An operator who follows the refusals of `recover` keeps the newest version."""
+"""`recover` keeps the newest version, on whichever replica the operator runs it."""
 
 import pytest
-from msgspec.structs import replace
 
-from secagg.cluster.guarded_disk import GuardedDisk
-from tests.support.commands import run_command
-from tests.support.corruption import flip_bit
-from tests.support.replica_group import Replica, wait_until
-
-EARLY_VALUE = b"e" * 2000
+from secagg.storage.ledger.directory import open_node_ledger
+from tests.integration.test_corrupt_state import recover, wait_for_whole_ledgers
+from tests.support.ledger_files import destroy_files
+from tests.support.replica_group import Replica
 
 
-def damage_disk(disk, damage):
-    [log_path] = disk.etcd_directory.glob("member/wal/*.wal")
-    offset = (log_path.read_bytes().index(EARLY_VALUE) // 512 + 1) * 512
-    if damage == "guard_bit":
-        flip_bit(disk.path / "guard.json", 100)
-    elif damage == "log_bit":
-        flip_bit(log_path, offset)
-    else:
-        with log_path.open("r+b") as file:
-            file.seek(0 if damage == "log_header" else offset)
-            file.write(bytes(512))
+def damage_disk(node, damage):
+    ledger = open_node_ledger(node)
+    if damage == "released":
+        destroy_files([ledger.path / "released", ledger.path / "copies/released"])
+    elif damage == "newest_entry":
+        destroy_files(ledger.list_paths(ledger.list_ids()[-1])[:1], "sector")
+    else:  # The other disk has this entry.
+        destroy_files(ledger.list_paths(ledger.list_ids()[0]), damage)
 
 
-@pytest.mark.parametrize("first_choice", ["newer", "older"])
-@pytest.mark.parametrize("damage", ["guard_bit", "log_bit", "log_sector", "log_header"])
+@pytest.mark.parametrize("chosen_disk", ["newer", "older"])
+@pytest.mark.parametrize("damage", ["released", "newest_entry", "bits", "sector"])
 @pytest.mark.parametrize("damaged_disk", ["newer", "older"])
-def test_refusals_lead_to_the_newest_version(create_deployment, damaged_disk, damage, first_choice):
+def test_recover_finds_the_newest_version(create_deployment, damaged_disk, damage, chosen_disk):
     deployment = create_deployment(replica_count=3)
     cluster = deployment.cluster
-    newer, _, older = (Replica(node.path) for node in cluster.nodes.values())
-    for name in cluster.nodes:
-        deployment.wait_until_complete(name)
-    older.write_value("early", EARLY_VALUE)
+    nodes = {"newer": cluster.nodes["replica-1"], "older": cluster.nodes["replica-3"]}
+    wait_for_whole_ledgers(deployment)
     cluster.stop_nodes("replica-3")
-    state = older.read_guard_state()  # As after a kill: more uncounted entries than lost versions.
-    GuardedDisk(older.directory).write_state(replace(state, log_index=state.log_index - 2))
     deployment.start_training()
     deployment.wait_for_version(1)
     deployment.wait_until_complete("replica-1")
-    wait_until(lambda: newer.read_guard_state().version_count == 2, "the version is counted")
-    newer.call_gateway(lambda gateway: gateway.call_method("maintenance/hash", {}))  # Flushes.
     cluster.stop_nodes("replica-1", "replica-2")
-    damage_disk(GuardedDisk((newer if damaged_disk == "newer" else older).directory), damage)
+    damage_disk(nodes[damaged_disk], damage)
+    chosen, other = nodes.pop(chosen_disk), nodes.popitem()[1]
+    cluster.start_nodes(other.config.name)
+    Replica(other.path).wait_for_reason("unreachable")
 
-    if first_choice == "older":
-        cluster.start_nodes("replica-1")
-        newer.wait_for_reason("unreachable")
-        result = run_command("coordinator", "recover", older.path, "--yes", expected_exit_code=None)
-        assert result.returncode
-        cluster.stop_nodes("replica-1")
-    cluster.start_nodes("replica-3")
-    older.wait_for_reason("unreachable")
-    run_command("coordinator", "recover", newer.path, "--yes")
+    output = recover(chosen)
 
-    cluster.start_nodes("replica-1")
+    assert "is at version 1" in output
+    cluster.start_nodes(chosen.config.name)
     assert deployment.get_status().head_version == 1
+    assert deployment.list_versions(1)[0].survivor_ids

@@ -5,28 +5,34 @@ import shutil
 import time
 from unittest import mock
 
-import pytest
 from msgspec.structs import replace
 
-from secagg.administration import restore
+from secagg.administration import recovery
 from secagg.administration.nodes import add_aggregator
-from secagg.protocol.rounds.state import STATE_KEY, get_attempt_key
+from secagg.protocol.rounds.state import get_attempt_key
 from secagg.protocol.wire import encode
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.storage.blobs import BlobStore
-from tests.administration.test_interruptions import (
-    DAY_SECONDS,
-    copy_directory,
-    read_stored_state,
-    write_record,
-)
-from tests.administration.test_state_rebuild import corrupt_record_and_copy
 from tests.integration.base_case import ALL_SITES, assert_version
 from tests.integration.deployment import Deployment
 from tests.integration.steps import Gate
 from tests.support.attempt_records import create_record
 from tests.support.commands import read_json_output, run_command
+from tests.support.ledger_files import (
+    destroy_files,
+    find_entry_paths,
+    read_record,
+    read_stored_state,
+    write_records,
+)
 from tests.support.replica_group import Replica, wait_until
+
+DAY_SECONDS = 86_400
+
+
+def copy_directory(source, target):
+    shutil.rmtree(target, ignore_errors=True)
+    shutil.copytree(source, target)
 
 
 def stop_only_replica(deployment):
@@ -44,15 +50,19 @@ def create_deployment_with_aggregator(tmp_path):
     return deployment
 
 
-def test_leader_replaces_a_corrupt_aggregator_record(tmp_path):
-    deployment = create_deployment_with_aggregator(tmp_path)
-    node, key = deployment.cluster.nodes["replica-1"], "secagg/aggregators/aggregator-1"
-    write_record(node, key, b"value")
-    corrupt_record_and_copy(node, key)
+def test_leader_replaces_a_lost_aggregator_record(tmp_path):
+    with create_deployment_with_aggregator(tmp_path) as deployment:
+        node, key = deployment.cluster.nodes["replica-1"], "secagg/aggregators/aggregator-1"
+        wait_until(lambda: read_record(node, key), "the aggregator is registered")
+        deployment.change_settings(max_versions=2)
+        deployment.cluster.stop_nodes("replica-1")
+        destroy_files(find_entry_paths(node, key))
+        run_command("coordinator", "recover", node.path, "--yes")
+        assert read_record(node, key) is None
 
-    with deployment:
-        deployment.get_status()
-        assert b"aggregator-1" in Replica(node.path).read_value(key)
+        deployment.cluster.start_nodes("replica-1")
+
+        assert b"aggregator-1" in wait_until(lambda: read_record(node, key), "it is registered")
 
 
 def test_aggregator_deletes_its_repair_requests(tmp_path):
@@ -67,7 +77,6 @@ def test_aggregator_deletes_its_repair_requests(tmp_path):
         wait_until(lambda: not store.list_repair_requests(), "the request is deleted")
 
 
-@pytest.mark.xfail(strict=True, reason="PROM-63: a waiting replica does not open its site port")
 def test_status_shows_why_a_remote_replica_waits(create_deployment, tmp_path):
     deployment = create_deployment(replica_count=3)
     deployment.get_status()
@@ -108,8 +117,7 @@ def test_stopped_aggregator_is_a_problem_until_it_is_revoked(tmp_path):
 
 def test_status_shows_the_attempts_after_a_recovery(create_deployment):
     node = stop_only_replica(deployment := create_deployment())
-    for attempt in range(1, 1001):
-        write_record(node, get_attempt_key(attempt), encode(create_record(attempt, {})))
+    write_records(node, {get_attempt_key(n): encode(create_record(n, {})) for n in range(1, 1001)})
     run_command("coordinator", "recover", node.path, "--yes")
     deployment.cluster.start_all_nodes()
     deployment.start_training()
@@ -122,7 +130,7 @@ def test_status_shows_the_attempts_after_a_recovery(create_deployment):
 def test_time_that_a_wrong_clock_has_stored_dates_no_record(create_deployment):
     node = stop_only_replica(deployment := create_deployment())
     state = replace(read_stored_state(node), updated_at=time.time() + 30 * DAY_SECONDS)
-    write_record(node, STATE_KEY, encode(state))
+    write_records(node, {}, state)
     started_at = time.time()
     deployment.cluster.start_all_nodes()
     deployment.start_training()
@@ -137,8 +145,8 @@ def test_attempts_pass_the_numbers_of_a_recovery_on_a_wrong_clock(create_deploym
     node = stop_only_replica(deployment := create_deployment())
     copy_directory(node.data_directory, tmp_path / "copy")
     wrong_time = time.time() + 30 * DAY_SECONDS
-    with mock.patch.object(restore, "time", mock.Mock(time=lambda: wrong_time)):
-        asyncio.run(restore.recover_from_disk(node))
+    with mock.patch.object(recovery, "time", mock.Mock(time=lambda: wrong_time)):
+        asyncio.run(recovery.recover_from_disk(node))
     deployment.cluster.start_all_nodes()
     gates = [Gate("upload") for _ in ALL_SITES]
     for site_id, gate in zip(ALL_SITES, gates, strict=True):

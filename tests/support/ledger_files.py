@@ -1,11 +1,14 @@
 """Reads and changes the ledger files of a replica. A change needs a stopped replica."""
 
+from pathlib import Path
+
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.wire import decode, encode
 from secagg.storage.ledger.chain import select_head, trace_chain
 from secagg.storage.ledger.directory import open_node_ledger
 from secagg.storage.ledger.entry import create_successor
 from secagg.storage.ledger.index import RecordIndex, read_records
+from tests.support.corruption import flip_bit
 
 
 def read_head(node):
@@ -49,3 +52,24 @@ def write_records(node, records, state=None):
     entry = create_successor(head, encode(state) if state else head.state, records)
     ledger.write_entries([entry])
     ledger.write_released(entry.id)
+
+
+def zero_first_sector(path):
+    with path.open("r+b") as file:
+        file.write(bytes(min(512, path.stat().st_size)))
+
+
+DAMAGES = {
+    "bits": lambda path: flip_bit(path, path.stat().st_size - 20),
+    "sector": zero_first_sector,
+    "name": lambda path: path.rename(path.with_name("1" + path.name[1:-1] + "g")),
+    "deletion": Path.unlink,
+}
+
+
+def destroy_files(paths, damage="bits"):
+    """Damage those of `paths` that exist, which must be at least one."""
+    existing_paths = [path for path in paths if path.exists()]
+    assert existing_paths
+    for path in existing_paths:
+        DAMAGES[damage](path)
