@@ -41,8 +41,8 @@ class LedgerChecker:
 
     def check_commit(self, entry):
         self.check_files()
-        require(self.is_tail_replicated, "ledger: an entry follows one that no majority has stored")
         require(entry.offset == self.tail.offset + 1, "P1: a ledger entry is skipped or replaced")
+        require(self.is_tail_replicated, "ledger: an entry follows one that no majority has stored")
         chain_tip = next(item.id for item in reversed(self._entries) if item.records)
         require(entry.previous == chain_tip, "P1: the ledger's chain is forked")
         require(2 * len(entry.members) > len(self._replicas), "ledger: a minority of members")

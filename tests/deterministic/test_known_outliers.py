@@ -6,7 +6,7 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
-from secagg.administration.restore import advance_counters
+from secagg.administration.recovery_state import advance_counters
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.vector.outliers import TypicalSizes
 from tests.deterministic.federation import Layout

@@ -1,4 +1,4 @@
-"""Damage to the ledger costs nothing while one copy of each entry exists, and is named otherwise."""
+"""Damage to the ledger costs nothing while one copy of each entry exists. A loss is named."""
 
 import shutil
 
@@ -175,7 +175,8 @@ def test_training_continues_without_any_copy_of_the_newest_state(create_deployme
     deployment.cluster.start_nodes(name)
     wait_for_whole_ledgers(deployment)
     deployment.cluster.stop_nodes(name)
-    assert not (head := read_head(node)).records
+    head = read_head(node)
+    assert not head.records
     destroy_files(open_node_ledger(node).list_paths(head.id))
     deployment.cluster.start_nodes(name)
     Replica(node.path).wait_for_reason("secagg coordinator recover")

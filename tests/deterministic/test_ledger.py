@@ -1,9 +1,10 @@
-"""The leader removes an absent replica from the ledger's members, and adds it again."""
+"""Directed schedules for the ledger's write order, and for the removal and addition of members."""
 
 import pytest
 
 from secagg.coordinator.ledger.members import MAX_ABSENT_SECONDS
-from tests.deterministic import faults
+from tests.deterministic import faults, injected_bugs
+from tests.deterministic.checker import ViolationError
 from tests.deterministic.federation import Layout
 from tests.deterministic.schedules import FOREVER_SECONDS
 from tests.deterministic.world import open_world
@@ -108,3 +109,30 @@ def test_removed_replica_cannot_stand_in_for_a_member():
         member.boot()
         world.wait_for_version(world.checker.head_version + 2, 120)
         assert is_member(world, removed)
+
+
+@pytest.mark.parametrize("fault", [faults.crash, faults.lose_power, faults.replace_disk])
+def test_next_leader_publishes_a_version_that_only_the_store_has(fault):
+    with open_world(0, Layout()) as world:
+        world.tolerated_errors = (OSError,)
+        world.wait_for_version(1, 60)
+        assert not world.ledger.is_tail_replicated
+
+        faults.fill_disk(world, list_followers(world)[0], 5)
+        fault(world, world.leader, FOREVER_SECONDS)
+
+        world.wait_for_version(2, 60)
+
+
+def test_checker_finds_a_claim_before_the_completion_of_the_tail(monkeypatch):
+    injected_bugs.claim_without_completing_tail(monkeypatch)
+
+    with pytest.raises(ViolationError, match="an entry follows one that no majority has stored"):
+        test_next_leader_publishes_a_version_that_only_the_store_has(faults.crash)
+
+
+def test_checker_finds_the_acknowledgement_of_a_removed_replica(monkeypatch):
+    injected_bugs.count_acknowledgement_of_non_member(monkeypatch)
+
+    with pytest.raises(ViolationError, match=r"ledger: .* (unreleased|no majority)"):
+        test_removed_replica_cannot_stand_in_for_a_member()
