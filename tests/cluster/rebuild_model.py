@@ -391,7 +391,9 @@ class Model:
                     mask = state.replicas[j].rejections | rejections
                     successor = update_replica(successor, j, rejections=mask)
             successor = update_replica(successor, i, disk=replica.disk & ~foreign_mask, token=0)
-            successor = successor._replace(rejected=state.rejected | recovery_mask)
+            # A recovery may take effect for as long as the replica that ran it has not joined.
+            tokens = functools.reduce(int.__or__, (item.token for item in successor.replicas))
+            successor = successor._replace(rejected=state.rejected | recovery_mask & ~tokens)
             yield f"replica {i} joins {get_index(start)}", successor
 
     def _move_fault(self, state):
@@ -483,9 +485,9 @@ class Model:
         sufficient_groups = []
         if not state.is_damaged and len(recoveries) <= 1:
             sufficient_groups.append(tuple(self._indexes))
-        if not recoveries and not state.is_damaged and state.released == len(headers) - 1:
-            if state.complete == (1 << len(headers)) - 1:
-                sufficient_groups.append(tuple(map(NAMES.index, headers[-1].members)))
+        is_settled = state.complete == (1 << len(headers)) - 1 and not state.is_damaged
+        if is_settled and state.released == len(headers) - 1:
+            sufficient_groups.append(tuple(map(NAMES.index, headers[-1].members)))
         for group in self._majorities:
             offers = tuple(self._describe_offer(state, i) for i in group)
             for plan in self._get_plans(headers, offers):
@@ -527,7 +529,8 @@ class Model:
             variants = [(None, None)]
             # Equal replicas are adjacent, and exchanging them gives the same state.
             distinct = list({state.replicas[i]: i for i in group}.values())
-            variants += [(i, None) for i in distinct if self._bounds.has_stale_offers]
+            if self._bounds.has_stale_offers and not state.is_damaged:
+                variants += [(i, None) for i in distinct]
             variants += [(None, i) for i in distinct if self._bounds.has_full_disks]
             if self._generator:  # Most rebuilds of a walk must be able to launch.
                 variants = [self._generator.choice([variants[0]] * len(variants) + variants)]
@@ -586,8 +589,9 @@ class Model:
                 if is_plain and offered & ~state.entries[head].history and state.released >= head:
                     raise InvariantError(f"recover from {head} omits an offered, released entry")
                 chain = state.entries[head].chain | state.entries[head].has_records << head
+                where = f"replica {i}{', the last disk,' * base.is_damaged}"
                 copied = self._write_entries(base, i, chain, is_partial=True)
-                yield f"recover on replica {i} crashes after its copy from {head}", copied
+                yield f"recover on {where} crashes after its copy from {head}", copied
                 new_id = rules.create_recovery_id(plan.generation, bytes([index]))
                 successor = append_entry(
                     base,
@@ -603,7 +607,7 @@ class Model:
                 successor = update_replica(
                     successor, i, disk=replica.disk | chain | 1 << index, is_wiped=False
                 )
-                action = f"recover {index} on replica {i} from {head}"
+                action = f"recover {index} on {where} from {head}"
                 yield f"{action}, without a token", successor
                 yield action, update_replica(successor, i, token=1 << index)
 
@@ -622,7 +626,7 @@ class Model:
             )
             for j, item in enumerate(state.replicas)
         )
-        return state._replace(replicas=replicas, is_damaged=True)
+        return state._replace(replicas=replicas, is_damaged=True, rejected=0)
 
     def _use_tokens(self, state):
         for i, replica in enumerate(state.replicas):

@@ -1,10 +1,8 @@
-"""A replica whose etcd cannot be a member of the cluster keeps its log and names both versions."""
+"""A replica whose etcd cannot be a member of the cluster waits, and names both versions."""
 
 import pytest
-from msgspec.structs import replace
 
-from secagg.cluster.etcd_binary import find_version_conflict
-from secagg.cluster.guarded_disk import GuardedDisk
+from secagg.cluster.etcd_binary import find_version_conflict, parse_version, read_etcd_version
 from tests.support.replica_group import create_replicas, start_replicas, wait_until
 
 
@@ -25,39 +23,29 @@ def write_mock_etcd(path, version):
         pytest.param("3.5.9", (3, 6), True, id="downgrade"),
     ],
 )
-def test_version_conflict(tmp_path, monkeypatch, version, cluster_version, has_conflict):
-    monkeypatch.setenv("SECAGG_ETCD", write_mock_etcd(tmp_path / "etcd", version))
+def test_version_conflict(version, cluster_version, has_conflict):
+    conflict = find_version_conflict(parse_version(version), cluster_version)
 
-    assert (find_version_conflict(cluster_version, {}) is not None) == has_conflict
-
-
-@pytest.mark.parametrize("last_version", [(0, 0, 0), (3, 5, 19), (3, 5, 25)])
-def test_step_to_3_6_requires_a_release_that_stores_promotions(tmp_path, monkeypatch, last_version):
-    monkeypatch.setenv("SECAGG_ETCD", write_mock_etcd(tmp_path / "etcd", "3.6.1"))
-
-    assert "first run b on" in find_version_conflict((3, 5), {"a": (3, 5, 26), "b": last_version})
-    assert find_version_conflict((3, 5), {"a": (3, 5, 26)}) is None
+    assert (conflict is not None) == has_conflict
 
 
-def test_replica_with_another_etcd_waits_and_keeps_its_log(tmp_path):
+def test_replica_with_another_etcd_waits_and_keeps_its_ledger(tmp_path):
     with create_replicas(tmp_path) as replicas:
         start_replicas(*replicas)
-        replica, member_id = replicas[0], replicas[0].get_member_id()
-        wait_until(
-            lambda: all(item.read_guard_state().cluster_version >= (3, 4) for item in replicas),
-            "the cluster version is recorded",
-        )
-        major, minor = replica.read_guard_state().cluster_version
-        assert replica.read_guard_state().etcd_version[:2] == (major, minor)
+        replica = replicas[0]
+        replica.write_value("key", b"1")
+        major, minor, _ = read_etcd_version()
+        for peer in replicas[1:]:
+            wait_until(
+                lambda p=peer: p.call_gateway(lambda g: g.get_cluster_version()) == (major, minor),
+                "the members have agreed on a version",
+            )
         replica.kill()
-        disk = GuardedDisk(replica.directory)
-        disk.write_state(replace(disk.read_state(), cluster_version=(0, 0)))  # Only peers know it.
         version = "3.6.0" if minor == 4 else "3.4.23"
 
         replica.start(environment={"SECAGG_ETCD": write_mock_etcd(tmp_path / "etcd", version)})
 
-        replica.wait_for_reason(f"is etcd {version}, but the cluster runs etcd {major}.{minor}")
+        replica.wait_for_reason(f"has etcd {version}, but the cluster runs etcd {major}.{minor}")
         replica.kill()
         start_replicas(replica)
-        assert replica.get_member_id() == member_id
-        assert not (disk.path / "etcd.discarded").exists()
+        assert replica.read_value("key") == b"1"

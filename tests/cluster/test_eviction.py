@@ -1,23 +1,16 @@
-"""The replicas' child is `sleep`, so a revoked one never learns of it and keeps running."""
+"""The replicas' children distribute no revocation, so a revoked one keeps running."""
 
 import asyncio
-import base64
 import contextlib
-import os
-import random
 import time
-from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from pathlib import Path
 
 import pytest
 
 from secagg.administration.authority import Authority
 from secagg.administration.nodes import write_node_directory
-from secagg.administration.ports import allocate_loopback_address
-from secagg.cluster import membership
 from secagg.cluster.etcd_process import get_client_url
-from secagg.cluster.eviction import EVICTION_POLL_SECONDS, Eviction
-from secagg.cluster.guarded_disk import GuardedDisk
+from secagg.cluster.eviction import EVICTION_POLL_SECONDS
 from secagg.errors import UnavailableError
 from secagg.identity.certificates import compute_key_digest, encode_certificate, load_certificate
 from secagg.identity.issuance import CertificateRequest
@@ -25,12 +18,14 @@ from secagg.identity.revocations import store_revocations
 from secagg.identity.tls import create_peer_client_context
 from secagg.protocol.credentials import Revocation, sign_revocation
 from secagg.storage.etcd_gateway import EtcdGateway
+from tests.cluster.test_lost_disks import damage_ledger
+from tests.cluster.test_restart import KILL_PREAMBLE
 from tests.support.replica_group import (
-    SHORT_ABSENCE_PREAMBLE,
     TIMEOUT_SECONDS,
     assert_all_are_voters,
     close_on_exit,
     create_replicas,
+    has_exited,
     kill_replicas,
     sort_leader_first,
     start_replicas,
@@ -39,21 +34,18 @@ from tests.support.replica_group import (
     wait_until_serving,
 )
 
-NO_PROMOTION_PREAMBLE = """
-import asyncio, secagg.cluster.membership as module
-module.promote_learner = lambda *_: asyncio.sleep(900)
-"""
 SUSPENDED_RESTART_PREAMBLE = """
-import asyncio, contextlib, pathlib, secagg.cluster.member as member
-start_etcd, marker_path = member.start_etcd, pathlib.Path({path!r})
+import asyncio, contextlib, pathlib, secagg.cluster.runtime as runtime
+start_etcd, marker_path = runtime.start_etcd, pathlib.Path({path!r})
 @contextlib.asynccontextmanager
 async def start_and_suspend_after_stop(*arguments):
     async with start_etcd(*arguments) as process:
         yield process
+    runtime.start_etcd = start_etcd
     marker_path.touch()
     while marker_path.exists():
         await asyncio.sleep(0.02)
-member.start_etcd = start_and_suspend_after_stop
+runtime.start_etcd = start_and_suspend_after_stop
 """
 
 
@@ -78,11 +70,15 @@ def revoke_replicas(authority, revoked_replicas, informed_replicas):
             store_revocations(replica.directory.revocation_directory, entries)
 
 
-def wait_for_revocation_restarts(replicas):
-    def has_restarted(replica):
-        return "a node was revoked" in replica.log_path.read_text() and replica.find_process("etcd")
+def list_etcd_processes(replicas):
+    return {replica: replica.find_process("etcd") for replica in replicas}
 
-    wait_until(lambda: all(map(has_restarted, replicas)), "etcd runs with the revocation list")
+
+def wait_for_revocation_restarts(earlier_processes):
+    """Only a restart closes the open connections of a revoked key."""
+    replicas = list(earlier_processes)
+    replicas[0].write_values({}, version=1)
+    wait_until(lambda: all(map(has_exited, earlier_processes.values())), "etcd restarts")
     for replica in replicas:
         replica.read_value("key")
     wait_until_serving(*replicas)
@@ -113,21 +109,33 @@ def test_revocation_restart_completes_although_a_peer_fails_during_it(tmp_path):
         with suspend_revocation_restart(tmp_path, replicas):
             failed.kill()
 
-        wait_for_revocation_restarts([restarted])
         restarted.write_value("later", b"1")
         assert restarted.read_value("key") == b"acknowledged"
 
 
-def test_revocation_restart_on_a_truncated_log_needs_admission(tmp_path):
+def test_revocation_restart_on_a_truncated_ledger_waits_for_the_failed_peer(tmp_path):
     with create_replicas(tmp_path) as replicas:
         restarted, _, failed = replicas
         with suspend_revocation_restart(tmp_path, replicas):
             failed.kill()
-            (log_path,) = GuardedDisk(restarted.directory).etcd_directory.glob("member/wal/*.wal")
-            os.truncate(log_path, log_path.read_bytes().index(b"acknowledged"))
+            damage_ledger(restarted, "truncated_tail", "key")
 
         restarted.wait_for_reason("replica-2 is unreachable")
         assert not restarted.find_process("etcd")
+
+
+def test_replicas_restart_etcd_one_at_a_time_and_keep_their_children(tmp_path):
+    with create_replicas(tmp_path) as replicas:
+        authority = trust_authority(tmp_path, replicas)
+        start_replicas(*replicas)
+        children = [replica.find_process("child") for replica in replicas]
+        processes = list_etcd_processes(replicas)
+
+        for replica in replicas:
+            revoke_aggregator(authority, replica)
+
+        wait_for_revocation_restarts(processes)
+        assert [replica.find_process("child") for replica in replicas] == children
 
 
 def test_revoked_member_is_removed_once_and_a_new_key_rejoins(tmp_path):
@@ -136,17 +144,20 @@ def test_revoked_member_is_removed_once_and_a_new_key_rejoins(tmp_path):
         start_replicas(*replicas)
         revoked, survivor, other = sort_leader_first(replicas)
         directory = revoked.directory
+        processes = list_etcd_processes([survivor, other])
 
         revoke_replicas(authority, [revoked], [survivor, other])
 
         wait_until(lambda: len(survivor.list_members()) == 2, "the member is removed")
-        wait_for_revocation_restarts([survivor, other])
+        wait_for_revocation_restarts(processes)
         survivor.write_value("key", b"value")
         revoked.kill()
         write_node_directory(directory, authority, directory.config, b"", has_key=True)
         start_replicas(revoked)
         assert revoked.read_value("key") == b"value"
 
+        assert_all_are_voters(replicas, {})
+        time.sleep(4 * EVICTION_POLL_SECONDS)
         member_ids = {member.id for member in survivor.list_members()}
         revoked.kill()
         time.sleep(4 * EVICTION_POLL_SECONDS)
@@ -189,8 +200,9 @@ def test_etcd_refuses_an_unrecorded_certificate_of_a_revoked_key(tmp_path):
     with create_replicas(tmp_path) as replicas:
         authority, (revoked, *survivors) = trust_authority(tmp_path, replicas), replicas
         start_replicas(*replicas)
+        processes = list_etcd_processes(survivors)
         revoke_replicas(authority, [revoked], survivors)
-        wait_for_revocation_restarts(survivors)
+        wait_for_revocation_restarts(processes)
         directory = revoked.directory
         key = load_certificate(directory.certificate_path).public_key()
         request = CertificateRequest("node", directory.config.name, key)
@@ -201,97 +213,41 @@ def test_etcd_refuses_an_unrecorded_certificate_of_a_revoked_key(tmp_path):
             asyncio.run(get_status(directory, survivors[0].directory.config.address))
 
 
-def count_voters(replica):
-    return membership.count_voters(replica.list_members())
-
-
-def test_two_revoked_members_of_five_lose_their_votes_and_the_quorum_stays_three(tmp_path):
+def test_two_revoked_members_of_five_lose_their_votes_and_a_commit_still_needs_three(tmp_path):
     with create_replicas(tmp_path, 5) as replicas:
         authority = trust_authority(tmp_path, replicas)
         start_replicas(*replicas)
         survivors, revoked = replicas[:3], replicas[3:]
+        processes = list_etcd_processes(survivors)
 
         revoke_replicas(authority, revoked, survivors)
 
-        for replica in revoked:
-            wait_until_removed(replica, *survivors)
-        wait_for_revocation_restarts(survivors)
+        wait_for_revocation_restarts(processes)
         survivors[0].write_value("key", b"written after the revocation")
-        assert count_voters(survivors[0]) == 4
+        assert len(survivors[0].list_members()) == len(survivors[0].read_head().members) == 3
         for replica in revoked:
             replica.kill()
             directory = replica.directory
-            (log_path,) = GuardedDisk(directory).etcd_directory.glob("member/wal/*.wal")
-            assert b"after the revocation" not in log_path.read_bytes()
+            for path in filter(Path.is_file, directory.data_directory.rglob("*")):
+                assert b"after the revocation" not in path.read_bytes()
             write_node_directory(directory, authority, directory.config, b"", has_key=True)
         start_replicas(*revoked)
         assert_all_are_voters(replicas, {"key": b"written after the revocation"})
 
 
-def test_rejoin_beside_a_removed_member_keeps_four_of_five_voters(tmp_path):
+def test_join_that_is_killed_before_etcd_starts_beside_a_removed_member_is_repeated(tmp_path):
     with create_replicas(tmp_path, 5) as replicas:
-        start_replicas(*replicas, preamble=SHORT_ABSENCE_PREAMBLE)
+        start_replicas(*replicas)
         *survivors, wiped, absent = replicas
         absent.kill()
         wait_until_removed(absent, *survivors)
         wiped.kill()
         wiped.wipe_disk()
 
-        wiped.start(preamble=NO_PROMOTION_PREAMBLE)
+        wiped.start(preamble=KILL_PREAMBLE.format(step="join_generation"))
 
-        wait_until(
-            lambda: any(m.is_learner for m in survivors[0].list_members()), "it is a learner"
-        )
-        assert count_voters(survivors[0]) == 4
+        wait_until(lambda: wiped.process.poll() == -9, "the replica is killed")
+        survivors[0].write_value("key", b"1")
         wiped.kill()
         start_replicas(absent, wiped)
-        assert_all_are_voters(replicas, {})
-
-
-class MockGateway:
-    """Five voters and one key. Each request takes a random number of event loop iterations."""
-
-    def __init__(self, seed=0):
-        self.member_ids, self.keys = set(range(1, 6)), []
-        self._pairs, self._revision, self._generator = {}, 0, random.Random(seed)
-
-    async def call_method(self, method, request, timeout_seconds=None):
-        for _ in range(self._generator.randrange(8)):
-            await asyncio.sleep(0)
-        if method == "cluster/member/remove":
-            self.member_ids.discard(int(request["ID"]))
-        elif method == "kv/put":
-            self.keys.append(request["key"])
-        elif method == "kv/txn" and request["compare"][0]["mod_revision"] == self._revision:
-            self._revision += 1
-            value = base64.b64encode(request["success"][0]["request_put"]["value"])
-            self._pairs = {"kvs": [{"value": value, "mod_revision": self._revision}]}
-        members = [{"ID": i, "peerURLs": [""], "name": f"replica-{i - 1}"} for i in self.member_ids]
-        return {"members": members, **self._pairs}
-
-    call_with_resend = call_method
-
-
-def test_concurrent_removals_remove_one_voter():
-    config = SimpleNamespace(replicas=[allocate_loopback_address("replica")] * 5)
-
-    async def remove_members(gateway):
-        await asyncio.gather(*(membership.remove_member(gateway, config, i) for i in (3, 4, 5)))
-
-    for seed in range(200):
-        gateway = MockGateway(seed)
-        asyncio.run(remove_members(gateway))
-        assert len(gateway.member_ids) == 4
-
-
-def test_revoked_replica_does_not_settle_its_own_revocation(tmp_path):
-    with create_replicas(tmp_path, 5) as replicas:
-        gateway = MockGateway()
-        revoke_replicas(trust_authority(tmp_path, replicas), replicas[:1], replicas[:1])
-
-        reports = {"replica-0": SimpleNamespace(is_running=True)}
-        exchange = SimpleNamespace(collect_reports=AsyncMock(return_value=reports))
-
-        asyncio.run(Eviction(replicas[0].directory, {"replica-0": gateway}, exchange).run_step())
-
-    assert gateway.keys == []
+        assert_all_are_voters(replicas, {"key": b"1"})

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from secagg.cluster.data_replacement import stage_replacement
+from secagg.administration.recovery import check_replica
 from secagg.errors import ConfigurationError
 from tests.support.replica_group import create_replicas, start_replicas, wait_until
 
@@ -46,10 +46,7 @@ def test_root_cannot_replace_the_data_of_another_user(tmp_path, monkeypatch):
         monkeypatch.setattr(os, "geteuid", lambda: 0)
         expected_paths = set(replica.path.rglob("*"))
 
-        with (
-            pytest.raises(ConfigurationError, match=f"uid={replica.path.stat().st_uid}"),
-            stage_replacement(replica.directory),
-        ):
-            pass
+        with pytest.raises(ConfigurationError, match=f"uid={replica.path.stat().st_uid}"):
+            check_replica(replica.directory)
 
         assert set(replica.path.rglob("*")) == expected_paths

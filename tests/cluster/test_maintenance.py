@@ -9,8 +9,6 @@ import threading
 import pytest
 
 from secagg.administration.ports import allocate_loopback_address
-from secagg.cluster.data_replacement import stage_replacement
-from secagg.cluster.offline_store import copy_store, open_staged_store
 from secagg.storage.etcd_gateway import EtcdError
 from tests.support.replica_group import (
     create_replicas,
@@ -22,8 +20,9 @@ from tests.support.replica_group import (
 
 
 def test_history_is_compacted(tmp_path):
-    async def overwrite_key(store):
-        return [await store.commit({}, {"key": b"1"}) for _ in range(100)]
+    async def overwrite_key(gateway):
+        replies = [await gateway.call_method("kv/put", {"key": b"data/key"}) for _ in range(100)]
+        return [reply["header"]["revision"] for reply in replies]
 
     async def is_compacted(gateway):
         try:
@@ -34,16 +33,17 @@ def test_history_is_compacted(tmp_path):
 
     with create_replicas(tmp_path) as replicas:
         start_replicas(*replicas)
-        revisions = replicas[0].call_store(overwrite_key)
+        replicas[0].write_value("key", b"1")
+        revisions = replicas[0].call_gateway(overwrite_key)
         wait_until(lambda: replicas[1].call_gateway(is_compacted), "the history is compacted")
         assert replicas[1].read_value("key") == b"1"
 
 
 def test_writes_resume_after_the_quota_is_exceeded(tmp_path):
-    async def fill_database(store):
+    async def fill_database(gateway):
         for _ in range(5000):
             try:
-                await store.commit({}, {"key": os.urandom(200_000)})
+                await gateway.call_method("kv/put", {"key": b"key", "value": os.urandom(200_000)})
             except EtcdError as error:
                 if "space exceeded" in str(error):
                     return True
@@ -54,7 +54,7 @@ def test_writes_resume_after_the_quota_is_exceeded(tmp_path):
         for replica in replicas:
             replica.start(preamble=preamble)
         wait_until_serving(*replicas)
-        assert replicas[0].call_store(fill_database)
+        assert replicas[0].call_gateway(fill_database)
         for replica in replicas:
             replica.write_value(replica.path.name, os.urandom(200_000))
 
@@ -65,11 +65,7 @@ def kill_under_quota_alarm(replicas):
         alarm = {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": str(member_id)}
         return await gateway.call_method("maintenance/alarm", alarm)
 
-    preamble = (
-        "import asyncio, secagg.cluster.maintenance as module\n"
-        "module.Maintenance._recover_space = lambda *_: asyncio.sleep(0)"
-    )
-    start_replicas(*replicas, preamble=preamble)
+    start_replicas(*replicas)
     assert replicas[0].call_gateway(raise_alarm)["alarms"]
     kill_replicas(*replicas)
 
@@ -81,23 +77,11 @@ def test_replicas_serve_after_a_restart_under_the_quota_alarm(tmp_path):
         replicas[0].write_value("key", b"1")
 
 
-def test_staged_store_accepts_writes_after_the_quota_alarm(tmp_path):
-    async def write_staged_value(node, staged):
-        async with open_staged_store(node, staged) as store:
-            return await store.commit({}, {"key": b"1"})
-
-    with create_replicas(tmp_path) as replicas:
-        kill_under_quota_alarm(replicas)
-        with stage_replacement(node := replicas[0].directory) as staged:
-            copy_store(node, staged)
-            assert asyncio.run(write_staged_value(node, staged))
-
-
-def test_restarted_majority_serves_although_a_log_scan_outlasts_its_request(tmp_path):
+def test_restarted_majority_serves_although_a_ledger_scan_outlasts_its_request(tmp_path):
     preamble = (
-        "import pathlib, time, secagg.cluster.etcd_wal as module\n"
-        f"marker, scan = pathlib.Path({str(tmp_path / 'slow')!r}), module._scan_segment\n"
-        "module._scan_segment = lambda path: time.sleep(6 * marker.exists()) or scan(path)"
+        "import pathlib, time; from secagg.storage.ledger.directory import LedgerDirectory as C\n"
+        f"marker, read = pathlib.Path({str(tmp_path / 'slow')!r}), C.read_entry\n"
+        "C.read_entry = lambda *arguments: time.sleep(2 * marker.exists()) or read(*arguments)"
     )
     with create_replicas(tmp_path) as replicas:
         start_replicas(*replicas, preamble=preamble)
@@ -110,8 +94,17 @@ def test_restarted_majority_serves_although_a_log_scan_outlasts_its_request(tmp_
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="strace delays the system calls")
 def test_cluster_makes_progress_when_every_fsync_takes_a_second(tmp_path):
-    strace = ["strace", "-f", "-qq", "--seccomp-bpf", "-o", os.devnull, "-e", "trace=fdatasync"]
-    strace += ["-e", "inject=fdatasync:delay_enter=1000000"]
+    strace = [
+        "strace",
+        "-f",
+        "-qq",
+        "--seccomp-bpf",
+        "-o",
+        os.devnull,
+        "-e",
+        "trace=fdatasync,fsync",
+    ]
+    strace += ["-e", "inject=fdatasync,fsync:delay_enter=1000000"]
     with create_replicas(tmp_path) as replicas:
         start_replicas(*replicas)
         for replica in replicas:
@@ -162,7 +155,7 @@ def test_replica_rejoins_when_listen_ports_differ_from_advertised_ports(tmp_path
             listen_ports = allocate_loopback_address("listen").ports
             replica.update_config(listen_ports=listen_ports)
             ports = replica.directory.config.address.ports
-            for field in ("supervisor", "etcd_client", "etcd_peer"):
+            for field in ("core", "supervisor", "etcd_client", "etcd_peer"):
                 target_by_port[getattr(ports, field)] = getattr(listen_ports, field)
         with forward_ports(target_by_port):
             start_replicas(*replicas)

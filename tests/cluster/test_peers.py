@@ -3,7 +3,7 @@
 import asyncio
 
 from secagg.cluster import peers
-from secagg.cluster.admission import DiskCondition, GuardState, Report
+from secagg.cluster.peer_messages import Report
 from secagg.identity.tls import create_peer_client_context, create_peer_server_context
 from tests.support.replica_group import create_replicas
 
@@ -14,13 +14,13 @@ def test_slow_handshake_delays_only_the_first_polls(tmp_path, monkeypatch):
             await asyncio.sleep(1.2 * peers.REPORT_TIMEOUT_SECONDS)
             return await super()._create_connection(*arguments)
 
-    async def create_report(with_log_position):
-        return Report(name="replica-1", state=GuardState(), condition=DiskCondition.PRESENT)
+    async def create_report(request):
+        return Report(name="replica-1")
 
     async def count_failed_polls(own, peer):
         client = peers.PeerClient(own.config, create_peer_client_context(own))
         context = create_peer_server_context(peer)
-        async with peers.serve_peers(peer.config, context, create_report, None, tmp_path):
+        async with peers.serve_peers(peer.config, context, create_report):
             failed_count = 0
             while failed_count < 20 and not await client.fetch_reports(["replica-1"]):
                 failed_count += 1

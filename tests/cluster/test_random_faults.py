@@ -11,11 +11,9 @@ import time
 
 import pytest
 
-from secagg.cluster.local_store import open_local_store
 from secagg.errors import UnavailableError
-from secagg.storage.store import ConflictError
+from secagg.storage.ledger.chain import trace_chain
 from tests.support.replica_group import (
-    close_on_exit,
     create_replicas,
     kill_replicas,
     start_replicas,
@@ -26,15 +24,21 @@ FAULT_COUNT = int(os.environ.get("SECAGG_TEST_FAULT_COUNT", "8"))
 
 
 async def write_keys(replica, acknowledged_keys, stop_requested):
-    async with close_on_exit(open_local_store(replica.directory)) as store:
+    async with replica.create_client() as client:
         for index in itertools.count():
             if stop_requested.is_set():
                 return
             key = f"{replica.path.name}/{index}"
-            with contextlib.suppress(UnavailableError, ConflictError):
-                await store.commit({key: 0}, {key: b""})
+            with contextlib.suppress(UnavailableError):
+                await replica.request_child(client, "POST", {key: b""})
                 acknowledged_keys.append(key)
             await asyncio.sleep(0.01)
+
+
+def has_key(replica, key):
+    headers = replica.ledger.read_headers()
+    entries = [header for header in headers.values() if key in header.record_keys]
+    return entries and not trace_chain(entries[0], headers).gaps
 
 
 def inject_fault(replicas, generator):
@@ -58,9 +62,10 @@ def inject_fault(replicas, generator):
         if fault == "wipe":
             replica.wipe_disk()
         elif fault != "kill":
-            replica.restore_disk(as_block_snapshot=fault == "block_snapshot")
+            replica.restore_disk()
     generator.shuffle(targets)
     start_replicas(*targets)
+    return minority
 
 
 @pytest.mark.parametrize(("replica_count", "seed"), [(3, 1), (3, 2), (5, 3)])
@@ -76,13 +81,16 @@ def test_no_acknowledged_write_is_lost(tmp_path, replica_count, seed):
             thread.start()
         try:
             for _ in range(FAULT_COUNT):
-                inject_fault(replicas, generator)
+                damaged = inject_fault(replicas, generator) or []
                 count = len(acknowledged_keys)
                 wait_until(lambda c=count: len(acknowledged_keys) > c + 10, "writes resume")
+                for replica in damaged:  # Only a minority of the disks may be faulty at a time.
+                    wait_until(
+                        lambda r=replica, c=count: has_key(r, acknowledged_keys[c]), "repair"
+                    )
         finally:
             stop_requested.set()
             for thread in threads:
                 thread.join()
         for replica in replicas:
-            records = replica.call_store(lambda store: store.list_range("", "~", limit=10**6))
-            assert not set(acknowledged_keys) - {record.key for record in records}
+            assert not set(acknowledged_keys) - replica.read_values().keys()

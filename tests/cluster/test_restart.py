@@ -1,24 +1,14 @@
 """Starts and restarts with intact disks, and replacement of a machine."""
 
-import asyncio
-import contextlib
-import itertools
 import signal
-import time
 
-import psutil
 import pytest
 
 from secagg.administration.ports import allocate_loopback_address
 from secagg.cluster.etcd_binary import require_etcd
-from secagg.cluster.guarded_disk import GuardedDisk
-from secagg.cluster.local_store import open_local_store
-from secagg.errors import UnavailableError
 from tests.support.replica_group import (
-    OBSERVATION_SECONDS,
-    SHORT_ABSENCE_PREAMBLE,
     assert_all_are_voters,
-    close_on_exit,
+    assert_no_member_starts,
     create_replicas,
     kill_replicas,
     sort_leader_first,
@@ -28,20 +18,26 @@ from tests.support.replica_group import (
     wait_until_serving,
 )
 
-
-@pytest.fixture
-def replicas(tmp_path):
-    with create_replicas(tmp_path) as replicas:
-        yield replicas
+KILL_PREAMBLE = """
+import os
+from secagg.cluster import participant
+original = participant.Participant.{step}
+async def call_and_kill(*arguments):
+    await original(*arguments)
+    os.killpg(os.getpid(), 9)
+participant.Participant.{step} = call_and_kill
+"""
+REBUILD_STEPS = ["create_offer", "_store_start", "launch_generation"]
 
 
 def test_first_boot_needs_all_replicas_and_admits_a_replaced_one(replicas):
     replicas[2].wipe_disk()
     for replica in replicas[:2]:
         replica.start()
-    replicas[0].wait_for_reason("first boot requires all 3 replicas; reachable: ['replica-0', 're")
+    replicas[0].wait_for_reason("later entries: replica-2 is unreachable")
     start_replicas(replicas[2])
     replicas[0].write_value("key", b"1")
+    assert_all_are_voters(replicas, {})
     replicas[0].kill()
     assert replicas[2].read_value("key") == b"1"
 
@@ -49,23 +45,61 @@ def test_first_boot_needs_all_replicas_and_admits_a_replaced_one(replicas):
 @pytest.mark.parametrize(
     "targets", [slice(1), slice(1, 2), slice(2), slice(1, 3), slice(3)], ids=str
 )
-def test_killed_replicas_resume_with_their_member_ids(replicas, targets):
+def test_killed_replicas_resume(replicas, targets):
     start_replicas(*replicas)
-    member_ids = [replica.get_member_id() for replica in replicas]
     for index in range(3):
         ordered = sort_leader_first(replicas)
         ordered[0].write_value(f"key{index}", b"1")
         kill_replicas(*ordered[targets])
         start_replicas(*ordered[targets])
         assert [replica.read_value(f"key{index}") for replica in replicas] == [b"1"] * 3
-    assert [replica.get_member_id() for replica in replicas] == member_ids
+
+
+@pytest.mark.parametrize("step", REBUILD_STEPS)
+def test_rebuild_completes_after_a_crash_at_each_step(replicas, step):
+    start_replicas(*replicas)
+    replicas[0].write_value("key", b"1")
+    kill_replicas(*replicas)
+    for replica in replicas:
+        replica.start(preamble=KILL_PREAMBLE.format(step=step))
+    wait_until(lambda: any(item.process.poll() == -9 for item in replicas), "one is killed")
+    kill_replicas(*replicas)
+
+    start_replicas(*replicas)
+
+    assert_all_are_voters(replicas, {"key": b"1"})
+
+
+def test_replica_that_joins_restarts_no_process_of_the_others(replicas):
+    restarted, *others = replicas
+    start_replicas(*replicas)
+    processes = [replica.list_descendants() for replica in others]
+
+    restarted.kill()
+    start_replicas(restarted)
+
+    assert [replica.list_descendants() for replica in others] == processes
+
+
+def test_intact_replica_restarts_unaided_after_another_was_lost_in_an_idle_cluster(replicas):
+    """No version is published, so only the timeout removes the lost replica."""
+    lost, leader, restarted = replicas
+    start_replicas(*replicas)
+    leader.write_value("key", b"1")
+    lost.kill()
+    wait_until(lambda: "replica-0" not in restarted.read_head().members, "it is removed")
+
+    restarted.kill()
+    start_replicas(restarted)
+
+    assert restarted.read_value("key") == b"1"
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["dead", "silent"])
 @pytest.mark.parametrize("restart_count", [1, 2])
 def test_two_replicas_resume_while_the_third_is_down(replicas, restart_count, signal_number):
     absent, *present = replicas
-    start_replicas(*replicas, preamble=SHORT_ABSENCE_PREAMBLE)
+    start_replicas(*replicas)
     absent.send_signal(signal_number)
     wait_until_removed(absent, *present)
     present[0].write_value("key", b"1")
@@ -77,17 +111,14 @@ def test_two_replicas_resume_while_the_third_is_down(replicas, restart_count, si
     else:
         absent.kill()
         absent.start()
-    wait_until(
-        lambda: absent.read_guard_state().voter_count == 3 and absent.read_value("key"),
-        "it rejoins",
-    )
-    assert sum(not member.is_learner for member in absent.list_members()) == 3
+    assert_all_are_voters(replicas, {"key": b"1"})
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_last_voter_forms_a_new_cluster_after_a_removal_and_a_lost_disk(replicas, is_restarted):
+def test_cluster_resumes_after_a_removal_and_a_lost_disk(replicas, is_restarted):
     removed, survivor, wiped = replicas
-    start_replicas(*replicas, preamble=SHORT_ABSENCE_PREAMBLE)
+    start_replicas(*replicas)
+    assert_all_are_voters(replicas, {})
     removed.kill()
     wait_until_removed(removed, survivor, wiped)
     wiped.write_value("key", b"acknowledged")
@@ -100,15 +131,15 @@ def test_last_voter_forms_a_new_cluster_after_a_removal_and_a_lost_disk(replicas
     start_replicas(removed, wiped)
 
     assert_all_are_voters(replicas, {"key": b"acknowledged"})
-    assert survivor.log_path.read_text().count("forming a new cluster") == 1
 
 
-def test_running_last_voter_that_an_override_chose_forms_a_new_cluster(replicas):
+def test_recovered_cluster_resumes_after_a_removal_and_a_lost_disk(replicas):
     survivor, wiped, removed = replicas
     start_replicas(*replicas)
     kill_replicas(*replicas)
     survivor.override_cluster()
-    start_replicas(*replicas, preamble=SHORT_ABSENCE_PREAMBLE)
+    start_replicas(*replicas)
+    assert_all_are_voters(replicas, {})
     removed.kill()
     wait_until_removed(removed, survivor, wiped)
     wiped.write_value("key", b"acknowledged")
@@ -120,19 +151,19 @@ def test_running_last_voter_that_an_override_chose_forms_a_new_cluster(replicas)
     assert_all_are_voters(replicas, {"key": b"acknowledged"})
 
 
-@pytest.mark.parametrize("as_block_snapshot", [False, True])
-def test_last_voter_forms_a_new_cluster_beside_an_earlier_member(replicas, as_block_snapshot):
+def test_cluster_resumes_after_a_removal_and_a_rollback_to_before_a_join(replicas):
     survivor, restored, removed = replicas
-    start_replicas(*replicas, preamble=SHORT_ABSENCE_PREAMBLE)
+    start_replicas(*replicas)
     restored.kill()
     restored.copy_disk()
     restored.wipe_disk()
-    start_replicas(restored, preamble=SHORT_ABSENCE_PREAMBLE)
+    start_replicas(restored)
+    assert_all_are_voters(replicas, {})
     removed.kill()
     wait_until_removed(removed, survivor, restored)
     restored.write_value("key", b"acknowledged")
     restored.kill()
-    restored.restore_disk(as_block_snapshot=as_block_snapshot)
+    restored.restore_disk()
 
     start_replicas(removed, restored)
 
@@ -141,15 +172,16 @@ def test_last_voter_forms_a_new_cluster_beside_an_earlier_member(replicas, as_bl
 
 def test_one_of_five_restarts_while_two_are_down(tmp_path):
     with create_replicas(tmp_path, 5) as replicas:
-        start_replicas(*replicas, preamble=SHORT_ABSENCE_PREAMBLE)
+        start_replicas(*replicas)
         replicas[4].kill()
         wait_until_removed(replicas[4], *replicas[:4])
         replicas[3].kill()
+        wait_until_removed(replicas[3], *replicas[:3])
         for replica in replicas[:3]:
             replica.write_value(replica.path.name, b"1")
             replica.kill()
             start_replicas(replica)
-        assert len(replicas[0].list_members()) == 4
+        assert replicas[0].read_value("replica-2") == b"1"
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])
@@ -159,20 +191,17 @@ def test_returning_replica_waits_for_the_peer_that_failed_meanwhile(replicas, is
     start_replicas(*replicas)
     returning.kill()
     survivor.write_value("key", b"1")
-    child = survivor.find_process("sleep")
     lost.kill()
     returning.start()
     returning.wait_for_reason("start its successor from `secagg coordinator replace`")
-    assert not returning.list_descendants()
+    assert_no_member_starts(returning)
     if is_replaced:
         lost.wipe_disk()
     start_replicas(lost)
     assert returning.read_value("key") == b"1"
-    assert survivor.find_process("sleep") == child
 
 
-def test_member_that_reaches_no_peer_yields_to_a_restarted_one(tmp_path):
-    """Only one lagging member may run before a leader is elected."""
+def test_member_that_reaches_no_peer_does_not_block_a_restarted_one(tmp_path):
     with create_replicas(tmp_path) as replicas:
         start_replicas(*replicas)
         leader, restarted, isolated = sort_leader_first(replicas)
@@ -184,19 +213,16 @@ def test_member_that_reaches_no_peer_yields_to_a_restarted_one(tmp_path):
         )
         mock_path.chmod(0o755)
         isolated.start(environment={"SECAGG_ETCD": str(mock_path)})
-        wait_until(lambda: "catching up" in isolated.read_reason(), "the member starts")
+        wait_until(lambda: "joining" in isolated.log_path.read_text(), "the member starts")
         leader.write_value("key", b"1")
-        # The supervisor stays paused, because a later checkpoint is evidence of the rollback.
-        restarted.copy_disk(should_resume=False)
-        restarted.find_process("etcd").resume()
+        restarted.copy_disk()
         leader.write_value("later", b"1")
         restarted.kill()
-        restarted.restore_disk(as_block_snapshot=True)
+        restarted.restore_disk()
 
         start_replicas(restarted)
 
         assert restarted.read_value("later") == b"1"
-        assert "keeps a peer from starting" in isolated.log_path.read_text()
 
 
 def test_lagging_replica_does_not_vouch_for_a_peer(replicas):
@@ -207,55 +233,26 @@ def test_lagging_replica_does_not_vouch_for_a_peer(replicas):
     kill_replicas(returning, lost)
     lagging.send_signal(signal.SIGCONT)
     returning.start()
-    returning.wait_for_reason("can vouch")
+    returning.wait_for_reason("later entries: replica-2 is unreachable")
     start_replicas(lost)
     wait_until_serving(returning)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=UnavailableError,
-    reason="PROM-30: a member that restarts without a quorum answers no read",
-)
-def test_survivor_answers_local_reads_after_a_restart_without_a_quorum(replicas):
-    async def read_local_record():
-        async with close_on_exit(open_local_store(survivor.directory)) as store:
-            return await store.get("key", linearizable=False)
-
+@pytest.mark.parametrize("restarted_process", ["etcd", "supervisor"])
+def test_survivor_answers_local_reads_after_a_restart_without_a_quorum(replicas, restarted_process):
     survivor, *lost = replicas
     start_replicas(*replicas)
     survivor.write_value("key", b"1")
+    wait_until(lambda: survivor.ledger.read_released() == survivor.read_head().id, "it is noted")
     kill_replicas(*lost)
-    survivor.find_process("etcd").kill()
+    if restarted_process == "etcd":
+        survivor.find_process("etcd").kill()
+    else:
+        survivor.kill()
+        survivor.start()
     survivor.wait_for_reason("is unreachable")
 
-    assert asyncio.run(read_local_record()).value == b"1"
-
-
-def test_pause_at_the_first_snapshot_does_not_restart_a_rejoined_voter(replicas):
-    rejoined, *others = replicas
-    start_replicas(*replicas)
-    rejoined.kill()
-    rejoined.wipe_disk()
-    start_replicas(rejoined)
-    process = rejoined.find_process("etcd")
-    snapshot_directory = GuardedDisk(rejoined.directory).etcd_directory / "member" / "snap"
-    rejoined.process.send_signal(signal.SIGSTOP)  # It then sees the snapshot only during the pause.
-    for index in itertools.count():
-        if any(snapshot_directory.glob("*.snap")):
-            break
-        others[0].write_value(f"key{index}", b"1")
-    process.suspend()
-    rejoined.process.send_signal(signal.SIGCONT)
-    time.sleep(0.8)
-    with contextlib.suppress(psutil.NoSuchProcess):
-        process.resume()
-    time.sleep(OBSERVATION_SECONDS)
-
-    others[0].kill()
-    others[0].wipe_disk()
-    start_replicas(others[0])  # Its barrier needs both peers to be verified.
-    assert others[0].read_value("key0") == b"1"
+    assert survivor.read_local_values()["key"] == b"1"
 
 
 def move_replica(moved, replicas):
@@ -282,7 +279,7 @@ def test_replica_moves_to_another_address(replicas, keeps_disk):
     for replica in others:
         replica.kill()
         start_replicas(replica)
-    wait_until_serving(moved)
+    assert_all_are_voters(replicas, {})
     others[0].kill()
     moved.write_value("later", b"2")
     assert moved.read_value("key") == b"1"

@@ -31,7 +31,7 @@ def replicas(tmp_path):
         yield replicas
 
 
-@pytest.mark.parametrize(("killed_name", "other_name"), [("etcd", "sleep"), ("sleep", "etcd")])
+@pytest.mark.parametrize(("killed_name", "other_name"), [("etcd", "child"), ("child", "etcd")])
 def test_killed_process_is_restarted_alone(replicas, killed_name, other_name):
     replica = replicas[0]
     other_process = replica.find_process(other_name)

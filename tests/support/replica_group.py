@@ -1,4 +1,4 @@
-"""Real supervisors and etcd members on loopback, with a trivial child process each."""
+"""Real supervisors and etcd members on loopback, each with `ledger_child.py` as its core."""
 
 import asyncio
 import contextlib
@@ -16,30 +16,39 @@ import psutil
 from secagg.administration.authority import Authority
 from secagg.administration.nodes import write_node_directory
 from secagg.administration.ports import allocate_loopback_address
-from secagg.cluster.data_replacement import commit_replacement, stage_replacement
+from secagg.cluster.data_replacement import lock_node_directory
 from secagg.cluster.etcd_process import create_local_gateway_context, get_local_gateway_url
-from secagg.cluster.guarded_disk import GuardedDisk, lock_node_directory, prepare_first_boot
 from secagg.cluster.local_store import open_local_store
 from secagg.cluster.membership import list_members
-from secagg.cluster.offline_store import copy_store, open_staged_store
+from secagg.cluster.rebuild_rules import plan_recovery
+from secagg.cluster.recovery_entry import commit_recovery_entry
+from secagg.cluster.recovery_token import RecoveryToken
+from secagg.cluster.replica_disk import ReplicaDisk
 from secagg.cluster.status import read_supervisor_status
 from secagg.configuration import NodeConfig, NodeDirectory, encode_config
+from secagg.coordinator.peers import Peers
 from secagg.errors import UnavailableError
+from secagg.identity.tls import create_peer_client_context
+from secagg.protocol.wire import decode, encode
 from secagg.storage.etcd_gateway import EtcdGateway
-from secagg.storage.store import ConflictError
+from secagg.storage.ledger.chain import select_head, trace_chain
+from secagg.storage.ledger.directory import open_node_ledger
+from secagg.storage.ledger.entry import Entry
+from secagg.transport.client import HttpClient
 
 TIMEOUT_SECONDS = 90
 OBSERVATION_SECONDS = 2
-SHORT_ABSENCE_PREAMBLE = "import secagg.cluster.eviction as module; module.MAX_ABSENCE_SECONDS = 3"
+CHILD_PATH = str(Path(__file__).with_name("ledger_child.py"))
 
-SUPERVISOR_PROGRAM = """
+SUPERVISOR_PROGRAM = f"""
 import asyncio, logging, pathlib, sys, uvloop
 from secagg.cluster import heartbeats
 from secagg.cluster.supervisor import run_supervisor
 from secagg.configuration import NodeDirectory
 heartbeats.MIN_START_SECONDS = 900  # The child sends no heartbeat.
 logging.basicConfig(level="INFO", format="%(asctime)s %(message)s")
-uvloop.run(run_supervisor(NodeDirectory(pathlib.Path(sys.argv[1])), {"child": ["sleep", "900"]}))
+commands = dict(child=[sys.executable, "-P", {CHILD_PATH!r}, sys.argv[1]])
+uvloop.run(run_supervisor(NodeDirectory(pathlib.Path(sys.argv[1])), commands))
 """
 
 
@@ -105,15 +114,26 @@ class Replica:
         return []
 
     def find_process(self, name):
+        """`name` is "etcd" or "child"."""
         for process in self.list_descendants():
             with contextlib.suppress(psutil.NoSuchProcess):
-                if process.name() == name and not has_exited(process):
+                is_match = (
+                    CHILD_PATH in process.cmdline() if name == "child" else process.name() == name
+                )
+                if is_match and not has_exited(process):
                     return process
         return None
 
+    def _read_status(self):
+        """Return None until the last start has written one."""
+        status = read_supervisor_status(self.directory)
+        pids = [self.process.pid, *(process.pid for process in self.list_descendants())]
+        return status if status and status.pid in pids else None
+
     def is_serving(self):
         assert self.process.poll() is None, self.log_path.read_text()
-        return self.find_process("sleep") is not None
+        status = self._read_status()
+        return status and status.state == "serving" and self.find_process("child") is not None
 
     def read_reason(self):
         status = read_supervisor_status(self.directory)
@@ -121,25 +141,27 @@ class Replica:
 
     def wait_for_reason(self, text):
         def has_reason():
-            status = read_supervisor_status(self.directory)
+            status = self._read_status()
             return status and status.state == "waiting" and text in status.reason
 
         wait_until(has_reason, f"{self.path.name} waits with reason {text!r}")
 
-    def read_guard_state(self):
-        return GuardedDisk(self.directory).read_state()
+    @property
+    def ledger(self):
+        return open_node_ledger(self.directory)
+
+    def read_head(self):
+        return select_head(self.ledger.read_headers().values())
 
     def override_cluster(self):
-        """What `secagg coordinator recover` does to the store."""
-
-        async def open_store(staged):
-            async with open_staged_store(self.directory, staged):
-                pass
-
-        with lock_node_directory(self.directory), stage_replacement(self.directory) as staged:
-            copy_store(self.directory, staged)
-            asyncio.run(open_store(staged))
-            commit_replacement(self.directory, ["consensus"])
+        """What `secagg coordinator recover` does to the ledger while no peer answers."""
+        with lock_node_directory(self.directory):
+            plan = plan_recovery(ReplicaDisk(self.directory).create_summary(), ())
+            records = {"recovery": b"1"}
+            content = Entry(
+                generation=0, offset=0, previous=plan.head.chain_tip, state=b"1", records=records
+            )
+            commit_recovery_entry(self.directory, plan, content)
 
     def wipe_disk(self):
         shutil.rmtree(self.directory.data_directory)
@@ -149,17 +171,15 @@ class Replica:
             self.send_signal(signal.SIGSTOP)
             processes = [psutil.Process(self.process.pid), *self.list_descendants()]
             wait_until(lambda: all(p.status() == "stopped" for p in processes), "all are paused")
+        shutil.rmtree(self._copy_path, ignore_errors=True)
         subprocess.run(["cp", "-a", self.directory.data_directory, self._copy_path], check=True)
         if self.process is not None and should_resume:
             self.send_signal(signal.SIGCONT)
 
-    def restore_disk(self, *, as_block_snapshot=False):
-        """A block-level snapshot also restores inodes and ctimes, so it leaves no local trace."""
+    def restore_disk(self):
+        """Nothing reads inodes or times, so a file copy equals a block-level snapshot."""
         self.wipe_disk()
-        self._copy_path.rename(self.directory.data_directory)
-        disk = GuardedDisk(self.directory)
-        if as_block_snapshot and not disk.read_state().is_new:
-            disk.write_state(disk.claim_files(disk.read_state()))
+        subprocess.run(["cp", "-a", self._copy_path, self.directory.data_directory], check=True)
 
     def create_gateway(self):
         directory = self.directory
@@ -178,14 +198,33 @@ class Replica:
     def list_members(self):
         return self.call_gateway(list_members)
 
+    async def request_child(self, client, method, records=None, **params):
+        config = self.directory.config
+        endpoint = Peers(config, client).get_core_endpoint(config.address)
+        body = None if records is None else encode(records)
+        return await client.request(endpoint, method, "/records", body=body, params=params)
+
+    def create_client(self):
+        return HttpClient(create_peer_client_context(self.directory))
+
+    def write_values(self, records, **params):
+        """Return once they are released. With `version=1`, they count as a published version."""
+        _call_client(self.create_client, lambda c: self.request_child(c, "POST", records, **params))
+
     def write_value(self, key, value):
-        with contextlib.suppress(ConflictError):
-            self.call_store(lambda store: store.commit({key: 0}, {key: value}))
-        assert self.read_value(key) == value
+        self.write_values({key: value})
+
+    def read_local_values(self):
+        body = _call_client(self.create_client, lambda client: self.request_child(client, "GET"))
+        return decode(body, dict[str, bytes])
+
+    def read_values(self):
+        """The empty commit makes the read linearizable."""
+        self.write_values({})
+        return self.read_local_values()
 
     def read_value(self, key):
-        record = self.call_store(lambda store: store.get(key))
-        return record and record.value
+        return self.read_values().get(key)
 
     def update_config(self, **changes):
         config = msgspec.structs.replace(self.directory.config, **changes)
@@ -235,8 +274,10 @@ def kill_replicas(*replicas):
 
 
 def wait_until_removed(absent, *witnesses):
+    """Publish a version without `absent`."""
+    witnesses[0].write_values({}, version=1)
     wait_until(
-        lambda: all(absent.path.name not in w.read_guard_state().member_names for w in witnesses),
+        lambda: all(absent.path.name not in w.read_head().members for w in witnesses),
         f"{absent.path.name} is recorded as removed",
     )
 
@@ -246,15 +287,24 @@ def assert_no_member_starts(*replicas):
         replica.wait_for_supervisor()
     deadline = time.monotonic() + OBSERVATION_SECONDS
     while time.monotonic() < deadline:
-        assert not any(replica.list_descendants() for replica in replicas)
+        assert not any(replica.find_process("etcd") for replica in replicas)
         time.sleep(0.02)
 
 
 def assert_all_are_voters(replicas, expected_values):
-    members = replicas[0].list_members()
-    assert sorted(m.name for m in members if not m.is_learner) == [r.path.name for r in replicas]
+    """Each is a member of etcd and of the ledger, and has the values on its own disk."""
+    names = sorted(replica.path.name for replica in replicas)
     for replica in replicas:
-        assert {key: replica.read_value(key) for key in expected_values} == expected_values
+        values = replica.read_values()
+        assert {key: values.get(key) for key in expected_values} == expected_values
+    wait_until(lambda: sorted(m.name for m in replicas[0].list_members()) == names, "all vote")
+
+    def is_complete(replica):
+        headers = replica.ledger.read_headers()
+        head = select_head(headers.values())
+        return head and list(head.members) == names and not trace_chain(head, headers).gaps
+
+    wait_until(lambda: all(map(is_complete, replicas)), "all are members with a whole chain")
 
 
 def sort_leader_first(replicas):
@@ -284,14 +334,16 @@ def create_replicas(path, replica_count=3):
             listen_ports=address.ports,
         )
         write_node_directory(replica.directory, authority, config, b"", has_key=True)
-        prepare_first_boot(replica.directory)
+        names = tuple(item.name for item in addresses)
+        genesis = Entry(generation=0, offset=1, members=names, state=b"0", records={"first": b"0"})
+        replica.ledger.write_entries([genesis])
+        replica.ledger.write_released(genesis.id)
     try:
         yield replicas
     finally:
-        for record_path in Path("/dev/shm").glob(f"secagg-{federation_id}-*"):
-            record_path.unlink(missing_ok=True)  # Of overrides that nobody joined.
         for replica in replicas:
             replica.kill()
             if replica.log_path.exists():
                 print(f"--- {replica.path.name}\n{replica.log_path.read_text()}")
-            shutil.rmtree(GuardedDisk(replica.directory).etcd_directory, ignore_errors=True)
+            RecoveryToken(replica.directory.config).delete_file()
+            shutil.rmtree(replica.directory.data_directory / "consensus", ignore_errors=True)

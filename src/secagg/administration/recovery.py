@@ -7,7 +7,6 @@ recovery entry, whose new recovery ID outranks every other entry. The next rebui
 import asyncio
 import contextlib
 import itertools
-import secrets
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -37,10 +36,8 @@ from secagg.cluster.data_replacement import (
     lock_node_directory,
     require_service_user,
 )
-from secagg.cluster.rebuild import RANDOM_ID_BYTES
-from secagg.cluster.rebuild_rules import LedgerSummary, create_recovery_id, plan_recovery
-from secagg.cluster.receipts import invalidate_receipts, is_single_replica, write_successor_tag
-from secagg.cluster.recovery_token import RecoveryToken
+from secagg.cluster.rebuild_rules import LedgerSummary, is_recovery_entry, plan_recovery
+from secagg.cluster.recovery_entry import commit_recovery_entry
 from secagg.cluster.replica_disk import summarize_ledger
 from secagg.configuration import Genesis, NodeDirectory
 from secagg.errors import ConfigurationError, SecaggError
@@ -53,9 +50,8 @@ from secagg.protocol.messages import Endpoint
 from secagg.protocol.rounds.state import ClusterState, get_roster_key, get_version_key
 from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.storage.blobs import BlobStore
-from secagg.storage.files import sync_directory
 from secagg.storage.history import is_snapshot, list_stored_blobs, read_intact_blob, read_model
-from secagg.storage.ledger.chain import Chain, trace_chain
+from secagg.storage.ledger.chain import Chain, select_head, trace_chain
 from secagg.storage.ledger.directory import LedgerDirectory, open_node_ledger
 from secagg.storage.ledger.entry import Entry, EntryId, create_import_entries
 from secagg.storage.ledger.genesis import create_genesis_entry
@@ -217,7 +213,9 @@ async def _select_source(
             "or a backup with --from, or run `secagg restore`"
         )
     head = await pool.load_entry(plan.head.id)
-    source = _read_source(node, head, await pool.load_chain(plan.head), pool.read_entry)
+    if is_recovery_entry(head.header):
+        head = await _find_later_history(pool, head, [survey.own_summary, *other_summaries]) or head
+    source = _read_source(node, head, await pool.load_chain(head.header), pool.read_entry)
     losses = [describe_gap(gap, source.records, pool.read_entry) for gap in source.chain.gaps[::-1]]
     # A file name and the file `released` each outlast damage to an entry's content.
     named_ids = [item.lost_id for item in (survey.own_summary, *other_summaries) if item.lost_id]
@@ -231,6 +229,28 @@ async def _select_source(
             f"ends with version {version} in the entry {header.id}. It will be discarded."
         )
     return source, losses
+
+
+async def _find_later_history(
+    pool: EntryPool, recovery: Entry, summaries: Sequence[LedgerSummary]
+) -> Entry | None:
+    """An unused recovery is only as recent as its source. Return a later head that it never saw."""
+    seen = {
+        item
+        for summary in summaries
+        if recovery.header in summary.headers
+        for item in summary.headers
+    }
+    unseen = (item for summary in summaries for item in summary.headers if item not in seen)
+    header = select_head(item for item in unseen if not is_recovery_entry(item))
+    if header is None or any(
+        item.position > header.position
+        for item in seen
+        if not is_recovery_entry(item) and not item.is_start
+    ):
+        return None
+    entry = await pool.load_entry(header.id)
+    return entry if get_entry_version(entry) >= get_entry_version(recovery) else None
 
 
 def _list_linked_manifests(
@@ -348,35 +368,17 @@ async def _commit_recovery(
 ) -> RestoreReport:
     ledger = open_node_ledger(node)
     state = continuation.state
-    plan = plan_recovery(survey.own_summary, other_summaries)
-    # The file of a damaged entry may have a higher number than any intact one.
-    generation = max([plan.generation, *(item.generation + 1 for item in ledger.list_ids())])
-    recovery_id = create_recovery_id(generation, secrets.token_bytes(RANDOM_ID_BYTES))
-    names = tuple(sorted(replica.name for replica in node.config.replicas))
     await load_revocations(node).add_entries(state.signed_revocations)  # For etcd's start.
-    entry = Entry(
+    content = Entry(
         job_id=source.head.job_id,
-        recovery_ids=(*plan.known_ids, recovery_id),
-        generation=generation,
-        offset=1,
-        members=names,
-        voters=names,
+        generation=0,
+        offset=0,
         previous=await asyncio.to_thread(_write_chain, ledger, source),
         state=wire.encode(state),
-        # A record makes the entry a part of the chain, so that no replica deletes it.
         records={get_version_key(state.head_manifest.version): state.head},
         deleted_keys=tuple(continuation.deleted_keys),
     )
-    ledger.write_entries([entry])
-    ledger.write_released(entry.id)
-    sync_directory(node.path)
-    if is_single_replica(node):
-        invalidate_receipts(node)
-        if node.successor_marker_path.exists():
-            write_successor_tag(node)
-    else:
-        RecoveryToken(node.config).create_file(entry.id)
-
+    commit_recovery_entry(node, plan_recovery(survey.own_summary, other_summaries), content)
     has_blob = BlobStore(node.blob_directory).has_blob
     incomplete_versions = [
         manifest.version

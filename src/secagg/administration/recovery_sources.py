@@ -63,7 +63,9 @@ async def survey_replicas(node: NodeDirectory) -> Survey:
                 "discard their data, stop them first"
             )
         summaries = await peers.fetch_summaries(reports.keys(), DISK_TIMEOUT_SECONDS)
-        if unread_names := sorted(reports.keys() - summaries.keys()):
+        if unread_names := sorted(
+            reports.keys() - {name for name, item in summaries.items() if item.is_readable}
+        ):
             raise ConfigurationError(
                 f"nothing was changed, because {', '.join(unread_names)} runs but cannot read its "
                 "ledger, which may be more recent. Repair it, or stop it to continue without it"

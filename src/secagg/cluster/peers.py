@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable
-from typing import TypeVar, cast
+from typing import Any, TypeVar, cast
 
 import aiohttp
 from aiohttp import web
@@ -48,11 +48,12 @@ class RefusalError(UnavailableError):
 async def serve_peers(
     config: NodeConfig,
     ssl_context: ssl.SSLContext,
-    handle_request: Callable[[AnyRequest], Awaitable[object]],
+    handle_request: Callable[[Any], Awaitable[object]],
+    request_type: Any = AnyRequest,
 ) -> AsyncIterator[None]:
     async def send_reply(request: web.Request) -> web.Response:
         try:
-            message = decode_message(await request.read(), AnyRequest, "the other replica")
+            message = decode_message(await request.read(), request_type, "the other replica")
             return web.Response(body=encode(await handle_request(message)))
         except (SecaggError, OSError) as error:
             return web.Response(status=web.HTTPConflict.status_code, text=str(error))

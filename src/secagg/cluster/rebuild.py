@@ -22,7 +22,7 @@ from secagg.cluster.peer_messages import (
     OfferRequest,
 )
 from secagg.cluster.peers import DISK_TIMEOUT_SECONDS, PeerClient
-from secagg.cluster.rebuild_rules import LOSS_REMEDY, RebuildPlan
+from secagg.cluster.rebuild_rules import LOSS_REMEDY, RANDOM_ID_BYTES, RebuildPlan
 from secagg.cluster.replica_disk import ReplicaDisk
 from secagg.cluster.reports import ReportExchange
 from secagg.concurrency import run_until_first_returns
@@ -33,7 +33,6 @@ from secagg.storage.ledger.index import MissingEntryError
 
 logger = logging.getLogger(__name__)
 
-RANDOM_ID_BYTES = 12
 _WATCH_INTERVAL_SECONDS = 1.0
 _MAX_MISSED_REPORT_COUNT = 3
 

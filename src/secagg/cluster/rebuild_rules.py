@@ -15,6 +15,7 @@ import msgspec
 from secagg.storage.ledger.chain import knows_recoveries, select_head
 from secagg.storage.ledger.entry import EntryHeader, EntryId
 
+RANDOM_ID_BYTES = 12
 _GENERATION_BYTES = 8
 
 ABSENCE_REMEDY = (
@@ -43,6 +44,8 @@ class LedgerSummary(msgspec.Struct, frozen=True, kw_only=True):
     """This replica's own recovery entry, and the majority that stands in for its members."""
     can_store: bool = True
     """False if the disk is full or fails. A rebuild then only reads it."""
+    is_readable: bool = True
+    """False after an I/O error. A rebuild counts the disk as empty, but `recover` does not."""
 
 
 @dataclass(frozen=True)

@@ -57,7 +57,7 @@ class ReplicaDisk:
                 if error.errno != errno.EIO:  # Any other error says nothing about the data.
                     raise
                 warn_once(logger, f"{self.ledger.path} counts as lost: {error.strerror}")
-                return LedgerSummary(can_store=False)
+                return LedgerSummary(can_store=False, is_readable=False)
         token = self.token.read_file()
         return LedgerSummary(
             headers=summary.headers,
