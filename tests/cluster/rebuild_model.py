@@ -289,7 +289,8 @@ class Model:
         state = self._discard_nonce(state, i)
         has_reader = any((item.voter_of & ~item.member_of) >> index & 1 for item in state.replicas)
         if state.replicas[i].member_of >> index & 1:
-            state = self._write_entries(state, i, state.entries[index].chain, is_partial=True)
+            chain = state.entries[index].chain * self._has(Safeguard.STORE_CHAIN)
+            state = self._write_entries(state, i, chain, is_partial=True)
             yield f"replica {i} crashes before it stores start {index}", state
             state = update_replica(self._write_entries(state, i, 1 << index), i, running=index)
         required_count = sum(item.voter_of >> index & 1 for item in state.replicas)
@@ -666,12 +667,12 @@ def search_exhaustively(bounds):
     return len(predecessors), []
 
 
-def search_randomly(bounds, walk_count, seed=0):
+def search_randomly(bounds, walk_count, first_seed=0):
     """Like `search_exhaustively`, for bounds that are too large for it."""
-    generator = random.Random(seed)
-    model = Model(bounds, generator)
     step_count = 0
-    for _ in range(walk_count):
+    for seed in range(first_seed, first_seed + walk_count):
+        generator = random.Random(seed)
+        model = Model(bounds, generator)
         state = create_initial_state(bounds)
         trace = []
         try:
@@ -683,7 +684,7 @@ def search_randomly(bounds, walk_count, seed=0):
                     action, state = generator.choice(steps)
                     trace.append(action)
         except InvariantError as error:
-            return step_count, [*trace, str(error)]
+            return step_count, [f"seed={seed}", *trace, str(error)]
         step_count += len(trace)
     return step_count, []
 

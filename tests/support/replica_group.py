@@ -127,6 +127,8 @@ class Replica:
     def _read_status(self):
         """Return None until the last start has written one."""
         status = read_supervisor_status(self.directory)
+        if self.process is None:  # Another harness has started the replica.
+            return status
         pids = [self.process.pid, *(process.pid for process in self.list_descendants())]
         return status if status and status.pid in pids else None
 

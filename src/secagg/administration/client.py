@@ -154,6 +154,10 @@ class ClusterClient:
         body = await self._get_body(endpoint, "/v1/status")
         return wire.decode_message(body, ClusterStatus, "the leader")
 
+    async def get_supervisor_status(self, endpoint: Endpoint) -> str:
+        """Return the state of the replica's supervisor, and the reason if it waits."""
+        return wire.decode(await self._get_body(endpoint, "/v1/supervisor"), str)
+
     async def get_storage_status(self, endpoint: Endpoint) -> StorageStatus:
         return wire.decode(await self._get_body(endpoint, "/v1/storage"), StorageStatus)
 

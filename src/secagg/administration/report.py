@@ -1,5 +1,6 @@
 """The status report: what the leader, each replica and the local files say."""
 
+import asyncio
 import contextlib
 import os
 from collections import Counter, defaultdict
@@ -331,6 +332,11 @@ async def _probe_replicas(
             if node.state == "unreachable":
                 node.state = "reachable"
 
+    async def read_supervisor(endpoint: Endpoint) -> None:
+        _get_node_report(report, endpoint.name).supervisor = await client.get_supervisor_status(
+            endpoint
+        )
+
     async def read_storage(endpoint: Endpoint) -> None:
         if (node := _get_node_report(report, endpoint.name)).state != "unreachable":
             node.storage = await client.get_storage_status(endpoint)
@@ -347,7 +353,10 @@ async def _probe_replicas(
                     f"seen version {seen_version}",
                 )
 
-    await request_all(endpoints, probe_replica, PROBE_GRACE_SECONDS)
+    await asyncio.gather(
+        request_all(endpoints, probe_replica, PROBE_GRACE_SECONDS),
+        request_all(endpoints, read_supervisor, PROBE_GRACE_SECONDS),
+    )
     await request_all(endpoints, read_storage, _STORAGE_TIMEOUT_SECONDS)
     if report.leader is None and any(node.state == "reachable" for node in report.nodes):
         await request_all(endpoints, detect_rollback, PROBE_GRACE_SECONDS)
@@ -377,4 +386,4 @@ def _add_local_node(
             return  # Its successor runs from another directory.
         node.certificate_expiry = node.certificate_expiry or certificate.not_valid_after_utc
     if status := read_supervisor_status(directory):
-        node.supervisor = f"{status.state}: {status.reason}" if status.reason else status.state
+        node.supervisor = status.description

@@ -100,10 +100,11 @@ def list_outvoted_entries(
 ) -> set[EntryHeader]:
     """Return the entries of histories that are unrelated to the one that a majority continues.
 
-    An unused recovery entry is a recent decision of the operator, so it is never among them.
+    An unused recovery entry is a recent decision of the operator, so it is never among them. It
+    has no vote either.
     """
     heads = [max(ledger, key=lambda item: item.position) for ledger in ledgers if ledger]
-    counts = Counter(head.recovery_ids for head in heads)
+    counts = Counter(head.recovery_ids for head in heads if not is_recovery_entry(head))
     reference = next((head for head in heads if counts[head.recovery_ids] >= majority_size), None)
     headers = {header for ledger in ledgers for header in ledger}
     used_ids = {header.recovery_ids for header in headers if not is_recovery_entry(header)}

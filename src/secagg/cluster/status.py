@@ -27,6 +27,10 @@ class SupervisorStatus(msgspec.Struct, frozen=True, kw_only=True):
     reason: str
     pid: int
 
+    @property
+    def description(self) -> str:
+        return f"{self.state}: {self.reason}" if self.reason else self.state
+
 
 def _get_status_path(directory: NodeDirectory) -> Path:
     return directory.data_directory / "supervisor.json"

@@ -20,6 +20,7 @@ from secagg.coordinator.ingest.mirror_recovery import MirrorRecovery
 from secagg.coordinator.probes import create_probe_route
 from secagg.coordinator.replication import BlobReplicator
 from secagg.coordinator.services import NodeServices
+from secagg.coordinator.supervisor.status_route import create_supervisor_route
 from secagg.coordinator.unmasking import list_unmasking_routes
 from secagg.coordinator.worker.admission import Admission
 from secagg.coordinator.worker.queries import QueryHandlers
@@ -87,6 +88,7 @@ async def run_worker(services: NodeServices) -> None:
     site_server = serve_forever(
         [
             web.get("/v1/session", hub.handle_session),
+            create_supervisor_route(services.directory),
             *UploadHandlers(services, admission, ingest, recovery).list_routes(),
             *QueryHandlers(services, ingest).list_routes(),
         ],
