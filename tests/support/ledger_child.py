@@ -13,7 +13,7 @@ from pathlib import Path
 from aiohttp import web
 
 from secagg.cluster.local_store import open_local_store
-from secagg.concurrency import run_until_first_returns
+from secagg.concurrency import repeat_forever, run_until_first_returns
 from secagg.configuration import NodeDirectory
 from secagg.coordinator.http import create_response, serve_forever
 from secagg.coordinator.ledger.replica import LedgerReplica
@@ -23,6 +23,7 @@ from secagg.coordinator.ledger.tail import read_tail
 from secagg.coordinator.ledger.writer import LedgerWriter
 from secagg.coordinator.peers import Peers
 from secagg.errors import SecaggError, UnavailableError
+from secagg.identity.revocations import load_revocations
 from secagg.identity.server_tls import ServerCredentials
 from secagg.identity.tls import create_peer_client_context
 from secagg.logs import configure_logging
@@ -71,6 +72,7 @@ class Leader:
             tail = await read_tail(self._store, self._ledger)
             self._writer = LedgerWriter(self._ledger, self._store, self._peers, tail)
             self._task = asyncio.create_task(run_writer(self._writer))
+        await run_until_first_returns(self._writer.complete_tail(), raise_after_step_down())
         # Like a leader's sequence number, this makes the entries of two writers differ.
         commit = self._writer.commit_entry(os.urandom(8), records, has_version=has_version)
         await run_until_first_returns(commit, raise_after_step_down())
@@ -96,6 +98,9 @@ async def run_child(directory):
     async def send_records(request):
         return create_response(dict(await ledger.list_records("", "~", 10**6)))
 
+    async def reload_revocations():
+        load_revocations(directory).reload_files()
+
     routes = [web.post("/records", commit_records), web.get("/records", send_records)]
     await run_until_first_returns(
         serve_forever(
@@ -104,6 +109,7 @@ async def run_child(directory):
             config.listen_ports.core,
             ServerCredentials(directory, directory.node_ca_path),
         ),
+        repeat_forever(reload_revocations, 0.2),
         *([ledger.run(), LedgerScrubber(ledger, peers).run()] if is_writable else []),
     )
 

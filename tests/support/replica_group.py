@@ -129,8 +129,9 @@ class Replica:
         status = read_supervisor_status(self.directory)
         if self.process is None:  # Another harness has started the replica.
             return status
-        pids = [self.process.pid, *(process.pid for process in self.list_descendants())]
-        return status if status and status.pid in pids else None
+        with contextlib.suppress(ProcessLookupError):
+            return status if status and os.getpgid(status.pid) == self.process.pid else None
+        return None
 
     def is_serving(self):
         assert self.process.poll() is None, self.log_path.read_text()

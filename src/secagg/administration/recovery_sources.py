@@ -48,11 +48,7 @@ async def survey_replicas(node: NodeDirectory) -> Survey:
     """Raise `ConfigurationError` beside a serving majority, or a replica that cannot be read."""
     own_name = node.config.name
     names = [replica.name for replica in node.config.replicas if replica.name != own_name]
-    disk = ReplicaDisk(node)
-    own_summary = disk.create_summary()
     versions = {}
-    if (head := plan_recovery(own_summary, ()).head) and (entry := disk.ledger.read_entry(head.id)):
-        versions[own_name] = get_entry_version(entry)
     async with _connect_to_peers(node) as peers:
         reports = await peers.fetch_reports(names, CONNECTION_TIMEOUT_SECONDS)
         serving_names = sorted(name for name, report in reports.items() if report.has_leader)
@@ -75,6 +71,10 @@ async def survey_replicas(node: NodeDirectory) -> Survey:
                 versions[name] = get_entry_version(
                     (await peers.fetch_chain_page([name], head.id))[0]
                 )
+    disk = ReplicaDisk(node)
+    own_summary = disk.create_summary()
+    if (head := plan_recovery(own_summary, ()).head) and (entry := disk.ledger.read_entry(head.id)):
+        versions[own_name] = get_entry_version(entry)
     return Survey(own_summary, summaries, versions, sorted(set(names) - reports.keys()))
 
 

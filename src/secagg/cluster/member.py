@@ -20,7 +20,7 @@ from secagg.cluster.processes import ChildGroup, RestartBackoff
 from secagg.cluster.rebuild import RebuildCoordinator
 from secagg.cluster.replica_disk import ReplicaDisk
 from secagg.cluster.reports import ReportExchange
-from secagg.cluster.restart_causes import is_member_healthy
+from secagg.cluster.restart_causes import Restart, is_member_healthy
 from secagg.cluster.runtime import ReplicaRuntime
 from secagg.cluster.status import StatusWriter, SupervisorState
 from secagg.concurrency import get_monotonic_time, repeat_forever, run_until_first_raises
@@ -105,7 +105,10 @@ class ReplicaMember:
         try:
             if has_coordinator and self._participant.is_in_rebuild:
                 return None
-            if exchange.find_running_generation():
+            if self._runtime.last_restart.needs_rebuild and not has_coordinator:
+                self._runtime.last_restart = Restart(self._runtime.last_restart.reason)
+                await self._coordinator.attempt_rebuild(is_forced=True)
+            elif exchange.find_running_generation():
                 await self._participant.join_generation()
             elif not has_coordinator and self._runtime.etcd.requested is None:
                 await self._coordinator.attempt_rebuild()
@@ -133,7 +136,7 @@ class ReplicaMember:
             case messages.EntriesRequest():
                 return await asyncio.to_thread(self._read_entries, request)
             case messages.OfferRequest():
-                return await self._create_offer(request.sender)
+                return await self._create_offer(request)
             case messages.ConfirmRequest():
                 await self._participant.confirm_start(request)
             case messages.LaunchRequest():
@@ -158,11 +161,12 @@ class ReplicaMember:
                 f"its node.json has another address for {address.name}; make the two agree"
             )
 
-    async def _create_offer(self, sender: NodeAddress) -> messages.Offer:
+    async def _create_offer(self, request: messages.OfferRequest) -> messages.Offer:
         """A replica that reaches only a part of a working quorum must not stop that quorum."""
-        self._check_address(sender)
-        if self._exchange.has_running_majority() and await is_member_healthy(self._gateway):
-            raise UnavailableError(f"it runs in a quorum that {sender.name} does not reach")
+        self._check_address(request.sender)
+        is_needed = not request.is_forced and self._exchange.has_running_majority()
+        if is_needed and await is_member_healthy(self._gateway):
+            raise UnavailableError(f"it runs in a quorum that {request.sender.name} does not reach")
         return await self._participant.create_offer()
 
     async def _admit_replica(self, request: messages.JoinRequest) -> dict[str, str]:

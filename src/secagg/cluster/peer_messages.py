@@ -48,6 +48,8 @@ class OfferRequest(Request, frozen=True):
     """Stop etcd and the core for a rebuild. The reply is an `Offer`."""
 
     sender: NodeAddress
+    is_forced: bool = False
+    """Stop even a working quorum."""
 
 
 class Offer(msgspec.Struct, frozen=True):

@@ -55,7 +55,7 @@ class RebuildCoordinator:
         self._exchange = exchange
         self._handle_request = handle_request
 
-    async def attempt_rebuild(self) -> None:
+    async def attempt_rebuild(self, *, is_forced: bool = False) -> None:
         """Rebuild with the replicas of the last reports, or raise `UnavailableError`."""
         exchange = self._exchange
         names = set(exchange.reports)
@@ -68,8 +68,9 @@ class RebuildCoordinator:
             await exchange.collect_reports(names)
             if any(report.is_coordinating for report in exchange.list_peer_reports()):
                 raise UnavailableError("another replica rebuilds the cluster")
-            if exchange.start is None and exchange.find_running_generation() is None:
-                await run_until_first_returns(self._run_steps(names), self._watch_replicas(names))
+            if exchange.start is None and (is_forced or not exchange.find_running_generation()):
+                steps = self._run_steps(names, OfferRequest(self._config.address, is_forced))
+                await run_until_first_returns(steps, self._watch_replicas(names))
         finally:
             exchange.is_coordinating = False
 
@@ -90,8 +91,7 @@ class RebuildCoordinator:
         async with asyncio.timeout(DISK_TIMEOUT_SECONDS):
             return cast(ReplyT, await self._handle_request(request))
 
-    async def _run_steps(self, names: set[str]) -> None:
-        request = OfferRequest(self._config.address)
+    async def _run_steps(self, names: set[str], request: OfferRequest) -> None:
         offers = await _gather_replies(
             {name: self._send_request(name, request, Offer) for name in sorted(names)}
         )

@@ -40,6 +40,8 @@ _PROBE_KEY = b"cluster/probe"
 class Restart:
     reason: str
     delay_seconds: float = 0.0
+    needs_rebuild: bool = False
+    """The whole etcd cluster is suspect, although it has a quorum."""
 
 
 async def is_member_healthy(gateway: EtcdGateway) -> bool:

@@ -5,8 +5,8 @@ forgets a vote or an entry. Only children that were started in a generation ackn
 """
 
 import asyncio
-import contextlib
 import logging
+import os
 import shutil
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -22,6 +22,7 @@ from secagg.cluster.restart_causes import Restart, RestartCauses
 from secagg.cluster.status import StatusWriter, SupervisorState
 from secagg.cluster.switch import TaskSwitch
 from secagg.concurrency import (
+    get_monotonic_time,
     repeat_forever,
     retry_until_available,
     run_in_thread_to_completion,
@@ -40,6 +41,7 @@ _START_POLL_SECONDS = 0.03
 _REPORT_INTERVAL_SECONDS = 0.5
 _BOOTSTRAP_STAGGER_SECONDS = 0.1
 """A new etcd member queries its peers before it answers them, with a timeout of 1 s each."""
+_REPEATED_DAMAGE_SECONDS = 60.0
 _READ_ONLY = ""
 
 
@@ -74,6 +76,7 @@ class ReplicaRuntime:
         self._children: TaskSwitch[str] = TaskSwitch(self._run_children)
         """Its value is the name of the start entry, or `_READ_ONLY`."""
         self.etcd: TaskSwitch[Launch] = TaskSwitch(self._run_member)
+        self._damage_time = -_REPEATED_DAMAGE_SECONDS
         self.last_restart = Restart("")
         """Why etcd last stopped by itself, until it has served again."""
 
@@ -128,6 +131,28 @@ class ReplicaRuntime:
     async def _run_etcd(self, launch: Launch) -> Restart:
         await self._delete_etcd_directory()
         self._etcd_directory.mkdir(mode=0o700, parents=True)  # It fails if any file has remained.
+        descriptor = os.open(self._etcd_directory, os.O_RDONLY)  # It keeps the inode from reuse.
+        try:
+            return await run_until_first_returns(
+                self._run_etcd_process(launch), self._wait_for_replaced_directory(descriptor)
+            )
+        finally:
+            if self._is_directory_replaced(descriptor):
+                self._children.request_task(None)  # The core's view of the ledger is wrong.
+            os.close(descriptor)
+
+    def _is_directory_replaced(self, descriptor: int) -> bool:
+        try:
+            return not os.path.samestat(os.fstat(descriptor), self._etcd_directory.stat())
+        except OSError as error:  # Any other failure says nothing about the files.
+            return isinstance(error, FileNotFoundError)
+
+    async def _wait_for_replaced_directory(self, descriptor: int) -> Restart:
+        while not await asyncio.to_thread(self._is_directory_replaced, descriptor):
+            await asyncio.sleep(_REPORT_INTERVAL_SECONDS)
+        return Restart("the data directory was changed by another program")
+
+    async def _run_etcd_process(self, launch: Launch) -> Restart:
         flags = [
             *format_cluster_flags(launch.peer_urls, is_new_cluster=launch.is_new_cluster),
             f"--initial-cluster-token={launch.start.id.digest.hex()}",
@@ -154,7 +179,10 @@ class ReplicaRuntime:
 
     async def _wait_for_store_damage(self) -> Restart:
         await self._child_group.wait_for_exit(STORE_DAMAGE_EXIT_CODE)
-        return Restart("the core has found its record damaged")
+        # A join copies the record from etcd's leader, which may be the damaged member.
+        is_repeated = get_monotonic_time() < self._damage_time + _REPEATED_DAMAGE_SECONDS
+        self._damage_time = get_monotonic_time()
+        return Restart("the core has found its record damaged", needs_rebuild=is_repeated)
 
     async def _wait_for_other_generation(self, start: EntryHeader) -> Restart:
         """This also keeps the peers' reports current."""
@@ -163,10 +191,6 @@ class ReplicaRuntime:
             if self._exchange.find_running_generation() not in (start, None):
                 self._children.request_task(None)
                 return Restart("the other replicas have started another generation")
-            with contextlib.suppress(OSError):  # A failed read says nothing about the files.
-                if not await asyncio.to_thread(self._etcd_directory.exists):
-                    self._children.request_task(None)  # The core's view of the ledger is wrong.
-                    return Restart("the data directory was changed by another program")
             await asyncio.sleep(_REPORT_INTERVAL_SECONDS)
 
     async def _serve_forever(self) -> NoReturn:
