@@ -8,7 +8,9 @@ import tempfile
 from pathlib import Path
 
 from secagg.administration.backup import Backup
+from secagg.administration.backup_history import read_history
 from secagg.administration.directories import FederationDirectory
+from secagg.cluster.migration.single_replica import migrate_single_replica
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from tests.integration.base_case import ALL_SITES
 from tests.integration.deployment import Deployment
@@ -34,7 +36,14 @@ def extract_archive(path, replica_count, format_version=1):
 
 def read_backup_manifests(federation):
     backup = Backup(federation.path / "backup")
-    return [item.manifest for item in backup.read_manifests(backup.read_index())]
+    return [item.manifest for item in read_history(backup, backup.read_index()).manifests]
+
+
+def extract_migrated_replica(path, format_version=1):
+    """Return the only replica of a federation, with its store converted to a ledger."""
+    [node] = extract_archive(path, 1, format_version).node_directories
+    migrate_single_replica(node)
+    return node
 
 
 class ReleasedDeployment(Deployment):

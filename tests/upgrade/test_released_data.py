@@ -1,35 +1,28 @@
 """Directories that earlier releases wrote open without a manual step, verify and train on."""
 
 import asyncio
-from unittest import mock
+import contextlib
+import shutil
+import sqlite3
 
 import msgspec
 import pytest
 
 from secagg.administration.enrollment import Invitation
 from secagg.administration.restore import restore_backup
+from secagg.administration.watermark import accept_lost_versions
+from secagg.cluster.migration.files import get_sqlite_path
 from secagg.configuration import read_config
 from secagg.identity.certificates import compute_fingerprint
 from secagg.protocol.operations import AbortReason
-from secagg.protocol.rounds.state import STATE_KEY, get_attempt_key
+from secagg.protocol.rounds.state import get_attempt_key
 from secagg.protocol.rounds.upgrade import upgrade_state
-from secagg.protocol.wire import encode, pack_indexes
-from secagg.storage.sqlite_store import SqliteStore
+from secagg.protocol.wire import FORMAT_VERSION, encode, pack_indexes
 from tests.integration.base_case import ALL_SITES, assert_version
 from tests.support.commands import read_error_output, read_json_output, run_command
 
 
-@pytest.mark.parametrize("replica_count", [1, 3])
-def test_federation_of_format_3_verifies(extract_federation, replica_count):
-    with extract_federation(replica_count, format_version=3) as deployment:
-        assert deployment.get_status().head_version == 40
-        assert read_json_output("model", "verify", deployment.path)["model_count"] == 41
-        aborted = deployment.list_attempts()[30]
-        assert (aborted.base_version, aborted.abort_reason) == (30, AbortReason.DEADLINE_PASSED)
-        run_command("restore", deployment.path / "backup", "--dry-run")
-
-
-@pytest.mark.parametrize("format_version", [1, 2])
+@pytest.mark.parametrize("format_version", [1, 2, 3])
 @pytest.mark.parametrize("replica_count", [1, 3])
 def test_federation_verifies_and_trains_on(extract_federation, replica_count, format_version):
     with extract_federation(replica_count, format_version) as deployment:
@@ -37,8 +30,12 @@ def test_federation_verifies_and_trains_on(extract_federation, replica_count, fo
         assert deployment.get_status().head_version == 40
         assert read_json_output("model", "verify", path)["model_count"] == 41
         records = deployment.list_attempts()
-        assert [record.version for record in records] == [*range(1, 41), None]
-        assert records[-1].abort_reason is AbortReason.UPGRADED
+        aborted = [None] * (format_version >= 3)
+        expected_versions = [*range(1, 31), *aborted, *range(31, 41)]
+        assert [record.version for record in records[: len(expected_versions)]] == expected_versions
+        if format_version < FORMAT_VERSION:
+            [last_record] = records[len(expected_versions) :]
+            assert (last_record.version, last_record.abort_reason) == (None, AbortReason.UPGRADED)
 
         deployment.start_training()
         assert_version(deployment, 41, ALL_SITES)
@@ -50,8 +47,9 @@ def test_federation_verifies_and_trains_on(extract_federation, replica_count, fo
         run_command("restore", path / "backup", "--dry-run")
 
 
-def test_records_of_format_2_are_retained(extract_federation):
-    with extract_federation(1, format_version=2) as deployment:
+@pytest.mark.parametrize("format_version", [2, 3])
+def test_commands_and_credentials_are_retained(extract_federation, format_version):
+    with extract_federation(1, format_version) as deployment:
         path = deployment.path
         assert deployment.get_status().head_version == 40
         after_revert = read_json_output("model", "list", path)[21]
@@ -62,20 +60,27 @@ def test_records_of_format_2_are_retained(extract_federation):
         assert "revoked" in read_error_output("pause", path / "operators" / "bob")
 
 
-@pytest.mark.parametrize("format_version", [1, 2])
-def test_backup_restores_although_the_command_ends_right_after_its_commit(
-    extract_federation, format_version
-):
-    deployment = extract_federation(1, format_version)
-    [node] = deployment.cluster.nodes.values()
+@pytest.mark.parametrize("format_version", [1, 2, 3])
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_backup_restores_verifies_and_trains_on(extract_federation, replica_count, format_version):
+    """The other replicas still have their released stores, with later versions."""
+    deployment = extract_federation(replica_count, format_version)
+    path, node = deployment.path, list(deployment.cluster.nodes.values())[-1]
+    shutil.rmtree(node.blob_directory)
+    run_command("restore", path / "backup", "--dry-run")
 
-    with mock.patch("secagg.cluster.data_replacement.finish_replacement"):
-        head = asyncio.run(restore_backup(deployment.path / "backup", node)).head
+    head = asyncio.run(restore_backup(path / "backup", node)).head
 
-    run_command("accept-loss", deployment.path, "--version", 36, "--digest", head.digest.hex())
+    for directory in (deployment.federation.operator_directory, *map(deployment.get_site_directory, ALL_SITES)):
+        asyncio.run(accept_lost_versions(directory, 36, head.digest))
     with deployment:
         assert deployment.get_status().head_version == 36
-        assert read_json_output("model", "verify", deployment.path)["model_count"] == 37
+        assert ("learning_rate" in run_command("audit", path).stdout) == (format_version >= 2)
+        run_command("authority", "sync", path)
+        deployment.change_settings(max_versions=37)
+        deployment.start_training()
+        assert_version(deployment, 37, ALL_SITES)
+        assert read_json_output("model", "verify", path)["model_count"] == 38
 
 
 @pytest.mark.parametrize("format_version", [1, 2])
@@ -84,14 +89,10 @@ def test_open_attempt_is_aborted_and_its_survivor_set_counts_as_revealed(
 ):
     [node] = extract_federation(1, format_version).cluster.nodes.values()
 
-    async def read_state_record():
-        store = SqliteStore(node.sqlite_path)
-        try:
-            return (await store.get(STATE_KEY)).value
-        finally:
-            await store.close()
+    with contextlib.closing(sqlite3.connect(get_sqlite_path(node))) as connection:
+        [(value,)] = connection.execute("SELECT value FROM records WHERE key = 'secagg/state'")
 
-    upgrade = upgrade_state(asyncio.run(read_state_record()))
+    upgrade = upgrade_state(value)
 
     state = upgrade.state
     assert (state.attempt, state.scales, state.attempt_count) == (None, None, 41)

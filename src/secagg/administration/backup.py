@@ -1,4 +1,8 @@
-"""The files of a backup. Each has a parity file, and the index has a copy with a checksum."""
+"""The files of a backup: an index, the ledger's released chain, and the blobs.
+
+The index and each ledger entry have two copies, and each blob has a parity file. A backup of a
+release before the ledger has a file for each manifest instead, and its other records in the index.
+"""
 
 import contextlib
 from collections import defaultdict
@@ -21,12 +25,15 @@ from secagg.storage.files import (
     CorruptFileError,
     acquire_lock,
     delete_temporary_files,
+    read_from_disk,
     read_state_file,
     sync_directory,
     write_durably,
     write_state_file,
 )
 from secagg.storage.history import assemble_model, is_snapshot, list_stored_blobs, read_intact_blob
+from secagg.storage.ledger.directory import LedgerDirectory
+from secagg.storage.ledger.entry import Entry, EntryId, decode_entry
 from secagg.storage.parity import correct_blob, get_parity_path, has_intact_parity
 
 REPAIR_REMEDY = "Repair the backup with `secagg backup --full`, or use another copy of it"
@@ -37,14 +44,17 @@ class BackupIndex(Config, frozen=True, kw_only=True):
     head_version: int
     head_digest: bytes
     """Of the manifest. Each manifest names the previous one, and its blobs."""
+    head_entry: EntryId | None = None
+    """The newest released ledger entry. None in a backup of a release before the ledger."""
     rosters: tuple[BlobRef, ...]
     """In order of their serial numbers."""
     signed_policy: bytes | None
     settings: Settings | None
-    """None, like `signed_policy`, if no run has reached a leader."""
+    """None, like `signed_policy`, if no run of a release before the ledger reached a leader."""
     whole_versions: frozenset[int] | None = None
     """The versions whose models are stored. None, in a backup of release 0.1.0, means all."""
     audit_records: tuple[AuditRecord, ...] = ()
+    """The command log of a backup without a ledger."""
     omitted_deltas: frozenset[int] = frozenset()
     """The versions that are stored whole because the cluster has lost their delta."""
     signed_revocations: tuple[bytes, ...] = ()
@@ -56,7 +66,7 @@ class BackupIndex(Config, frozen=True, kw_only=True):
     has_redundancy: bool = False
     """Whether the run wrote `backup.bin` and parity files. Releases 0.1.0 and 0.2.0 did not."""
     aggregator_names: tuple[str, ...] = ()
-    """Of those that the cluster expects. `signed_renewals` has their certificates."""
+    """The expected aggregators of a backup without a ledger."""
 
     def list_blobs(self, manifest: Manifest) -> list[BlobRef]:
         is_whole = self.whole_versions is None or manifest.version in self.whole_versions
@@ -66,14 +76,24 @@ class BackupIndex(Config, frozen=True, kw_only=True):
 
 
 class Backup:
+    """A read tolerates damage, and adds the damaged files to `corrected_paths` or `lost_paths`."""
+
     def __init__(
-        self, path: Path, read_fallback_blob: Callable[[BlobRef], bytes | None] = lambda _: None
+        self,
+        path: Path,
+        read_fallback_blob: Callable[[BlobRef], bytes | None] = lambda _: None,
+        fallback_ledgers: Sequence[LedgerDirectory] = (),
     ) -> None:
         """`read_fallback_blob` returns a verified copy from outside the backup, or None."""
         self.read_fallback_blob = read_fallback_blob
-        self.path, self.index_path = path, path / "backup.json"
-        self.blobs, self.manifests = BlobStore(path / "blobs"), BlobStore(path / "manifests")
+        self.fallback_ledgers = fallback_ledgers
+        self.path = path
+        self.index_path = path / "backup.json"
         self.checked_index_path = path / "backup.bin"
+        self.ledger = LedgerDirectory(path / "ledger", has_two_copies=True)
+        self.blobs = BlobStore(path / "blobs")
+        self.manifests = BlobStore(path / "manifests")
+        """Only a release before the ledger wrote these."""
         self.corrected_paths: set[Path] = set()
         """The damaged files whose content a read has recovered."""
         self.lost_paths: set[Path] = set()
@@ -113,6 +133,19 @@ class Backup:
         write_state_file(self.checked_index_path, wire.encode(index))
         write_durably(self.index_path, encode_config(index))
 
+    def read_entry(self, entry_id: EntryId) -> Entry | None:
+        """Read both copies from the disk, and not from the page cache."""
+        entry, damaged_paths = None, []
+        for path in self.ledger.list_paths(entry_id):
+            with contextlib.suppress(OSError):
+                if wire.compute_digest(data := read_from_disk(path)) == entry_id.digest:
+                    entry = entry or decode_entry(data)
+                    continue
+            damaged_paths.append(path)
+        (self.corrected_paths if entry else self.lost_paths).update(damaged_paths)
+        fallbacks = (ledger.read_entry(entry_id) for ledger in self.fallback_ledgers)
+        return entry or next(filter(None, fallbacks), None)
+
     def read_blob(self, blob: BlobRef) -> bytes | None:
         return self._read_file(self.blobs, blob) or self.read_fallback_blob(blob)
 
@@ -136,13 +169,13 @@ class Backup:
             manifests,
         )
 
-    def read_manifests(self, index: BackupIndex) -> list[EncodedManifest]:
-        """Return the chain from version 0 to the head, or to the first manifest that is lost."""
+    def read_manifest_files(self, index: BackupIndex) -> list[EncodedManifest]:
+        """Return the versions of a backup without a ledger, up to the first one that is lost."""
         items: list[EncodedManifest] = []
         digest: bytes | None = index.head_digest
         while digest is not None:
             if (data := self._read_file(self.manifests, BlobRef(0, digest, 0))) is None:
-                return self.scan_manifests()[: index.head_version + 1]
+                return self.scan_manifest_files()[: index.head_version + 1]
             items.append(EncodedManifest(data))
             digest = items[-1].manifest.previous_digest
         items.reverse()
@@ -150,7 +183,7 @@ class Backup:
             raise ProtocolError(f"{self.path} does not hold versions 0 to {index.head_version}")
         return items
 
-    def scan_manifests(self) -> list[EncodedManifest]:
+    def scan_manifest_files(self) -> list[EncodedManifest]:
         """Follow the links forward. An interrupted run before a recovery can have left a fork."""
         successors: dict[bytes | None, list[EncodedManifest]] = defaultdict(list)
         for digest in self.manifests.list_digests(0):
@@ -174,7 +207,8 @@ class Backup:
             )
         with lock_path.open("ab") as file:
             acquire_lock(file.fileno(), f"another backup is writing to {self.path}")
-            for pattern in ("blobs/*/", "manifests/0/", "*-parity/"):
+            for pattern in ("blobs/*/", "blobs-parity/"):
                 for directory in self.path.glob(pattern):
                     delete_temporary_files(directory)
+            self.ledger.delete_temporary_files()
             yield

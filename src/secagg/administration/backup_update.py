@@ -1,20 +1,23 @@
-"""An online, incremental copy of every version, with the rosters, the policy and the settings.
+"""An online, incremental copy of the ledger's released chain, and of the blobs that it names.
 
 Invariant: the index is replaced last, so it names only files that are durable. An interrupted
-run leaves the previous backup intact. Files are named by digest and never deleted. A model is left
-out only after the files in the backup have rebuilt its digest.
+run leaves the previous backup intact. Files are named by digest, and no blob is deleted. A model is
+left out only after the files in the backup have rebuilt its digest.
 """
 
 import contextlib
 import io
 import itertools
 import time
+from collections.abc import Mapping
 from dataclasses import dataclass
 from operator import itemgetter
 from pathlib import Path
 from typing import Literal
 
 from secagg.administration.backup import REPAIR_REMEDY, Backup, BackupIndex
+from secagg.administration.backup_history import list_manifests, read_history
+from secagg.administration.backup_ledger import ChainCopy
 from secagg.administration.client import ClusterClient, EncodedManifest, iterate_available_evidence
 from secagg.administration.failover import MissingFileError
 from secagg.administration.progress import ProgressCallback, ignore_progress
@@ -23,7 +26,7 @@ from secagg.identity.revocations import load_revocations
 from secagg.protocol import chain, wire
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import Roster, verify_policy, verify_roster
-from secagg.protocol.rounds.state import get_audit_key
+from secagg.protocol.rounds.state import ClusterState, get_roster_key
 from secagg.protocol.signed_base import verify_base
 from secagg.protocol.wire import BlobRef, BytesLike
 from secagg.storage.blobs import BlobStore
@@ -32,6 +35,7 @@ from secagg.storage.history import (
     read_intact_blob,
     rebuild_model,
 )
+from secagg.storage.ledger.entry import Entry
 from secagg.storage.parity import correct_blob, get_parity_path, write_parity
 
 
@@ -41,10 +45,9 @@ class BackupReport:
     head_manifest_digest: str
     downloaded_blob_count: int
     has_current_settings: bool
+    """Whether a leader answered, so that the backup has every command confirmed before the run."""
     incomplete_versions: list[int]
     """Those with a model, base, certificate or roster that both the cluster and the backup lack."""
-    audit_log_error: str | None
-    """Why the backup lacks commands, although a leader answered."""
 
 
 async def update_backup(
@@ -61,8 +64,12 @@ async def update_backup(
 
 
 class _BackupRun:
+    """One run of `update_backup`. A file that the cluster has lost does not end it."""
+
     def __init__(self, client: ClusterClient, backup: Backup, is_full: bool) -> None:
-        self._client, self._backup, self._is_full = client, backup, is_full
+        self._client = client
+        self._backup = backup
+        self._is_full = is_full
         self._config = client.directory.config
         self._previous = None
         try:
@@ -71,128 +78,131 @@ class _BackupRun:
             if not is_full:
                 raise ConfigurationError(f"{error}. {REPAIR_REMEDY}") from None
         self._rosters: dict[bytes, tuple[int, BlobRef]] = {}
+        """The serial number and the blob of each stored roster, by digest."""
         self._missing_rosters: set[bytes] = set()
-        self._policies: set[bytes] = set()
         self._omitted_deltas: set[int] = set()
         self._incomplete_versions: set[int] = set()
         self._unverified_versions = set(
             self._previous.unverified_versions if self._previous else ()
         )
         self._downloaded_count = 0
-        self._audit_records = {
-            get_audit_key(item.sequence_number): item
-            for item in (self._previous.audit_records if self._previous else ())
-        }
 
     async def run(self, report_progress: ProgressCallback) -> BackupReport:
         client, previous, config = self._client, self._previous, self._config
         if previous and previous.federation_id != config.federation_id:
             raise ConfigurationError(f"{self._backup.path} is a backup of another federation")
         started_at = time.time()
-        settings, status = previous.settings if previous else None, None
-        has_leader, audit_log_error = False, None
-        with contextlib.suppress(UnavailableError):  # The versions can be read without a quorum.
-            status = await client.get_status()
-            audit_log_error = await self._copy_audit_log()
-            has_leader = True
-        signed_renewals = previous.signed_renewals if previous else None
-        if status is not None and status.renewals_digest is not None:
-            with contextlib.suppress(MissingFileError):
-                signed_renewals = await client.get_signed_renewals(status.renewals_digest)
-        # After the status: a confirmed base is then pending in `status`, or in one of `items`.
-        items = await self._list_manifests()
-        if (head := self._find_stored_head()) and not any(item.digest == head[1] for item in items):
-            raise ConfigurationError(
-                f"{self._backup.path} holds version {head[0]}, which the cluster at "
-                f"version {len(items) - 1} does not. Keep this backup; after a restore that lost "
-                "versions, back up to a new directory"
+        leader_name = None
+        with contextlib.suppress(UnavailableError):
+            leader_name = (await client.get_status()).leader
+        stored_entry = self._read_stored_entry()
+        head = await client.get_head(self._read_pinned_manifests())
+        await self._require_stored_head(head, stored_entry)
+        entry = await client.get_released_entry(head.manifest.version, leader_name)
+        if stored_entry and stored_entry.header.position > entry.header.position:
+            entry = stored_entry  # A replica without a quorum may lag behind the previous run.
+        state = wire.decode(entry.state, ClusterState)
+        verify_policy(config.authority_key, state.signed_policy)
+        signed_renewals = await self._copy_renewals(state.renewals)
+        chain_copy = ChainCopy(client, self._backup, self._is_full)
+        await chain_copy.copy_chain(entry, stored_entry.header.chain_tip if stored_entry else None)
+        records = chain_copy.read_records()
+        items = list_manifests(records)
+        if head not in items or items[-1].data != state.head:
+            raise ProtocolError(
+                f"the ledger entry {entry.id} does not continue version {head.manifest.version}"
             )
-        for blob in previous.rosters if previous else ():
-            with contextlib.suppress(MissingFileError):
-                await self._copy_roster(blob.digest)
-        self._mark_versions_of_missing_rosters(items)
-        policies = [previous.signed_policy] if previous and previous.signed_policy else []
+        await self._copy_rosters(records, items, state)
         await self._copy_missing_evidence(items)
-        policies += self._policies
         whole_versions = await self._copy_versions(items, report_progress)
-        revocations = previous.signed_revocations if previous else ()
-        # The directory has stored those of every status, also if none has arrived in this run.
-        revocations += tuple(load_revocations(client.directory).entries)
-        aggregator_names = previous.aggregator_names if previous else ()
-        if status is not None:
-            aggregator_names = tuple(node.name for node in status.nodes if not node.is_replica)
-            try:
-                await self._copy_roster(status.roster_digest)
-            except MissingFileError:
-                self._incomplete_versions.add(len(items))
-            policies, settings = [*policies, status.signed_policy], status.settings
-        base = status.signed_base if status else previous.signed_base if previous else None
-        if base and base.head_digest == items[-1].digest:
+        if base := state.signed_base:
             verify_base(config.authority_key, base, items[-1].digest)
             if not await self._copy_blob(len(items), "base", base.model):
                 self._incomplete_versions.add(len(items))
-        else:
-            base = None
+        # The directory has stored those of every status, even of a cluster that has lost them.
+        revocations = (
+            *(previous.signed_revocations if previous else ()),
+            *load_revocations(client.directory).entries,
+        )
         index = BackupIndex(
             federation_id=config.federation_id,
             authority_key=config.authority_key,
             created_at=started_at,
             head_version=len(items) - 1,
             head_digest=items[-1].digest,
+            head_entry=entry.id,
             signed_base=base,
             rosters=tuple(blob for _, blob in sorted(self._rosters.values(), key=itemgetter(0))),
-            signed_policy=max(
-                policies,
-                key=lambda policy: verify_policy(config.authority_key, policy).serial,
-                default=None,
-            ),
-            settings=settings,
+            signed_policy=state.signed_policy,
+            settings=state.settings,
             whole_versions=whole_versions,
-            audit_records=tuple(self._audit_records[key] for key in sorted(self._audit_records)),
             omitted_deltas=frozenset(self._omitted_deltas),
             signed_revocations=tuple(dict.fromkeys(revocations)),
             signed_renewals=signed_renewals,
             unverified_versions=frozenset(self._unverified_versions),
             has_redundancy=True,
-            aggregator_names=aggregator_names,
         )
         self._backup.write_index(index)
+        chain_copy.mark_released()
         return BackupReport(
             index.head_version,
             index.head_digest.hex(),
             self._downloaded_count,
-            has_leader,
+            leader_name == state.leader,
             sorted(self._incomplete_versions | self._unverified_versions),
-            audit_log_error,
         )
 
-    async def _copy_audit_log(self) -> str | None:
-        """Return why commands are missing, or None. Raises `UnavailableError` without a leader.
+    def _read_stored_entry(self) -> Entry | None:
+        ledger, previous = self._backup.ledger, self._previous
+        entry_id = previous.head_entry if previous else ledger.read_released()
+        return ledger.read_entry(entry_id) if entry_id else None
 
-        Each run reads the whole log, because a record that was skipped can heal from a peer.
-        """
-        try:
-            log = await self._client.get_audit_log()
-        except UnavailableError as error:
-            await self._client.get_status()
-            return str(error)
-        self._audit_records |= {get_audit_key(item.sequence_number): item for item in log.records}
-        if missing_keys := [key for key in log.corrupt_keys if key not in self._audit_records]:
-            return f"the cluster's record(s) {', '.join(missing_keys)} are corrupt"
-        return None
-
-    async def _list_manifests(self) -> list[EncodedManifest]:
-        """The cluster may have lost a record that the backup has, so request only later ones."""
-        stored: list[EncodedManifest] = []
+    def _read_pinned_manifests(self) -> list[EncodedManifest]:
+        """Return the stored versions if they link an older pin, whose record may be lost."""
+        previous, pins = self._previous, self._client.watermark.list_pins()
         with contextlib.suppress(ProtocolError):
-            stored = self._backup.read_manifests(self._previous) if self._previous else []
-        if stored:
-            later = await self._client.list_manifests(len(stored), stored)
-            if later and later[0].manifest.previous_digest == stored[-1].digest:
-                return stored + later
-            if not later and await self._client.get_head(stored) == stored[-1]:
-                return stored
-        return await self._client.list_manifests()
+            if previous and any(version < previous.head_version for version, _ in pins):
+                return read_history(self._backup, previous).manifests
+        return []
+
+    async def _require_stored_head(self, head: EncodedManifest, entry: Entry | None) -> None:
+        """Refuse to continue a backup that has a version which the cluster has lost."""
+        if self._previous:
+            version, digest = self._previous.head_version, self._previous.head_digest
+        elif entry:
+            state = wire.decode(entry.state, ClusterState)
+            version, digest = state.head_manifest.version, state.head_digest
+        elif items := self._backup.scan_manifest_files():
+            version, digest = len(items) - 1, items[-1].digest
+        else:
+            return
+        if not await self._client.has_ancestor(head, version, digest):
+            raise ConfigurationError(
+                f"{self._backup.path} holds version {version}, which the cluster at version "
+                f"{head.manifest.version} does not. Keep this backup; after a restore that lost "
+                "versions, back up to a new directory"
+            )
+
+    async def _copy_renewals(self, blob: BlobRef | None) -> bytes | None:
+        """A list that no replica has is omitted, because `authority sync` sends it again."""
+        if blob is not None:
+            with contextlib.suppress(UnavailableError):
+                if (data := _read_and_protect(self._backup.blobs, blob)) is None:
+                    data = await self._client.get_signed_renewals(blob.digest)
+                    _write_protected(self._backup.blobs, blob, data)
+                return data
+        return self._previous.signed_renewals if self._previous else None
+
+    async def _copy_rosters(
+        self, records: Mapping[str, bytes], items: list[EncodedManifest], state: ClusterState
+    ) -> None:
+        for key, value in records.items():
+            if key.startswith(get_roster_key(b"")):
+                with contextlib.suppress(MissingFileError):
+                    await self._copy_roster(wire.decode(value, BlobRef).digest)
+        if state.roster.digest in self._missing_rosters:
+            self._incomplete_versions.add(len(items))
+        self._mark_versions_of_missing_rosters(items)
 
     def _mark_versions_of_missing_rosters(self, items: list[EncodedManifest]) -> None:
         """A missing roster leaves the index, so only its versions make a later run request it."""
@@ -200,12 +210,6 @@ class _BackupRun:
             data = manifest.evidence and self._backup.read_blob(manifest.evidence)
             if data and chain.get_roster_digest(data) in self._missing_rosters:
                 self._unverified_versions.add(manifest.version)
-
-    def _find_stored_head(self) -> tuple[int, bytes] | None:
-        if self._previous:
-            return self._previous.head_version, self._previous.head_digest
-        items = self._backup.scan_manifests() if self._backup.has_index() else []
-        return (len(items) - 1, items[-1].digest) if items else None
 
     def _has_blob(self, store: BlobStore, blob: BlobRef) -> bool:
         """A file that is read is corrected if necessary, and gets its parity file."""
@@ -254,10 +258,7 @@ class _BackupRun:
             if roster is None:
                 self._unverified_versions.add(item.manifest.version)
             else:
-                evidence = chain.verify_evidence(
-                    item.manifest, data, roster, self._config.authority_key
-                )
-                self._policies.add(evidence.signed_policy)
+                chain.verify_evidence(item.manifest, data, roster, self._config.authority_key)
                 self._unverified_versions.discard(item.manifest.version)
             blob = item.manifest.evidence
             if blob and not self._has_blob(self._backup.blobs, blob):
@@ -297,8 +298,6 @@ class _BackupRun:
                     self._omitted_deltas.add(version)
             if not (has_model and has_base):
                 self._incomplete_versions.add(version)
-            if not self._has_blob(backup.manifests, blob := wire.create_blob_ref(0, item.data)):
-                _write_protected(backup.manifests, blob, item.data)
             report_progress(version + 1, len(items))
         return frozenset(whole_versions)
 

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from secagg.administration.backup import REPAIR_REMEDY, Backup, BackupIndex
-from secagg.administration.client import EncodedManifest
+from secagg.administration.backup_history import History, read_history
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.errors import ProtocolError
 from secagg.protocol import chain
@@ -17,8 +17,8 @@ _MAX_NAMED_FILE_COUNT = 5
 
 @dataclass(frozen=True)
 class VerifiedBackup:
-    items: list[EncodedManifest]
-    """Every readable manifest, including those after the verified version."""
+    history: History
+    """Every readable record, including those after the verified version."""
     model: BytesLike
     """Of the verified version."""
     blobs: list[BlobRef]
@@ -36,12 +36,15 @@ def verify_backup(
     report_progress: ProgressCallback = ignore_progress,
 ) -> VerifiedBackup:
     """Check every digest, link and signature up to `version`, which must itself be restorable."""
-    items = backup.read_manifests(index)
+    history = read_history(backup, index)
+    items = history.manifests
     manifests = [item.manifest for item in items[: version + 1]]
     if items and index.signed_policy is not None:
         policy = verify_policy(index.authority_key, index.signed_policy)
         if policy.genesis_digest != items[0].digest:
             raise ProtocolError("version 0 is not the one that the authority signed")
+    if len(items) > index.head_version and items[index.head_version].digest != index.head_digest:
+        raise ProtocolError(f"version {index.head_version} is not the one that the index names")
     blobs, rosters = [], {}
     for blob in index.rosters:
         if (data := backup.read_blob(blob)) is not None:
@@ -77,6 +80,7 @@ def verify_backup(
     if base and backup.read_blob(base.model) is not None:
         blobs.append(base.model)
     damage = _describe_damage(backup, lost_models, lost_certificates | unverified_versions)
+    damage += history.losses
     if base and base.model not in blobs:
         damage.append(f"The backup lacks the pending {base.description}; repeat that command.")
         base = None
@@ -89,7 +93,7 @@ def verify_backup(
             f"{backup.path} cannot restore version {version}. {' '.join(damage)} "
             f"{REPAIR_REMEDY}{alternative}"
         )
-    return VerifiedBackup(items, model, blobs, damage, base)
+    return VerifiedBackup(history, model, blobs, damage, base)
 
 
 def _describe_damage(

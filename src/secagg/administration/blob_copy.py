@@ -17,6 +17,8 @@ from secagg.protocol.wire import BlobRef
 from secagg.storage.abandoned import list_version_digests
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import read_intact_blob
+from secagg.storage.ledger.chain import select_head, trace_chain
+from secagg.storage.ledger.directory import LedgerDirectory, open_node_ledger
 from secagg.storage.parity import correct_blob
 
 
@@ -27,6 +29,16 @@ class CopyReport:
     """The source's files that the replica lacks, and that were not copied."""
 
 
+def find_data_directory(path: Path) -> Path:
+    """Return the directory with `blobs` and `ledger` in a backup, a node or its `data`."""
+    for directory in (path, NodeDirectory(path).data_directory):
+        if (directory / "blobs").is_dir() or (directory / "ledger").is_dir():
+            return directory
+    raise ConfigurationError(
+        f"{path} has neither blobs/ nor data/blobs/; pass a backup or a node directory"
+    )
+
+
 def copy_missing_blobs(
     source_path: Path, node: NodeDirectory, report_progress: ProgressCallback = ignore_progress
 ) -> CopyReport:
@@ -35,12 +47,9 @@ def copy_missing_blobs(
     if has_committed_replacement(node):  # A new `data/blobs` would block its last rename.
         with lock_node_directory(node):
             finish_replacement(node)
-    candidates = (source_path / node.blob_directory.name, NodeDirectory(source_path).blob_directory)
-    if (directory := next(filter(Path.is_dir, candidates), None)) is None:
-        raise ConfigurationError(
-            f"{source_path} has neither blobs/ nor data/blobs/; pass a backup or a node directory"
-        )
-    source, target, report = BlobStore(directory), BlobStore(node.blob_directory), CopyReport()
+    source = BlobStore(find_data_directory(source_path) / "blobs")
+    target = BlobStore(node.blob_directory)
+    report = CopyReport()
     node.data_directory.mkdir(mode=0o700, exist_ok=True)
     is_backup = Backup(source_path).has_index()
     blobs: list[BlobRef] = []
@@ -57,4 +66,24 @@ def copy_missing_blobs(
             else:
                 report.corrupt_paths.append(source.get_path(blob.attempt, blob.digest))
         report_progress(count, len(blobs))
+    report.copied_count += _copy_missing_entries(find_data_directory(source_path) / "ledger", node)
     return report
+
+
+def _copy_missing_entries(source_path: Path, node: NodeDirectory) -> int:
+    """Copy only the ledger entries that the replica's own chain names, and return their count."""
+    source, target = LedgerDirectory(source_path), open_node_ledger(node)
+    headers = target.read_headers()
+    pending_ids = [target.read_released()]
+    if head := select_head(headers.values()):
+        pending_ids += (gap.missing for gap in trace_chain(head, headers).gaps)
+    copied_count = 0
+    while pending_ids:
+        if (entry_id := pending_ids.pop()) is None or entry_id in headers:
+            continue
+        if entry := source.read_entry(entry_id) or source.forks.read_entry(entry_id):
+            target.write_entries([entry])
+            headers[entry.id] = entry.header
+            pending_ids.append(entry.previous)
+            copied_count += 1
+    return copied_count

@@ -1,6 +1,7 @@
 """The client of the read and operator API. It trusts digests and signatures, not replicas."""
 
 import asyncio
+import contextlib
 import itertools
 import os
 import secrets
@@ -38,8 +39,10 @@ from secagg.protocol.operations import (
     ClusterStatus,
     OperatorCommand,
 )
+from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.storage_status import StorageStatus
 from secagg.storage.files import TEMPORARY_SUFFIX, sync_directory
+from secagg.storage.ledger.entry import Entry, EntryId, decode_entry
 from secagg.transport.client import NodeClient, Params
 
 MANIFEST_PAGE_SIZE = 1000
@@ -204,9 +207,9 @@ class ClusterClient:
             raise ProtocolError(f"replicas disagree on version {version}; the chain is forked")
         for pinned_version, digest in pins:
             is_known = pinned_version < len(known) and known[pinned_version].digest == digest
-            if is_known and await self._has_ancestor(head, len(known) - 1, known[-1].digest):
+            if is_known and await self.has_ancestor(head, len(known) - 1, known[-1].digest):
                 continue
-            if not await self._has_ancestor(head, pinned_version, digest):
+            if not await self.has_ancestor(head, pinned_version, digest):
                 raise ProtocolError(
                     f"version {pinned_version} differs from the one recorded in "
                     f"{self.directory.data_directory}; the version chain is forked"
@@ -214,11 +217,44 @@ class ClusterClient:
         self.watermark.record_version(version, head.digest)
         return head
 
-    async def _has_ancestor(self, head: EncodedManifest, version: int, digest: bytes) -> bool:
+    async def has_ancestor(self, head: EncodedManifest, version: int, digest: bytes) -> bool:
         """`head` counts as its own ancestor. The record of `version` itself may be unreadable."""
         if version >= head.manifest.version:
             return head.digest == digest
         return (await self._list_manifests(version + 1, head))[0].manifest.previous_digest == digest
+
+    async def get_released_entry(self, min_version: int, leader_name: str | None) -> Entry:
+        """Return the newest ledger entry that a replica has released. Works without a quorum.
+
+        Its head is at least `min_version`. Only the leader's is never behind a confirmed command.
+        """
+        entries: dict[str, Entry] = {}
+
+        async def ask_replica(endpoint: Endpoint) -> None:
+            body = await self._get_body(endpoint, "/v1/ledger", {"limit": 1})
+            entry = _parse_entries(body, None)[0]
+            version = wire.decode(entry.state, ClusterState).head_manifest.version
+            if version < min_version:
+                raise UnavailableError(
+                    f"{endpoint.name} has released version {version}, expected {min_version}"
+                )
+            entries[endpoint.name] = entry
+
+        leaders = [endpoint for endpoint in self._endpoints if endpoint.name == leader_name]
+        with contextlib.suppress(UnavailableError):
+            if leaders:
+                await request_first(leaders, ask_replica, self.timeout_seconds)
+                return entries[leaders[0].name]
+        await self._request_first(ask_replica)
+        await request_all(self._endpoints[1:], ask_replica, HEAD_GRACE_SECONDS)
+        return max(entries.values(), key=lambda entry: entry.header.position)
+
+    async def list_entries(self, start: EntryId, stop: EntryId | None) -> list[Entry]:
+        """Return the ledger entry `start` and some of its predecessors, which end before `stop`."""
+        params = {"start": str(start)} | ({"stop": str(stop)} if stop else {})
+        return await self._get_document(
+            "/v1/ledger", lambda body: _parse_entries(body, start), params
+        )
 
     async def _get_page(
         self,
@@ -253,11 +289,9 @@ class ClusterClient:
             chain.verify_link(version, previous.digest, item.manifest)
         return items
 
-    async def list_manifests(
-        self, start: int = 0, known: Sequence[EncodedManifest] = ()
-    ) -> list[EncodedManifest]:
+    async def list_manifests(self, start: int = 0) -> list[EncodedManifest]:
         """Return the versions from `start` to the head, with their links verified."""
-        head = await self.get_head(known)
+        head = await self.get_head()
         return await self._list_manifests(start, head) if start <= head.manifest.version else []
 
     async def get_manifest(self, version: int | None = None) -> Manifest:
@@ -478,6 +512,13 @@ class ClusterClient:
             self._client, f"/v1/versions/{version}/{kind}", blob, file, report_progress
         )
         await download.run(self._endpoints, self.timeout_seconds)
+
+
+def _parse_entries(body: bytes, expected_id: EntryId | None) -> list[Entry]:
+    entries = [decode_entry(data) for data in wire.decode(body, list[bytes])]
+    if not entries or expected_id not in (None, entries[0].id):
+        raise ProtocolError(f"a page of the ledger does not begin with start={expected_id}")
+    return entries
 
 
 async def iterate_available_evidence(

@@ -36,6 +36,7 @@ from secagg.cluster.data_replacement import (
     lock_node_directory,
     require_service_user,
 )
+from secagg.cluster.migration.single_replica import migrate_stopped_replica
 from secagg.cluster.rebuild_rules import LedgerSummary, is_recovery_entry, plan_recovery
 from secagg.cluster.recovery_entry import commit_recovery_entry
 from secagg.cluster.replica_disk import summarize_ledger
@@ -135,6 +136,7 @@ async def recover_from_disk(
     offered = [open_offered_ledger(path) for path in source_paths]
     with lock_node_directory(node):
         finish_replacement(node)
+        migrate_stopped_replica(node)
         node.data_directory.mkdir(mode=0o700, exist_ok=True)
         survey = await survey_replicas(node)
         summaries = [summarize_ledger(item, item.read_headers().values()) for item in offered]

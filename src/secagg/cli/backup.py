@@ -1,5 +1,6 @@
 """`secagg backup`, `secagg restore` and `secagg accept-loss`."""
 
+import contextlib
 import re
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -12,7 +13,7 @@ from secagg.cli.session import run_with_client
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
 
 if TYPE_CHECKING:
-    from secagg.administration.restore import RestoreReport
+    from secagg.administration.recovery import RestoreReport
 
 BackupPath = Annotated[Path, typer.Argument(metavar="BACKUP_DIRECTORY")]
 LastVersion = Annotated[
@@ -29,7 +30,7 @@ def back_up_cluster(
     as_json: AsJson = False,
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
-    """Copy the versions that BACKUP_DIRECTORY lacks, the rosters, the policy and the settings."""
+    """Copy the versions that BACKUP_DIRECTORY lacks, with the ledger and the rosters."""
     from secagg.administration.backup_update import update_backup
     from secagg.storage.history import format_versions
 
@@ -60,11 +61,6 @@ def back_up_cluster(
             "and no reachable replica has them; everything else was copied. Start the other "
             "replicas, or see the warnings of `secagg status`"
         )
-    if report.audit_log_error:
-        raise UnavailableError(
-            "everything else was copied, but the backup's command log is incomplete: "
-            f"{report.audit_log_error}"
-        )
 
 
 def restore_cluster(
@@ -73,18 +69,27 @@ def restore_cluster(
         Path | None, typer.Argument(metavar="[NODE_DIRECTORY]", help="One stopped replica.")
     ] = None,
     version: LastVersion = None,
+    sources: Annotated[
+        list[Path] | None,
+        typer.Option(
+            "--from",
+            metavar="DIRECTORY",
+            help="Another backup or node directory, for the files that are damaged. Repeatable.",
+        ),
+    ] = None,
     is_dry_run: Annotated[bool, typer.Option("--dry-run", help="Only verify the backup.")] = False,
     is_confirmed: Confirmed = False,
 ) -> None:
     """Restart the cluster from a backup, after the disks of all replicas were lost."""
     import asyncio
 
-    from secagg.administration.backup import REPAIR_REMEDY, Backup
+    from secagg.administration.backup import REPAIR_REMEDY
     from secagg.administration.backup_verification import verify_backup
     from secagg.administration.directories import require_node_directory
-    from secagg.administration.restore import restore_backup, select_version
+    from secagg.administration.recovery import select_version
+    from secagg.administration.restore import RestorePlan, open_backup, restore_backup
 
-    backup = Backup(backup_path)
+    backup = open_backup(backup_path, sources or ())
     index = backup.read_index()
     version = select_version(version, index.head_version, backup_path)
     description = f"versions 0 to {version} as of {format_time(index.created_at)}"
@@ -102,22 +107,30 @@ def restore_cluster(
     if directory is None:
         raise ConfigurationError("pass the NODE_DIRECTORY of a stopped replica, or --dry-run")
     node = require_node_directory(directory)
-    if not is_confirmed:
-        prompt = f"Every replica will hold only {description}, and lose later ones. Continue?"
-        typer.confirm(prompt, abort=True, err=True)
 
-    def confirm_loss(finding: str) -> None:
-        if is_confirmed:
-            print_notes([f"{finding}. This restore discards them, as --yes confirms."])
-        else:
+    def confirm_plan(plan: RestorePlan) -> None:
+        nonlocal report_progress
+        progress_bar.close()  # It would overwrite the prompt.
+        if plan.later_data and not is_confirmed:
             raise ConfigurationError(
-                f"nothing was changed, because {finding}. If that fails, or to discard them, "
-                "repeat this command with --yes"
+                f"nothing was changed, because {plan.later_data}. If that fails, or to discard "
+                "them, repeat this command with --yes"
             )
+        if plan.later_data:
+            print_notes([f"{plan.later_data}. This restore discards them, as --yes confirms."])
+        print_notes(plan.backup_damage)
+        if not is_confirmed:
+            prompt = f"Every replica will hold only {description}, and lose later ones. Continue?"
+            typer.confirm(prompt, abort=True, err=True)
+        report_progress = progress_bar.enter_context(show_progress("Restoring"))
 
-    with show_progress("Restoring") as report_progress:
+    def update_progress(completed_count: int, total_count: int) -> None:
+        report_progress(completed_count, total_count)
+
+    with contextlib.ExitStack() as progress_bar:
+        report_progress = progress_bar.enter_context(show_progress("Verifying"))
         report = asyncio.run(
-            restore_backup(backup_path, node, report_progress, version, confirm_loss)
+            restore_backup(backup_path, node, update_progress, version, confirm_plan, sources or ())
         )
     print_restart_steps(node.config.name, report)
 
@@ -132,19 +145,13 @@ def print_restart_steps(name: str, report: "RestoreReport") -> None:
     print_line(f"     secagg accept-loss DIRECTORY --version {version} --digest {digest}")
     print_line("  3. Run `secagg authority sync DIRECTORY`, then `secagg resume DIRECTORY`.")
     if report.replaced_path:
-        print_notes([f"The previous data is in {report.replaced_path}."])
+        print_notes(
+            [f"The discarded ledger entries will be in {report.replaced_path}."]
+        )
     if report.unreachable_names:
         note = (
             f"Not compared, because they did not answer: {', '.join(report.unreachable_names)}. "
             f"A disk among them that has a version after {version} loses it when it rejoins."
-        )
-        print_notes([note])
-    print_notes(report.backup_damage)
-    if report.is_state_rebuilt:
-        note = (
-            "The state record was unreadable, and was rebuilt from the other records. Before you "
-            "resume, check `secagg settings show`, and repeat any revert or replacement of the "
-            f"model that followed version {version}."
         )
         print_notes([note])
     if report.incomplete_versions:

@@ -1,17 +1,14 @@
-"""Replaces entries of a stopped node's data directory as one step.
+"""The lock of a node directory, and the rest of an earlier release's `recover` or `restore`.
 
-The new entries are prepared in `data/replacement.partial`. Renaming that to `data/replacement` is
-the commit: before it the node is unchanged, and after it whoever next locks the node finishes the
-move. The replaced entries stay in the data directory, which may be a mount point. If
-`data/consensus` is one, it cannot be renamed: its old entries are copied before the commit, and the
-new ones are copied over them after it, as often as that is interrupted.
+Releases up to 0.3.0 prepared new entries of the data directory in `data/replacement.partial`, and
+committed them by renaming that to `data/replacement`. Whoever next locks the node finishes the
+move. If `data/consensus` is a mount point, the new entries are copied into it instead.
 """
 
 import contextlib
 import os
 import shutil
-import time
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 from pathlib import Path
 
 import msgspec
@@ -20,7 +17,7 @@ import psutil
 from secagg.cluster.status import get_service_user_id
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
-from secagg.storage.files import lock_directory, read_state_file, sync_directory, write_state_file
+from secagg.storage.files import lock_directory, read_state_file, sync_directory
 
 _PARTIAL_NAME = "replacement.partial"
 _COMMITTED_NAME = "replacement"
@@ -50,53 +47,9 @@ def has_committed_replacement(node: NodeDirectory) -> bool:
     return (node.data_directory / _COMMITTED_NAME).exists()
 
 
-@contextlib.contextmanager
-def stage_replacement(node: NodeDirectory) -> Iterator[NodeDirectory]:
-    """Yield a directory whose `data` takes the new entries. The caller must lock `node`."""
-    require_service_user(node)
-    staged = NodeDirectory(node.data_directory / _PARTIAL_NAME)
-    node.data_directory.mkdir(mode=0o700, exist_ok=True)
-    sync_directory(node.path)
-    staged.data_directory.mkdir(mode=0o700, parents=True)
-    try:
-        yield staged
-    finally:
-        shutil.rmtree(staged.path, ignore_errors=True)
-
-
 def _select_mounted_names(node: NodeDirectory, names: Collection[str]) -> list[str]:
     mount_points = {Path(item.mountpoint) for item in psutil.disk_partitions(all=True)}
     return [name for name in names if node.data_directory.resolve() / name in mount_points]
-
-
-def require_movable_entries(node: NodeDirectory, names: Collection[str]) -> None:
-    """A mount point cannot be renamed, and only etcd's directory is small enough to copy."""
-    for name in _select_mounted_names(node, names):
-        if name != "consensus":
-            raise ConfigurationError(
-                f"{node.data_directory / name} is a mount point, which cannot be replaced, and "
-                f"nothing was changed; move its files to the file system of {node.data_directory} "
-                "and unmount it"
-            )
-
-
-def commit_replacement(node: NodeDirectory, replaced_names: Collection[str]) -> Path | None:
-    """Return where the replaced entries are."""
-    directory = node.data_directory
-    names = [name for name in sorted(os.listdir(directory)) if name in replaced_names]
-    require_movable_entries(node, names)
-    plan = _Plan(f"{_ARCHIVE_PREFIX}{time.time_ns() // 1_000_000}", names)
-    staged = NodeDirectory(directory / _PARTIAL_NAME)
-    for name in _select_mounted_names(node, names):
-        (staged.path / name).mkdir()
-        _copy_entries(
-            directory / name, staged.path / name, os.listdir(staged.data_directory / name)
-        )
-    _sync_tree(staged.data_directory)
-    write_state_file(directory / _PARTIAL_NAME / _PLAN_NAME, msgspec.json.encode(plan))
-    (directory / _PARTIAL_NAME).rename(directory / _COMMITTED_NAME)
-    finish_replacement(node)
-    return directory / plan.archive_name if names else None
 
 
 def list_archives(node: NodeDirectory) -> list[Path]:

@@ -11,6 +11,7 @@ from secagg.cluster.data_replacement import finish_replacement, lock_node_direct
 from secagg.cluster.etcd_binary import require_etcd
 from secagg.cluster.etcd_process import runs_etcd_member
 from secagg.cluster.member import ReplicaMember
+from secagg.cluster.migration.startup import migrate_replica
 from secagg.cluster.processes import ChildGroup
 from secagg.cluster.receipts import is_single_replica
 from secagg.cluster.single_replica import run_single_replica
@@ -72,6 +73,7 @@ async def run_supervisor(
         await stop_requested.wait()
 
     async def run_role() -> None:
+        await migrate_replica(directory, status)
         if has_member:
             await ReplicaMember(directory, status, children).run_forever()
         elif is_single_replica(directory):

@@ -1,0 +1,110 @@
+"""The files of a released store, and the atomic step that replaces them with a ledger.
+
+The new ledger is written in `data/migration`. Renaming it to `data/ledger.migrated` is the commit.
+Before it, the released store is unchanged. After it, `finish_migration` moves the released files
+aside, so that the previous release cannot serve their outdated versions, and moves the ledger into
+place. Every function here needs the lock of the node directory, and blocks.
+"""
+
+import contextlib
+import logging
+import shutil
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from secagg.configuration import NodeDirectory
+from secagg.storage.blobs import BlobStore
+from secagg.storage.files import sync_directory
+from secagg.storage.ledger.directory import LedgerDirectory
+from secagg.storage.ledger.entry import Entry
+
+logger = logging.getLogger(__name__)
+
+_ARCHIVE_PREFIX = "before-ledger-"
+
+
+def get_sqlite_path(node: NodeDirectory) -> Path:
+    return node.data_directory / "store.sqlite"
+
+
+def get_etcd_directory(node: NodeDirectory) -> Path:
+    return node.data_directory / "consensus" / "etcd"
+
+
+def get_guard_path(node: NodeDirectory) -> Path:
+    return node.data_directory / "consensus" / "guard.json"
+
+
+def list_sqlite_paths(node: NodeDirectory) -> list[Path]:
+    path = get_sqlite_path(node)
+    return [path.with_name(path.name + suffix) for suffix in ("", "-wal", "-shm")]
+
+
+def _get_committed_directory(node: NodeDirectory) -> Path:
+    return node.data_directory / "ledger.migrated"
+
+
+def has_released_store(node: NodeDirectory) -> bool:
+    """Whether the directory needs a migration, or the rest of an interrupted one."""
+    paths = (get_sqlite_path(node), get_etcd_directory(node), get_guard_path(node))
+    return any(path.exists() for path in (*paths, _get_committed_directory(node)))
+
+
+def has_only_initial_blobs(node: NodeDirectory) -> bool:
+    """A successor has no blobs, and a replica that has run an attempt has further ones."""
+    return (
+        node.blob_directory.is_dir()
+        and list(BlobStore(node.blob_directory).list_attempts()) == [0]
+        and not node.successor_marker_path.exists()
+    )
+
+
+@contextlib.contextmanager
+def create_work_directory(node: NodeDirectory) -> Iterator[Path]:
+    """Yield an empty directory, which is deleted afterwards or by the next call."""
+    path = node.data_directory / "migration"
+    shutil.rmtree(path, ignore_errors=True)
+    path.mkdir(mode=0o700)
+    try:
+        yield path
+    finally:
+        shutil.rmtree(path, ignore_errors=True)
+
+
+def replace_released_store(node: NodeDirectory, entries: Sequence[Entry]) -> None:
+    """Install a ledger whose released head is the last of `entries`, or an empty ledger."""
+    with create_work_directory(node) as path:
+        ledger = LedgerDirectory(path / "ledger", has_two_copies=len(node.config.replicas) == 1)
+        ledger.write_entries(entries)
+        if entries:
+            ledger.write_released(entries[-1].id)
+        ledger.path.rename(_get_committed_directory(node))
+    finish_migration(node)
+
+
+def finish_migration(node: NodeDirectory) -> None:
+    """Complete a committed migration, if there is one. A repeated call continues the last one."""
+    committed_directory = _get_committed_directory(node)
+    if not committed_directory.exists():
+        return
+    sync_directory(node.data_directory)
+    # The name must not change between two calls, or a database would be parted from its log.
+    commit_time = time.gmtime(committed_directory.stat().st_mtime)
+    archive_name = _ARCHIVE_PREFIX + time.strftime("%Y%m%dT%H%M%SZ", commit_time)
+    # A ledger exists here only if the operator returned to the previous release in between.
+    for path in (
+        *list_sqlite_paths(node),
+        get_etcd_directory(node),
+        get_guard_path(node),
+        node.ledger_directory,
+    ):
+        if path.exists():
+            archive = path.parent / archive_name  # `data/consensus` may be a mount point.
+            archive.mkdir(mode=0o700, exist_ok=True)
+            path.rename(archive / path.name)
+            sync_directory(archive)
+            sync_directory(path.parent)
+            logger.info("moved %s of the previous release to %s", path.name, archive)
+    committed_directory.rename(node.ledger_directory)
+    sync_directory(node.data_directory)

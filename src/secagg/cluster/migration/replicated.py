@@ -1,0 +1,242 @@
+"""The migration of a replicated cluster.
+
+One disk cannot show which of its last log entries were committed, so the replicas start their
+released etcd cluster once more, each on a copy of its directory. They first wait until every
+replica runs this release: a copy must never vote in a cluster that still accepts writes.
+
+The first of them by name exports the records and commits its ledger. Each of the others copies that
+ledger, so only one export ever becomes visible, however often a replica is killed.
+"""
+
+import asyncio
+import contextlib
+import logging
+import shutil
+from collections.abc import Collection, Mapping
+from typing import NoReturn
+
+import msgspec
+
+from secagg.cluster.etcd_process import (
+    build_etcd_command,
+    create_local_gateway_context,
+    get_client_url,
+    get_local_gateway_url,
+    start_etcd,
+)
+from secagg.cluster.etcd_revocations import EtcdRevocationList
+from secagg.cluster.migration import files
+from secagg.cluster.migration.etcd_reader import read_etcd_copy
+from secagg.cluster.migration.export import (
+    DamagedStoreError,
+    StoreCopy,
+    count_versions,
+    create_entries,
+    create_initial_entries,
+    merge_copies,
+)
+from secagg.cluster.migration.guards import (
+    Guard,
+    read_guard,
+    select_current_guards,
+    verify_progress,
+)
+from secagg.cluster.peer_messages import Request
+from secagg.cluster.peers import SUMMARY_TIMEOUT_SECONDS, PeerClient, serve_peers
+from secagg.cluster.rebuild_rules import LedgerSummary
+from secagg.cluster.status import StatusWriter, SupervisorState
+from secagg.concurrency import run_in_thread_to_completion, run_until_first_returns
+from secagg.configuration import NodeDirectory
+from secagg.errors import UnavailableError
+from secagg.identity.tls import create_peer_client_context, create_peer_server_context
+from secagg.logs import warn_once
+from secagg.storage.etcd_gateway import EtcdGateway
+from secagg.storage.ledger.chain import select_head
+from secagg.storage.ledger.entry import Entry, EntryId
+
+logger = logging.getLogger(__name__)
+
+_POLL_SECONDS = 0.2
+_RETRY_SECONDS = 2.0
+_QUORUM_WARNING_SECONDS = 30.0
+_SLOW_MEMBER_SECONDS = 5.0
+"""How long the export waits for further members' copies, after the first one."""
+
+
+class MigrationRequest(Request, frozen=True):
+    """The reply is a `MigrationReport`. A replica that is not migrating refuses it."""
+
+
+class MigrationReport(msgspec.Struct, frozen=True):
+    guard: Guard
+    has_log: bool
+
+
+class ReplicatedMigration:
+    """Runs before the supervisor, on its port. The caller must lock the node directory."""
+
+    def __init__(self, node: NodeDirectory, status: StatusWriter) -> None:
+        self._node = node
+        self._status = status
+        self._name = node.config.name
+        self._replica_names = [replica.name for replica in node.config.replicas]
+        # On a directory without a log, etcd would start a new, empty cluster.
+        has_log = any(files.get_etcd_directory(node).glob("member/wal/*.wal"))
+        self._report = MigrationReport(read_guard(node), has_log)
+        self._peers = PeerClient(node.config, create_peer_client_context(node))
+
+    async def run(self) -> None:
+        async def send_report(_request: MigrationRequest) -> MigrationReport:
+            return self._report
+
+        context = create_peer_server_context(self._node)
+        async with (
+            contextlib.aclosing(self),
+            serve_peers(self._node.config, context, send_report, MigrationRequest),
+        ):
+            while True:
+                try:
+                    entries = await self._obtain_entries()
+                    break
+                except (DamagedStoreError, UnavailableError) as error:
+                    self._report_wait(str(error))
+                    await asyncio.sleep(_RETRY_SECONDS)
+            await run_in_thread_to_completion(
+                lambda: files.replace_released_store(self._node, entries)
+            )
+
+    async def aclose(self) -> None:
+        await self._peers.close()
+
+    def _report_wait(self, reason: str) -> None:
+        self._status.set_status(SupervisorState.WAITING, reason)
+        warn_once(logger, f"not serving: {reason}")
+
+    async def _survey_peers(self) -> tuple[dict[str, MigrationReport], dict[str, LedgerSummary]]:
+        """Return the replicas that are migrating, and those that run an ordinary supervisor."""
+        reports = await self._peers.request_all(
+            self._replica_names, MigrationRequest(), MigrationReport, SUMMARY_TIMEOUT_SECONDS
+        )
+        summaries = await self._peers.fetch_summaries(set(self._replica_names) - reports.keys())
+        return reports | {self._name: self._report}, summaries
+
+    async def _obtain_entries(self) -> list[Entry]:
+        while True:
+            reports, summaries = await self._survey_peers()
+            if ledgers := {name: item for name, item in summaries.items() if item.has_ledger}:
+                return await self._copy_chain(ledgers)
+            if absent_names := sorted(set(self._replica_names) - reports.keys() - summaries.keys()):
+                self._status.set_status(
+                    SupervisorState.WAITING,
+                    "the store of the previous release is converted once every replica runs this "
+                    f"release. Upgrade and start {', '.join(absent_names)}. If one is lost for "
+                    "good, start its successor from `secagg coordinator replace`",
+                )
+                await asyncio.sleep(_POLL_SECONDS)
+            elif entries := await self._run_released_cluster(reports, summaries.keys()):
+                return entries
+
+    async def _copy_chain(self, summaries: Mapping[str, LedgerSummary]) -> list[Entry]:
+        """Return a peer's export. A cluster that has moved on is joined with an empty ledger."""
+        head = select_head(header for item in summaries.values() for header in item.headers)
+        entries: list[Entry] = []
+        entry_id: EntryId | None = head.id if head and head.id.generation == 0 else None
+        while entry_id is not None:
+            entries += await self._peers.fetch_chain_page(summaries, entry_id)
+            entry_id = entries[-1].previous
+        return entries[::-1]
+
+    async def _run_released_cluster(
+        self, reports: Mapping[str, MigrationReport], empty_names: Collection[str]
+    ) -> list[Entry] | None:
+        """Return the export, or None once a replica has left the migration or has entered it."""
+        if not empty_names and all(report.guard.is_new for report in reports.values()):
+            return create_initial_entries(self._node)
+        guards = {name: report.guard for name, report in reports.items()}
+        current = select_current_guards(guards, len(self._replica_names))
+        member_names = [name for name in sorted(current) if reports[name].has_log]
+
+        async def wait_for_change() -> None:
+            while True:
+                await asyncio.sleep(_POLL_SECONDS)
+                new_reports, summaries = await self._survey_peers()
+                if new_reports != reports or any(item.has_ledger for item in summaries.values()):
+                    return
+
+        self._status.set_status(
+            SupervisorState.STARTING, "converting the store of the previous release"
+        )
+        return await run_until_first_returns(
+            wait_for_change(),
+            *([self._run_etcd()] if self._name in member_names else []),
+            *([self._export_entries(member_names, guards)] if self._name == min(reports) else []),
+        )
+
+    async def _run_etcd(self) -> NoReturn:
+        """A member may exit because it was removed. The others then form the quorum without it."""
+        node, log_path = self._node, files.get_etcd_directory(self._node).with_name("etcd.log")
+        while True:
+            with files.create_work_directory(node) as path:
+                await run_in_thread_to_completion(
+                    lambda: shutil.copytree(files.get_etcd_directory(node), path / "etcd")
+                )
+                flags = await EtcdRevocationList(node, path / "revoked.crl").prepare_flags()
+                command = build_etcd_command(node, path / "etcd", flags)
+                async with start_etcd(command, log_path) as process:
+                    exit_code = await process.wait_for_exit()
+            warn_once(logger, f"etcd exited on the copy with exit_code={exit_code}; see {log_path}")
+            await asyncio.sleep(_RETRY_SECONDS)
+
+    async def _export_entries(
+        self, member_names: Collection[str], guards: Mapping[str, Guard]
+    ) -> list[Entry]:
+        """Try again after damage, because a member that answers later may have intact records."""
+        while True:
+            try:
+                revision, copies = await self._read_members(member_names)
+                records = merge_copies(copies)
+                verify_progress(guards, len(self._replica_names), revision, count_versions(records))
+                if not records and files.has_only_initial_blobs(self._node):
+                    return create_initial_entries(self._node)
+                return await asyncio.to_thread(create_entries, records, self._replica_names)
+            except DamagedStoreError as error:
+                self._report_wait(str(error))
+                await asyncio.sleep(_RETRY_SECONDS)
+
+    async def _read_members(self, names: Collection[str]) -> tuple[int, list[StoreCopy]]:
+        """Return the highest revision that a member has confirmed with a quorum, and its copies."""
+        if not names:
+            raise DamagedStoreError("no replica has the log of the current etcd cluster")
+        tasks = [asyncio.create_task(self._read_member(name)) for name in names]
+        try:
+            while not any(task.done() for task in tasks):
+                done, _ = await asyncio.wait(
+                    tasks, timeout=_QUORUM_WARNING_SECONDS, return_when=asyncio.FIRST_COMPLETED
+                )
+                if not done:
+                    cause = f"the etcd directories of {', '.join(names)} form no quorum"
+                    self._report_wait(str(DamagedStoreError(cause)))
+            done, _ = await asyncio.wait(tasks, timeout=_SLOW_MEMBER_SECONDS)
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+        results = [task.result() for task in done]
+        newest_revision = max(revision for revision, _ in results)
+        return newest_revision, [copy for revision, copy in results if revision == newest_revision]
+
+    async def _read_member(self, name: str) -> tuple[int, StoreCopy]:
+        node = self._node
+        if name == self._name:
+            url, context = get_local_gateway_url(node.config), create_local_gateway_context(node)
+        else:
+            [address] = (replica for replica in node.config.replicas if replica.name == name)
+            url, context = get_client_url(address), create_peer_client_context(node)
+        gateway = EtcdGateway(url, context)
+        try:
+            while True:
+                with contextlib.suppress(UnavailableError):
+                    return await read_etcd_copy(gateway)
+                await asyncio.sleep(_POLL_SECONDS)
+        finally:
+            await gateway.close()
