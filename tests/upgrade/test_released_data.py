@@ -71,7 +71,10 @@ def test_backup_restores_verifies_and_trains_on(extract_federation, replica_coun
 
     head = asyncio.run(restore_backup(path / "backup", node)).head
 
-    for directory in (deployment.federation.operator_directory, *map(deployment.get_site_directory, ALL_SITES)):
+    for directory in (
+        deployment.federation.operator_directory,
+        *map(deployment.get_site_directory, ALL_SITES),
+    ):
         asyncio.run(accept_lost_versions(directory, 36, head.digest))
     with deployment:
         assert deployment.get_status().head_version == 36

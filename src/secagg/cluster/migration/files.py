@@ -75,7 +75,7 @@ def create_work_directory(node: NodeDirectory) -> Iterator[Path]:
 def replace_released_store(node: NodeDirectory, entries: Sequence[Entry]) -> None:
     """Install a ledger whose released head is the last of `entries`, or an empty ledger."""
     with create_work_directory(node) as path:
-        ledger = LedgerDirectory(path / "ledger", has_two_copies=len(node.config.replicas) == 1)
+        ledger = LedgerDirectory(path / "ledger", has_two_copies=True)
         ledger.write_entries(entries)
         if entries:
             ledger.write_released(entries[-1].id)

@@ -1,0 +1,210 @@
+"""The migration of three replicas, through their released etcd cluster."""
+
+import contextlib
+import json
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from secagg.cluster.migration.export import DamagedStoreError
+from secagg.cluster.migration.files import get_etcd_directory, get_guard_path, has_released_store
+from secagg.cluster.migration.guards import Guard, select_current_guards, verify_progress
+from secagg.cluster.status import read_supervisor_status
+from secagg.protocol.rounds.state import get_version_key
+from secagg.storage.files import read_state_file, write_state_file
+from secagg.storage.ledger.directory import open_node_ledger
+from tests.support.commands import read_error_output, read_json_output
+from tests.support.directories import hash_files
+from tests.support.killed_programs import KILL_PREAMBLE, kill_at_each_step
+from tests.support.ledger_files import read_all_records, read_stored_state
+from tests.support.replica_group import wait_until
+from tests.upgrade.released import HEAD_VERSION
+
+MIGRATION_PROGRAM = """
+import asyncio, pathlib
+from secagg.cluster.migration.startup import migrate_replica
+from secagg.cluster.status import StatusWriter
+from secagg.configuration import NodeDirectory
+node = NodeDirectory(pathlib.Path(sys.argv[1]))
+status = StatusWriter(node)
+status.set_status = lambda *arguments: None  # Its renames depend on the timing.
+sys.addaudithook(count_step)
+asyncio.run(migrate_replica(node, status))
+"""
+
+
+def hash_released_files(node):
+    """The files may be in their original directory, or in the migration's archive."""
+    path = get_etcd_directory(node).parent
+    files = hash_files(path)
+    for archive in path.glob("before-ledger-*"):
+        files |= hash_files(archive)
+    return {name: digest for name, digest in files.items() if name.startswith(("etcd/", "guard"))}
+
+
+def restore_released_files(node):
+    path = get_etcd_directory(node).parent
+    for item in list(path.glob("before-ledger-*/*")):
+        item.rename(path / item.name)
+    for item in (*path.glob("before-ledger-*"), *node.data_directory.glob("ledger*")):
+        shutil.rmtree(item)
+
+
+def wait_for_reason(node, text):
+    wait_until(
+        lambda: (status := read_supervisor_status(node)) and text in status.reason,
+        f"{node.config.name} waits with {text!r}",
+    )
+
+
+def assert_whole_history(deployment):
+    assert deployment.get_status().head_version == HEAD_VERSION
+    assert read_json_output("model", "verify", deployment.path)["model_count"] == HEAD_VERSION + 1
+
+
+def replace_in_store(node, original, damaged):
+    """etcd reads a record from its database, and does not apply that log entry again."""
+    path = get_etcd_directory(node) / "member/snap/db"
+    content = path.read_bytes()
+    assert original in content
+    path.write_bytes(content.replace(original, damaged))
+
+
+@pytest.mark.parametrize(
+    ("killed_name", "format_version"), [("replica-1", 3), ("replica-2", 1), ("replica-3", 2)]
+)
+def test_killed_migration_is_completed_by_the_next_start(
+    extract_federation, killed_name, format_version
+):
+    """replica-1 exports the records, and the others copy its ledger."""
+    deployment = extract_federation(3, format_version)
+    cluster, node = deployment.cluster, deployment.cluster.nodes[killed_name]
+    original_files = {name: hash_released_files(item) for name, item in cluster.nodes.items()}
+    cluster.start_nodes(*cluster.nodes.keys() - {killed_name})
+    results = set()
+
+    def record_result():
+        assert not has_released_store(node)
+        assert hash_released_files(node) == original_files[killed_name]
+        assert read_stored_state(node).head_manifest.version == HEAD_VERSION
+        results.add((open_node_ledger(node).read_released(), *read_all_records(node).items()))
+
+    for step in kill_at_each_step(node.path, program=MIGRATION_PROGRAM):
+        assert hash_released_files(node) == original_files[killed_name]
+        if any(node.data_directory.glob("ledger*")):  # Otherwise the next run is that start.
+            command = [sys.executable, "-c", KILL_PREAMBLE + MIGRATION_PROGRAM, "-1", node.path]
+            subprocess.run(command, check=True, timeout=180)
+            record_result()
+            restore_released_files(node)
+        assert step < 100
+    record_result()
+
+    assert len(results) == 1
+    with deployment:
+        assert_whole_history(deployment)
+    assert {
+        name: hash_released_files(item) for name, item in cluster.nodes.items()
+    } == original_files
+
+
+def test_no_copy_of_etcd_runs_until_every_replica_runs_this_release(extract_federation):
+    deployment = extract_federation(3, 3)
+    cluster, (first, second, third) = deployment.cluster, deployment.cluster.nodes.values()
+    assert "Start every replica" in read_error_output("coordinator", "recover", first.path, "--yes")
+
+    cluster.start_nodes("replica-1", "replica-2")
+
+    for node in (first, second):
+        wait_for_reason(node, "Upgrade and start replica-3.")
+        assert not (node.data_directory / "migration").exists() and has_released_store(node)
+    with deployment:
+        assert_whole_history(deployment)
+        wait_until(lambda: not has_released_store(third), "replica-3 has migrated")
+
+
+@pytest.mark.parametrize("damage", ["empty disk", "no log", "no guard", "value", "key prefix"])
+def test_damage_on_the_first_replica_costs_nothing(extract_federation, damage):
+    deployment = extract_federation(3, 3)
+    node, key = deployment.cluster.nodes["replica-1"], get_version_key(7).encode()
+    if damage == "empty disk":
+        deployment.cluster.wipe_node("replica-1")
+    elif damage == "no log":
+        shutil.rmtree(get_etcd_directory(node) / "member/wal")
+    elif damage == "no guard":
+        get_guard_path(node).write_bytes(b"#damaged")
+    elif damage == "value":
+        replace_in_store(node, b"previous_digest", b"previous_digesu")
+    else:
+        replace_in_store(node, b"data/" + key, b"eata/" + key)
+
+    with deployment:
+        assert_whole_history(deployment)
+
+
+@pytest.mark.parametrize(
+    ("damage", "expected_reason"),
+    [("value", "are corrupt"), ("rollback", "recorded revision=9999")],
+)
+def test_loss_on_every_replica_is_refused(extract_federation, damage, expected_reason):
+    deployment = extract_federation(3, 3)
+    nodes = list(deployment.cluster.nodes.values())
+    if damage == "value":
+        for node in nodes:
+            replace_in_store(node, b"key_fingerprint", b"key_fingerprinu")
+    else:
+        guard = json.loads(read_state_file(path := get_guard_path(nodes[2])))
+        write_state_file(path, json.dumps(guard | {"peer_revisions": {"replica-1": 9999}}).encode())
+    original_files = list(map(hash_released_files, nodes))
+
+    with deployment:
+        wait_for_reason(nodes[0], expected_reason)
+
+    assert all(map(has_released_store, nodes))
+    assert list(map(hash_released_files, nodes)) == original_files
+
+
+def test_cluster_that_never_ran_starts_from_its_genesis(extract_federation):
+    deployment = extract_federation(3, 3)
+    for node in deployment.cluster.nodes.values():
+        for path in (get_etcd_directory(node), *node.blob_directory.glob("[1-9]*")):
+            shutil.rmtree(path)
+        write_state_file(get_guard_path(node), b'{"is_new": true}')
+    with contextlib.suppress(FileNotFoundError):
+        shutil.rmtree(deployment.federation.operator_directory.data_directory)
+
+    with deployment:
+        assert deployment.get_status().head_version == 0
+
+
+@pytest.mark.parametrize(
+    ("guards", "expected_names"),
+    [
+        pytest.param([Guard(generation=5), Guard(generation=5), Guard()], "ab", id="superseded"),
+        pytest.param(
+            [Guard(generation=5), Guard(rejected_generations=frozenset({5})), Guard()],
+            "bc",
+            id="rejected",
+        ),
+        pytest.param([Guard(history_id=item) for item in "xyy"], "bc", id="other_history"),
+    ],
+)
+def test_only_the_current_cluster_is_exported(guards, expected_names):
+    assert (
+        "".join(select_current_guards(dict(zip("abc", guards, strict=True)), 3)) == expected_names
+    )
+
+
+def test_unrelated_histories_without_a_majority_are_refused():
+    with pytest.raises(DamagedStoreError, match="unrelated histories"):
+        select_current_guards({"a": Guard(history_id="x"), "b": Guard(history_id="y")}, 3)
+
+
+def test_recovery_of_a_minority_discards_no_version():
+    guards = {"a": Guard(generation=5), "b": Guard(revision=99, version_count=8), "c": Guard()}
+
+    verify_progress(guards, 3, revision=1, version_count=8)
+    verify_progress(guards | {"c": Guard(generation=5)}, 3, revision=1, version_count=7)
+    with pytest.raises(DamagedStoreError, match="b has 8"):
+        verify_progress(guards, 3, revision=1, version_count=7)
