@@ -1,4 +1,4 @@
-"""The decisions that the model's invariants do not cover: reasons to wait, and unrelated ledgers."""
+"""The decisions outside the model: the reasons to wait, and unrelated histories."""
 
 import pytest
 

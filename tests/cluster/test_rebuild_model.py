@@ -1,0 +1,86 @@
+"""The rebuild's rules hold in every small schedule, and none of them can be removed."""
+
+import pytest
+
+from secagg.cluster import rebuild_rules as rules
+from secagg.storage.ledger.entry import EntryHeader, Position
+from tests.cluster.rebuild_model import Bounds, Safeguard, search_exhaustively, search_randomly
+
+PLAIN = {"has_stale_offers": False, "has_full_disks": False}
+
+
+@pytest.mark.parametrize("bounds", [Bounds(3, 2, 1), Bounds(5, 1, 1)], ids=["three", "five"])
+def test_no_short_schedule_loses_a_released_entry_or_waits_in_vain(bounds):
+    assert search_exhaustively(bounds)[1] == []
+
+
+@pytest.mark.parametrize(("replica_count", "walk_count"), [(3, 500), (5, 100)])
+def test_no_long_random_schedule_does_either(replica_count, walk_count):
+    assert search_randomly(Bounds(replica_count, 7, 2), walk_count)[1] == []
+
+
+def find_counterexample(bounds, first_seed):
+    """`first_seed` is that of a known counterexample. It only shortens the search."""
+    return search_randomly(bounds, 50_000, first_seed)[1]
+
+
+@pytest.mark.parametrize(
+    ("safeguard", "bounds", "first_seed"),
+    [
+        (Safeguard.CONFIRM_NONCE, Bounds(3, 4, **PLAIN), 52),
+        (Safeguard.CONFIRM_ALL, Bounds(3, 4), 657),
+        (Safeguard.STORE_CHAIN, Bounds(3, 4, **PLAIN), 2234),
+        (Safeguard.FENCE_GENERATION, Bounds(3, 4, **PLAIN), 13),
+        (Safeguard.COUNT_VOTERS, Bounds(3, 4, **PLAIN), 15),
+        (Safeguard.FIX_QUORUM_ONCE, Bounds(3, 5, 1, **PLAIN), 8234),
+    ],
+    ids=lambda value: getattr(value, "name", ""),
+)
+def test_search_fails_without_a_step_of_the_protocol(safeguard, bounds, first_seed):
+    assert find_counterexample(bounds._replace(removed=safeguard), first_seed)
+
+
+def select_oldest_start(starts, replica_count):
+    return min(starts, key=lambda start: start.id, default=None)
+
+
+def select_fewest_ids(headers):
+    return min((header.recovery_ids for header in headers), default=())
+
+
+MUTATIONS = [
+    ("list_required_groups", lambda *_: [], Bounds(3, 4, **PLAIN), 9),
+    ("list_required_groups", lambda *_: [], Bounds(5, 4, **PLAIN), 9),
+    ("list_later_start_members", lambda *_: [], Bounds(3, 5, **PLAIN), 851),
+    ("list_head_candidates", lambda summary: list(summary.headers), Bounds(3, 4), 163),
+    (
+        "is_visible_to_groups",
+        lambda names, _, size: len(names) >= size,
+        Bounds(3, 3, 0, False),
+        6859,
+    ),
+    ("compute_next_generation", lambda _: 2, Bounds(3, 5, **PLAIN), 819),
+    ("find_running_generation", select_oldest_start, Bounds(3, 4, **PLAIN), 362),
+    ("list_empty_names", lambda _: [], Bounds(3, 3, 1, **PLAIN), 2244),
+    ("list_recoveries_to_reject", lambda *_: frozenset(), Bounds(3, 3, 1, **PLAIN), 21),
+    ("list_forked_entries", lambda *_: [], Bounds(3, 5, 2, **PLAIN), 5),
+    ("merge_recovery_ids", select_fewest_ids, Bounds(3, 5, 2, **PLAIN), 115),
+]
+
+
+@pytest.mark.parametrize(
+    ("name", "replacement", "bounds", "first_seed"),
+    MUTATIONS,
+    ids=[f"{name}-{bounds.replica_count}" for name, _, bounds, _ in MUTATIONS],
+)
+def test_search_fails_without_a_rule(monkeypatch, name, replacement, bounds, first_seed):
+    monkeypatch.setattr(rules, name, replacement)
+
+    assert find_counterexample(bounds, first_seed)
+
+
+def test_search_fails_unless_a_recovery_outranks_later_generations(monkeypatch):
+    position = property(lambda header: Position(0, header.id.generation, header.id.offset))
+    monkeypatch.setattr(EntryHeader, "position", position)
+
+    assert find_counterexample(Bounds(3, 5, 1, **PLAIN), 25)
