@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from secagg.concurrency import run_until_first_returns
 from secagg.coordinator import http
-from secagg.coordinator.ledger import scrub, writer
+from secagg.coordinator.ledger import replica, scrub, writer
 from secagg.coordinator.ledger.messages import LEDGER_PATH
 from secagg.coordinator.ledger.replica import LedgerReplica
 from secagg.coordinator.ledger.routes import list_ledger_routes
@@ -51,7 +51,7 @@ class Group:
             config=SimpleNamespace(name=name, replicas=replicas),
             majority_size=len(replicas) // 2 + 1,
             list_replicas=lambda: replicas,
-            get_core_endpoint=lambda replica: replica.name,
+            get_core_endpoint=lambda address: address.name,
             client=self,
         )
 
@@ -112,6 +112,8 @@ async def run_in_background(coroutine):
 
 @pytest.fixture
 def run_group(tmp_path, monkeypatch):
+    monkeypatch.setattr(replica, "_NOTE_DELAY_SECONDS", 0.02)
+    monkeypatch.setattr(writer, "_HEARTBEAT_SECONDS", 0.1)
     monkeypatch.setattr(scrub, "_PASS_INTERVAL_SECONDS", 0.02)
     monkeypatch.setattr(scrub, "_BATCH_INTERVAL_SECONDS", 0.02)
 

@@ -7,6 +7,7 @@ import pytest
 
 from secagg.administration.authority import read_authority_state
 from secagg.administration.backup import Backup
+from secagg.administration.backup_history import read_history
 from secagg.administration.directories import find_client_directory
 from secagg.administration.watermark import Watermark
 from secagg.protocol.operations import AbortReason
@@ -14,12 +15,12 @@ from secagg.protocol.rounds.state import get_audit_key, get_version_key
 from secagg.protocol.wire import BlobRef
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import read_intact_blob
-from tests.administration.test_state_rebuild import corrupt_record_and_copy
 from tests.integration.base_case import ALL_SITES, assert_version
 from tests.integration.steps import Gate
 from tests.integration.test_corrupt_files import MODEL
 from tests.integration.test_operations import resume_training
 from tests.support.commands import read_error_output, read_json_output, run_command
+from tests.support.ledger_files import destroy_files, find_entry_paths
 from tests.support.replica_group import wait_until
 
 
@@ -164,13 +165,10 @@ def test_backup_and_restore_replace_a_corrupt_record(create_deployment, tmp_path
     run_command("backup", deployment.path, backup_path)
     deployment.change_settings(max_versions=4)
     deployment.wait_for_status(lambda status: status.head_version == 4, "version 4 is published")
-    deployment.cluster.stop_nodes(name)
-    corrupt_record_and_copy(node, get_version_key(version))
-    deployment.cluster.start_nodes(name)
+    destroy_files(paths := find_entry_paths(node, get_version_key(version)))
     wait_until(
         lambda: (
-            "match its checksum"
-            in run_command("status", deployment.path, expected_exit_code=None).stdout
+            paths[0].name in run_command("status", deployment.path, expected_exit_code=None).stdout
         ),
         "the status names the record",
     )
@@ -185,18 +183,15 @@ def test_backup_and_restore_replace_a_corrupt_record(create_deployment, tmp_path
 
 def test_backup_needs_no_stored_record_to_check_an_old_pin(create_deployment, tmp_path):
     deployment, backup_path = create_deployment(max_versions=2), tmp_path / "backup"
-    [(name, node)] = deployment.cluster.nodes.items()
+    [node] = deployment.cluster.nodes.values()
     deployment.start_training()
     deployment.wait_for_version(2)
     run_command("backup", deployment.path, backup_path)
     deployment.change_settings(max_versions=3)
     deployment.wait_for_version(3)
-    deployment.cluster.stop_nodes(name)
-    corrupt_record_and_copy(node, get_version_key(1))
-    deployment.cluster.start_nodes(name)
-    deployment.get_status()
+    destroy_files(find_entry_paths(node, get_version_key(1)))
     backup, watermark = Backup(backup_path), Watermark(find_client_directory(deployment.path))
-    watermark.reset_version(0, backup.read_manifests(backup.read_index())[0].digest)
+    watermark.reset_version(0, read_history(backup, backup.read_index()).manifests[0].digest)
 
     assert read_json_output("backup", deployment.path, backup_path)["head_version"] == 3
 
@@ -214,20 +209,22 @@ def test_corrupt_command_record_costs_no_other_command(create_deployment, tmp_pa
     stored, lost = records[stored_count - 1], [records[-3], records[-1]]
     stored_key, *lost_keys = (get_audit_key(item["sequence_number"]) for item in (stored, *lost))
     deployment.cluster.stop_nodes(name)
-    for key in (stored_key, *lost_keys):
-        corrupt_record_and_copy(node, key)
-    deployment.cluster.start_nodes(name)
+    deployment.cluster.start_nodes(name)  # Otherwise the last command's entry is in memory.
     deployment.get_status()
+    paths = {key: find_entry_paths(node, key) for key in (stored_key, *lost_keys)}
+    destroy_files(path for key in paths for path in paths[key])
     shutil.copytree(old_path, new_path)
 
     for _ in range(2):
         output = read_error_output("backup", deployment.path, new_path)
-        assert all(key in output for key in lost_keys)
-        assert stored_key not in output
+        assert all(paths[key][0].name in output for key in lost_keys)
+        assert paths[stored_key][0].name not in output
 
     expected = [item["sequence_number"] for item in records if item not in lost]
-    backup_records = Backup(new_path).read_index().audit_records
-    assert [item.sequence_number for item in backup_records] == expected
+    backup_records = read_history(backup := Backup(new_path), backup.read_index()).records
+    assert [key for key in sorted(backup_records) if "/audit/" in key] == list(
+        map(get_audit_key, expected)
+    )
     assert stored_key in read_error_output("audit", deployment.path)
     deployment.cluster.stop_nodes(name)
     run_command("restore", old_path, node.path, "--yes")
@@ -236,14 +233,14 @@ def test_corrupt_command_record_costs_no_other_command(create_deployment, tmp_pa
     assert [item["sequence_number"] for item in records] == expected
 
 
-def test_damaged_sqlite_log_loses_no_version(create_deployment):
+def test_zeroed_newest_files_lose_no_version(create_deployment):
     deployment = create_deployment(max_versions=3)
     [(name, node)] = deployment.cluster.nodes.items()
     deployment.start_training()
     deployment.wait_for_version(3)
     deployment.stop_sites(*ALL_SITES)
     deployment.cluster.stop_nodes(name)
-    for path in node.data_directory.glob("store.sqlite-wal"):
+    for path in (max(node.ledger_directory.glob("0*")), node.ledger_directory / "released"):
         path.write_bytes(bytes(path.stat().st_size))
 
     deployment.cluster.start_nodes(name)

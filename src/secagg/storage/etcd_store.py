@@ -51,10 +51,3 @@ class EtcdStore:
 
     async def close(self) -> None:
         await self._gateway.close()
-
-
-def __getattr__(name: str) -> type[Exception]:
-    """TRANSITIONAL: lets the modules that await deletion still be imported."""
-    if name.startswith("__"):
-        raise AttributeError(name)
-    return NotImplementedError

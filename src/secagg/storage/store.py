@@ -68,10 +68,3 @@ class MemoryStore:
 
     async def close(self) -> None:
         pass
-
-
-def __getattr__(name: str) -> type[Exception]:
-    """TRANSITIONAL: lets the modules that await deletion still be imported."""
-    if name.startswith("__"):
-        raise AttributeError(name)
-    return NotImplementedError

@@ -17,6 +17,8 @@ from secagg.storage.ledger.index import MissingEntryError, RecordIndex, read_rec
 logger = logging.getLogger(__name__)
 
 _RETRY_INTERVAL_SECONDS = 0.2
+_NOTE_DELAY_SECONDS = 1.0
+"""For a release without records, whose fsyncs would compete with those of the next entry."""
 
 
 class LedgerReplica:
@@ -56,6 +58,8 @@ class LedgerReplica:
         """The entry that the leader last announced as released."""
         self._noted_id: EntryId | None = None
         """The content of the file `released`."""
+        self._noted_tip: EntryId | None = None
+        """The newest entry with records that this process has noted there."""
 
     async def load_directory(self) -> None:
         """Call this once, before any other method."""
@@ -302,6 +306,9 @@ class LedgerReplica:
     async def _note_release(self) -> None:
         """Write the file `released`, and only then remove the entries that it supersedes."""
         await self.changed.wait_until(self._get_unnoted_release)
+        await self.changed.wait_until(
+            lambda: self._get_chain_tip() != self._noted_tip, _NOTE_DELAY_SECONDS
+        )
         if (entry := self._get_unnoted_release()) is None:
             return
         obsolete_ids, forked_ids = list_superseded(
@@ -324,3 +331,4 @@ class LedgerReplica:
         for entry_id in (*obsolete_ids, *forked_ids):
             self._other_headers.pop(entry_id, None)
         self._noted_id = entry.id
+        self._noted_tip = entry.header.chain_tip

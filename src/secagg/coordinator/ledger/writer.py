@@ -159,7 +159,9 @@ class LedgerWriter:
         await self._changed.wait_until(lambda: not self._tail.entry.header.is_start)
 
         def has_news() -> bool:
-            return (self._tail.entry.id, self._released_id) != (offer.tail_id, offer.released_id)
+            """Only readers of records wait for a release. A heartbeat announces any other."""
+            is_released = self._released_id != offer.released_id
+            return self._tail.entry is not entry or (is_released and entry.header.has_records)
 
         while True:
             entry = self._tail.entry
