@@ -1,61 +1,76 @@
-"""Backups of a mock cluster that serves the history of release 0.1.0."""
+"""Backups of a mock cluster that serves the migrated history of release 0.1.0."""
 
 import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
 from secagg.administration.authority import Authority
 from secagg.administration.backup import Backup
+from secagg.administration.backup_history import list_manifests, read_history
 from secagg.administration.backup_update import update_backup
+from secagg.administration.directories import FederationDirectory
 from secagg.administration.failover import MissingFileError
-from secagg.errors import UnavailableError
-from secagg.protocol.operations import AuditPage
+from secagg.administration.watermark import Watermark
+from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
+from secagg.protocol.rounds.state import get_version_key
 from secagg.protocol.signed_base import sign_base
 from secagg.protocol.wire import BlobRef
+from secagg.storage.blobs import BlobStore
+from secagg.storage.history import read_intact_blob
+from secagg.storage.ledger.directory import open_node_ledger
 from tests.support.commands import run_command
-from tests.upgrade.released import BACKUP_VERSION, extract_archive
+from tests.support.corruption import flip_bit
+from tests.support.ledger_files import read_all_records, read_head, read_stored_state, write_records
+from tests.upgrade.released import HEAD_VERSION, extract_migrated_replica
 
 
 class MockClient:
-    def __init__(self, path):
-        self.directory = extract_archive(path, 1).operator_directory
-        self.source = Backup(path / "backup")
-        index = self.source.read_index()
-        self.items, self.has_roster = self.source.read_manifests(index), True
-        self.status = SimpleNamespace(
-            roster_digest=index.rosters[-1].digest,
-            renewals_digest=None,
-            signed_policy=index.signed_policy,
-            settings=index.settings,
-            signed_base=None,
-            nodes=(),
-        )
+    """Serves the files of a stopped single replica."""
+
+    def __init__(self, path, format_version=1):
+        self.node = extract_migrated_replica(path, format_version)
+        self.directory = FederationDirectory(path).operator_directory
+        self.watermark = Watermark(self.directory)
+        self.ledger = open_node_ledger(self.node)
+        self.blobs = BlobStore(self.node.blob_directory)
+        self.items = list_manifests(read_all_records(self.node))
+        self.has_roster = True
+        self.requested_ids = []
 
     async def get_status(self):
-        return self.status
+        return SimpleNamespace(leader=self.node.config.name)
 
     async def get_head(self, known=()):
         return self.items[-1]
 
-    async def list_manifests(self, start=0, known=()):
-        return self.items[start:]
+    async def has_ancestor(self, head, version, digest):
+        return version < len(self.items) and self.items[version].digest == digest
 
-    async def get_audit_log(self):
-        return AuditPage()
+    async def get_released_entry(self, min_version, leader_name):
+        return self.ledger.read_entry(self.ledger.read_released())
+
+    async def list_entries(self, start, stop):
+        self.requested_ids.append(start)
+        if (entry := self.ledger.read_entry(start)) is None:
+            raise MissingFileError("no replica has the entry")
+        return [entry]
 
     async def get_signed_roster(self, digest):
         if not self.has_roster:
             raise MissingFileError("no replica has the roster")
-        return self.source.read_blob(BlobRef(0, digest, 0))
+        return read_intact_blob(self.blobs, BlobRef(0, digest, 0))
+
+    get_signed_renewals = get_signed_roster
 
     async def iterate_evidence(self, items, *, retry_missing=True):
         for item in items:
-            yield item, self.source.read_blob(item.manifest.evidence)
+            yield item, read_intact_blob(self.blobs, item.manifest.evidence)
 
     async def download_blob(self, version, kind, blob, file):
-        file.write(self.source.read_blob(blob))
+        file.write(read_intact_blob(self.blobs, blob))
 
 
 @pytest.fixture
@@ -68,67 +83,133 @@ def backup(tmp_path):
     return Backup(tmp_path / "new-backup")
 
 
+def run_backup(client, backup, **options):
+    return asyncio.run(update_backup(client, backup.path, **options))
+
+
+def read_backup_records(backup):
+    return read_history(backup, backup.read_index()).records
+
+
+def test_each_run_copies_only_the_new_entries(client, backup):
+    run_backup(client, backup)
+    write_records(client.node, {"secagg/first": b"1"})
+    expected_id = read_head(client.node).id
+    for _ in range(2):
+        write_records(client.node, {})
+        client.requested_ids.clear()
+
+        assert run_backup(client, backup).downloaded_blob_count == 0
+
+        assert client.requested_ids == [expected_id] * bool(expected_id)
+        expected_id = None
+    assert read_backup_records(backup) == read_all_records(client.node)
+    headers = backup.ledger.read_headers().values()
+    assert [item.id for item in headers if not item.has_records] == [backup.ledger.read_released()]
+    assert all(path.exists() for item in headers for path in backup.ledger.list_paths(item.id))
+
+
+def test_entry_that_the_cluster_has_lost_is_needed_only_if_the_backup_lacks_it(client, backup):
+    def lose_new_entry(key):
+        write_records(client.node, {key: b"value"})
+        entry_id = read_head(client.node).id
+        write_records(client.node, {})
+        return entry_id
+
+    stored_id = lose_new_entry("secagg/stored")
+    run_backup(client, backup)
+    client.ledger.delete_entries([stored_id])
+    run_backup(client, backup, is_full=True)
+    expected_index = backup.read_index()
+    client.ledger.delete_entries([lost_id := lose_new_entry("secagg/lost")])
+
+    with pytest.raises(UnavailableError, match=str(lost_id)):
+        run_backup(client, backup)
+
+    assert backup.read_index() == expected_index and "secagg/stored" in read_backup_records(backup)
+    run_command("restore", backup.path, "--dry-run")
+
+
+def test_lagging_replica_removes_no_command_from_the_backup(client, backup):
+    earlier_id = client.ledger.read_released()
+    write_records(client.node, {"secagg/later": b"value"})
+    run_backup(client, backup)
+    client.ledger.write_released(earlier_id)
+    client.get_status = AsyncMock(side_effect=UnavailableError("no leader"))
+
+    assert not run_backup(client, backup).has_current_settings
+
+    assert "secagg/later" in read_backup_records(backup)
+
+
+@pytest.mark.parametrize("has_index", [True, False])
+def test_backup_with_a_version_that_the_cluster_lacks_is_kept(client, backup, has_index):
+    run_backup(client, backup)
+    client.items.pop()
+    for path in (backup.index_path, backup.checked_index_path) if not has_index else ():
+        path.write_bytes(b"#")
+
+    with pytest.raises(ConfigurationError, match="Keep this backup"):
+        run_backup(client, backup, is_full=True)
+
+
+def test_entry_with_another_manifest_is_refused(client, backup):
+    write_records(client.node, {get_version_key(7): client.items[8].data})
+
+    with pytest.raises(ProtocolError, match="version"):
+        run_backup(client, backup)
+
+    assert not backup.has_index()
+
+
 def test_certificates_of_a_lost_roster_are_copied_and_verified_later(client, backup):
     client.has_roster = False
     for _ in range(2):
-        assert BACKUP_VERSION in asyncio.run(update_backup(client, backup.path)).incomplete_versions
+        assert HEAD_VERSION in run_backup(client, backup).incomplete_versions
     assert all(backup.read_blob(item.manifest.evidence) for item in client.items[1:])
 
     client.has_roster = True
 
-    assert asyncio.run(update_backup(client, backup.path)).incomplete_versions == []
+    assert run_backup(client, backup).incomplete_versions == []
 
 
-def test_base_is_kept_if_its_version_is_published_during_the_backup(client, backup, monkeypatch):
+def test_pending_base_is_copied_without_a_leader(client, backup):
     head = client.items[-1]
-    model = client.source.blobs.write_blob(0, client.source.read_blob(head.manifest.model))
+    model = client.blobs.write_blob(0, read_intact_blob(client.blobs, head.manifest.model))
     signing_key = Authority.load(client.directory.path.parent / "authority").signing_key
-    client.status.signed_base = expected = sign_base(signing_key, head.digest, model, None)
+    expected = sign_base(signing_key, head.digest, model, None)
+    write_records(client.node, {}, replace(read_stored_state(client.node), signed_base=expected))
+    client.get_status = AsyncMock(side_effect=UnavailableError("no leader"))
 
-    async def list_manifests_and_publish():
-        client.status = SimpleNamespace(**vars(client.status) | {"signed_base": None})
-        return client.items
+    run_backup(client, backup)
 
-    monkeypatch.setattr(client, "list_manifests", list_manifests_and_publish)
-
-    asyncio.run(update_backup(client, backup.path))
-
-    assert backup.read_index().signed_base == expected
+    assert backup.read_index().signed_base == expected and backup.read_blob(model)
 
 
-@pytest.mark.parametrize("pattern", ["backup.json", "backup.bin", "*-parity/*"])
-def test_dry_run_names_a_lost_index_copy_or_parity_file(client, backup, pattern):
-    asyncio.run(update_backup(client, backup.path))
-    (path := min(backup.path.glob(pattern))).unlink()
+@pytest.mark.parametrize("damage", [lambda path: path.unlink(), lambda path: flip_bit(path, 0)])
+@pytest.mark.parametrize(
+    "pattern", ["backup.json", "backup.bin", "*-parity/*", "ledger/0*", "ledger/copies/0*"]
+)
+def test_dry_run_names_a_damaged_copy_and_a_full_run_repairs_it(client, backup, pattern, damage):
+    run_backup(client, backup)
+    damage(path := min(backup.path.glob(pattern)))
 
     result = run_command("restore", backup.path, "--dry-run", expected_exit_code=1)
 
-    assert str(path) in result.stderr
-    asyncio.run(update_backup(client, backup.path, is_full=True))
+    assert str(path) in result.stderr and f"can restore version {HEAD_VERSION}" in result.stderr
+    run_backup(client, backup, is_full=True)
     run_command("restore", backup.path, "--dry-run")
 
 
 def test_roster_that_the_backup_and_the_cluster_lacked_is_copied_later(client, backup):
-    asyncio.run(update_backup(client, backup.path))
+    run_backup(client, backup)
     [roster] = backup.read_index().rosters
     for path in backup.path.rglob(f"*{roster.digest.hex()}"):
         path.unlink()
     client.has_roster, client.get_status = False, AsyncMock(side_effect=UnavailableError(""))
-    assert BACKUP_VERSION in asyncio.run(update_backup(client, backup.path)).incomplete_versions
+    assert HEAD_VERSION in run_backup(client, backup).incomplete_versions
 
     client.has_roster = True
 
-    assert asyncio.run(update_backup(client, backup.path)).incomplete_versions == []
+    assert run_backup(client, backup).incomplete_versions == []
     assert backup.read_index().rosters == (roster,)
-
-
-@pytest.mark.parametrize("has_leader", [True, False])
-def test_unreadable_command_log_is_reported(client, backup, has_leader):
-    client.get_audit_log = AsyncMock(side_effect=UnavailableError("mock outage"))
-    if not has_leader:
-        client.get_status = AsyncMock(side_effect=[client.status, UnavailableError("no leader")])
-
-    report = asyncio.run(update_backup(client, backup.path))
-
-    assert report.has_current_settings == has_leader
-    assert report.audit_log_error == ("mock outage" if has_leader else None)

@@ -13,7 +13,7 @@ from tests.upgrade.released import extract_archive
 def test_bisection_repeats_no_request_that_every_replica_has_refused(tmp_path, monkeypatch):
     client = ClusterClient(extract_archive(tmp_path, 1).path, timeout_seconds=1)
     backup, request_counts = Backup(tmp_path / "backup"), Counter()
-    items = backup.read_manifests(backup.read_index())[:9]
+    items = backup.read_manifest_files(backup.read_index())[:9]
 
     async def get_body(endpoint, path, params):
         versions = range(params["start"], params["start"] + params["limit"])

@@ -5,29 +5,28 @@ import json
 import os
 import shutil
 import subprocess
-from pathlib import Path
-from types import SimpleNamespace
 from unittest import mock
 
-import psutil
 import pytest
 from msgspec.structs import replace
 
-from secagg.administration import restore
+from secagg.administration import recovery, restore
 from secagg.administration.authority import read_authority_state
 from secagg.administration.backup import Backup
 from secagg.administration.backup_verification import verify_backup
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.operators import create_operator
-from secagg.cluster.data_replacement import finish_replacement
-from secagg.cluster.override import PeerSummary
+from secagg.administration.recovery_sources import Survey
+from secagg.cluster.migration.files import has_released_store
+from secagg.cluster.rebuild_rules import LedgerSummary
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import read_intact_blob, read_model
 from secagg.storage.parity import get_parity_path, write_parity
-from secagg.storage.sqlite_store import SqliteStore
-from tests.support.commands import COMMAND, run_command
+from tests.support.commands import COMMAND, read_error_output, run_command
 from tests.support.corruption import flip_bit
+from tests.support.directories import hash_files
+from tests.support.ledger_files import read_stored_state
 from tests.upgrade.released import BACKUP_VERSION, HEAD_VERSION, extract_archive, lock_ports
 
 
@@ -43,7 +42,7 @@ def backup(node, tmp_path):
 
 @pytest.fixture
 def items(backup):
-    return backup.read_manifests(backup.read_index())
+    return backup.read_manifest_files(backup.read_index())
 
 
 def get_part_path(backup, item, part):
@@ -142,7 +141,7 @@ def test_version_is_restorable_without_any_copy_of_its_roster(backup, items):
 
     verified = verify_backup(backup, backup.read_index(), BACKUP_VERSION)
 
-    assert verified.items == items
+    assert verified.history.manifests == items
     assert verified.damage[-1].endswith(f"the roster of version(s) 1 to {BACKUP_VERSION}.")
     assert all(item.manifest.evidence in verified.blobs for item in items[1:])
 
@@ -229,57 +228,27 @@ def test_staging_directory_stays_in_place(backup, node):
     assert node.staging_directory.stat().st_ino == inode
 
 
-def test_plan_of_format_2_that_names_the_staging_directory_finishes(node):
-    node.staging_directory.mkdir(exist_ok=True)
-    (node.data_directory / "replacement/data/blobs").mkdir(parents=True)
-    plan = {"archive_name": "replaced-1", "replaced_names": ["blobs", "staging"]}
-    (node.data_directory / "replacement/plan.json").write_text(json.dumps(plan))
+def test_blob_directory_stays_in_place(backup, node):
+    """It may be a mount point, and it holds the files of the discarded versions."""
+    files, inode = hash_files(node.blob_directory), node.blob_directory.stat().st_ino
 
-    finish_replacement(node)
+    run_restore(backup, node)
 
-    assert os.listdir(node.data_directory / "replaced-1") == ["blobs"]
-
-
-def test_mount_point_is_refused_before_any_change(backup, node, monkeypatch):
-    mount = SimpleNamespace(mountpoint=str(node.blob_directory.resolve()))
-    monkeypatch.setattr(psutil, "disk_partitions", lambda all: [mount])
-    names = sorted(os.listdir(node.data_directory))
-
-    with pytest.raises(ConfigurationError, match="blobs is a mount point"):
-        run_restore(backup, node)
-
-    assert sorted(os.listdir(node.data_directory)) == names
+    assert node.blob_directory.stat().st_ino == inode
+    assert files.items() <= hash_files(node.blob_directory).items()
 
 
-def test_large_manifests_are_written_within_the_transaction_limit(tmp_path):
-    records = {f"key-{index:03d}": bytes(20_000) for index in range(300)}
-
-    async def write_and_list():
-        store = SqliteStore(tmp_path / "store.sqlite")
-        await restore._write_records(store, records, ())
-        stored = await store.list_range("key-", "key.", limit=1000)
-        await store.close()
-        return {record.key: record.value for record in stored}
-
-    assert asyncio.run(write_and_list()) == records
-
-
-def test_copy_completes_a_restore_that_was_killed_between_its_renames(backup, node, monkeypatch):
-    rename = Path.rename
-
-    def interrupt_last_rename(path, target):
-        if target == node.blob_directory:
-            raise InterruptedError
-        return rename(path, target)
-
-    with monkeypatch.context() as patch, pytest.raises(InterruptedError):
-        patch.setattr(Path, "rename", interrupt_last_rename)
-        run_restore(backup, node)
+def test_copy_completes_a_restore_of_the_previous_release(backup, node):
+    """That restore was killed between its renames, and a new `data/blobs` would block the last."""
+    (staged_path := node.data_directory / "replacement/data").mkdir(parents=True)
+    (node.data_directory / "replaced-1/blobs").mkdir(parents=True)
+    files = hash_files(node.blob_directory.rename(staged_path / "blobs"))
+    plan = {"archive_name": "replaced-1", "replaced_names": ["blobs"]}
+    (staged_path.parent / "plan.json").write_text(json.dumps(plan))
 
     run_command("coordinator", "copy-files", backup.path, node.path)
 
-    finish_replacement(node)
-    assert node.sqlite_path.exists()
+    assert hash_files(node.blob_directory) == files and not staged_path.exists()
 
 
 def test_interactive_restore_keeps_the_later_versions_of_its_own_disk(backup, node):
@@ -290,16 +259,29 @@ def test_interactive_restore_keeps_the_later_versions_of_its_own_disk(backup, no
     )
 
     assert result.returncode == 1 and "4 version(s) after" in result.stderr
-    assert asyncio.run(restore.recover_from_disk(node)).head.manifest.version == HEAD_VERSION
+    assert asyncio.run(recovery.recover_from_disk(node)).head.manifest.version == HEAD_VERSION
     assert f"is at version {BACKUP_VERSION}" in run_command(*arguments, "--yes").stdout
 
 
-def test_restore_beside_a_running_peer_keeps_the_later_versions_of_its_own_disk(
-    tmp_path, monkeypatch
-):
+@pytest.mark.parametrize("later_name", ["replica-1", "replica-2"])
+def test_restore_beside_a_running_peer_keeps_later_versions(tmp_path, monkeypatch, later_name):
     node = extract_archive(tmp_path, 3).node_directories[0]
-    peers = PeerSummary(unreachable_names=("replica-3",))
-    monkeypatch.setattr(restore, "check_override", mock.AsyncMock(return_value=peers))
+    peers, versions = {"replica-2": LedgerSummary()}, {later_name: HEAD_VERSION}
+    survey = Survey(LedgerSummary(), peers, versions, ["replica-3"])
+    monkeypatch.setattr(restore, "survey_replicas", mock.AsyncMock(return_value=survey))
 
-    with lock_ports(3), pytest.raises(ConfigurationError, match="every replica is stopped"):
+    with pytest.raises(ConfigurationError, match=f"{later_name} has 4 .* every replica is stopped"):
         run_restore(Backup(tmp_path / "backup"), node)
+
+
+def test_store_that_only_a_majority_can_convert_needs_confirmation(tmp_path):
+    node = extract_archive(tmp_path, 3).node_directories[0]
+    arguments = ("restore", tmp_path / "backup", node.path)
+
+    with lock_ports(3):
+        assert "has a store of the previous release" in read_error_output(*arguments)
+        assert has_released_store(node)
+        run_command(*arguments, "--yes")
+
+    assert read_stored_state(node).head_manifest.version == BACKUP_VERSION
+    assert not has_released_store(node)

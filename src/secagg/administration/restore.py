@@ -204,8 +204,8 @@ def _create_entries(
     first_roster = store.write_blob(0, genesis.signed_roster)
     rosters = [first_roster, *(blob for blob in index.rosters if blob in verified.blobs)]
     signed_renewals = select_latest_renewals(index.authority_key, index.signed_renewals, store)
-    records = _read_own_commands(node) | history.records
-    records |= {get_roster_key(blob.digest): wire.encode(blob) for blob in rosters}
+    records = {get_roster_key(blob.digest): wire.encode(blob) for blob in rosters}
+    records |= _read_own_commands(node) | history.records
     records |= create_aggregator_records(index, signed_renewals)
     commands = (value for key, value in records.items() if key.startswith(_AUDIT_PREFIX))
     command_numbers = (wire.decode(value, AuditRecord).sequence_number + 1 for value in commands)
