@@ -7,7 +7,7 @@ import pytest
 from secagg.protocol.rounds.state import get_attempt_key, get_version_key
 from secagg.storage.ledger.directory import open_node_ledger
 from tests.integration.base_case import ALL_SITES, assert_version
-from tests.support.commands import read_error_output, read_json_output, run_command
+from tests.support.commands import read_json_output, run_command
 from tests.support.ledger_files import (
     DAMAGES,
     destroy_files,
@@ -158,7 +158,10 @@ def test_recover_names_a_command_of_which_no_copy_exists(
     paths = find_entry_paths(node, AUDIT_PREFIX)
     # The first entry holds version 0 and the roster, which the node's other files determine.
     destroy_files([*paths, *find_entry_paths(node, get_version_key(0))])
-    assert paths[0].name in read_error_output("coordinator", "recover", node.path)
+    assert (
+        paths[0].name
+        in run_command("coordinator", "recover", node.path, expected_exit_code=1).stdout
+    )
 
     assert paths[0].name in recover(node)
     assert "Lost" not in recover(node)  # The loss has been accepted.

@@ -215,17 +215,21 @@ def test_corrupt_command_record_costs_no_other_command(create_deployment, tmp_pa
     destroy_files(path for key in paths for path in paths[key])
     shutil.copytree(old_path, new_path)
 
-    for _ in range(2):
-        output = read_error_output("backup", deployment.path, new_path)
-        assert all(paths[key][0].name in output for key in lost_keys)
-        assert paths[stored_key][0].name not in output
+    assert stored_key in read_error_output("audit", deployment.path)
+    output = read_error_output("backup", deployment.path, new_path, "--timeout", 2)
+    assert paths[lost_keys[-1]][0].name in output and "recover --from" in output
+    deployment.cluster.stop_nodes(name)
+    result = run_command("coordinator", "recover", node.path, "--from", old_path, "--yes")
+    output = result.stdout + result.stderr
+    assert [key for key in paths if paths[key][0].name in output] == lost_keys
+    deployment.cluster.start_nodes(name)
+    run_command("backup", deployment.path, new_path, "--timeout", 90)
 
     expected = [item["sequence_number"] for item in records if item not in lost]
     backup_records = read_history(backup := Backup(new_path), backup.read_index()).records
     assert [key for key in sorted(backup_records) if "/audit/" in key] == list(
         map(get_audit_key, expected)
     )
-    assert stored_key in read_error_output("audit", deployment.path)
     deployment.cluster.stop_nodes(name)
     run_command("restore", old_path, node.path, "--yes")
     deployment.cluster.start_nodes(name)

@@ -18,6 +18,7 @@ from secagg.identity.revocations import RevocationSet
 from secagg.identity.server_tls import ServerCredentials
 from secagg.protocol.wire import DIGEST_BYTES, BytesLike, encode
 from secagg.storage.blobs import PIECE_BYTES, BlobReader
+from secagg.storage.store import StoreDamageError
 from secagg.transport.client import CHUNK_BYTES, read_limited
 from secagg.transport.errors import HTTP_STATUS_BY_CODE, ErrorBody, ErrorCode, RequestError
 from secagg.transport.listeners import create_listener
@@ -34,6 +35,13 @@ HANDLER_OPTIONS: dict[str, Any] = {
 }
 MAX_COMMAND_BYTES = 32 * 2**20
 _BODY_TIMEOUT_SECONDS = 60.0
+_UNAVAILABLE_ERRORS = (
+    UnavailableError,
+    StoreDamageError,
+    TimeoutError,
+    ConnectionError,
+    aiohttp.ClientError,
+)
 
 
 @web.middleware
@@ -42,7 +50,7 @@ async def _render_errors(request: web.Request, handler: Handler) -> web.StreamRe
         return await handler(request)
     except RequestError as error:
         code, message = error.code, error.message
-    except (UnavailableError, TimeoutError, ConnectionError, aiohttp.ClientError) as error:
+    except _UNAVAILABLE_ERRORS as error:
         code, message = ErrorCode.UNAVAILABLE, str(error) or type(error).__name__
     except FileNotFoundError as error:  # Pruning does not wait for the transfers of an attempt.
         logger.info("a file was deleted during %s %s: %s", request.method, request.path, error)

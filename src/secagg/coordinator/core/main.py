@@ -5,7 +5,7 @@ from typing import Any
 
 from aiohttp import web
 
-from secagg.concurrency import run_until_first_returns
+from secagg.concurrency import retry_until_available, run_until_first_returns
 from secagg.coordinator.core.metrics import CoreMetrics
 from secagg.coordinator.core.pruning import BlobPruner
 from secagg.coordinator.core.records import RecordServer
@@ -53,7 +53,7 @@ async def _prepare_replica(
 ) -> tuple[list[web.RouteDef], list[Coroutine[Any, Any, Any]]]:
     """Load the ledger, and return the routes and the loops that only a replica has."""
     ledger = LedgerReplica(open_node_ledger(services.directory), services.peers, services.start_id)
-    await ledger.load_directory()
+    await retry_until_available(ledger.load_directory, 1.0)  # It repeats after a disk error.
     repairer = BlobRepairer(services, ledger.damaged_ids)
     leadership = Leadership(services, store, ledger)
     routes = [
