@@ -292,7 +292,11 @@ class Model:
             chain = state.entries[index].chain * self._has(Safeguard.STORE_CHAIN)
             state = self._write_entries(state, i, chain, is_partial=True)
             yield f"replica {i} crashes before it stores start {index}", state
-            state = update_replica(self._write_entries(state, i, 1 << index), i, running=index)
+            state = self._write_entries(state, i, 1 << index)
+            headers = get_headers(state)
+            repeated = rules.list_repeated_starts(headers[index], headers)
+            disk = state.replicas[i].disk & ~sum(1 << get_index(header) for header in repeated)
+            state = update_replica(state, i, disk=disk, running=index)
         required_count = sum(item.voter_of >> index & 1 for item in state.replicas)
         if not self._has(Safeguard.CONFIRM_ALL):
             required_count = self._majority_size
@@ -408,7 +412,7 @@ class Model:
             return
         recoveries = sum(1 << index for index in list_recoveries(state))
         adopted = recoveries & state.entries[state.released].history
-        if any(adopted & ~item.disk and not item.is_faulty for item in state.replicas):
+        if any(r.is_wiped or (adopted & ~r.disk and not r.is_faulty) for r in state.replicas):
             return
         rejections = functools.reduce(int.__or__, (item.rejections for item in state.replicas))
         repaired_states = []

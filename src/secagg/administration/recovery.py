@@ -54,7 +54,7 @@ from secagg.storage.blobs import BlobStore
 from secagg.storage.history import is_snapshot, list_stored_blobs, read_intact_blob, read_model
 from secagg.storage.ledger.chain import Chain, select_head, trace_chain
 from secagg.storage.ledger.directory import LedgerDirectory, open_node_ledger
-from secagg.storage.ledger.entry import Entry, EntryId, create_import_entries
+from secagg.storage.ledger.entry import Entry, EntryHeader, EntryId, create_import_entries
 from secagg.storage.ledger.genesis import create_genesis_entry
 from secagg.storage.ledger.index import MissingEntryError, RecordIndex, read_records
 from secagg.transport.client import HttpClient
@@ -233,23 +233,18 @@ async def _select_source(
     return source, losses
 
 
+def _select_regular_head(summaries: Iterable[LedgerSummary]) -> EntryHeader | None:
+    headers = (header for summary in summaries for header in summary.headers)
+    return select_head(header for header in headers if not is_recovery_entry(header))
+
+
 async def _find_later_history(
     pool: EntryPool, recovery: Entry, summaries: Sequence[LedgerSummary]
 ) -> Entry | None:
     """An unused recovery is only as recent as its source. Return a later head that it never saw."""
-    seen = {
-        item
-        for summary in summaries
-        if recovery.header in summary.headers
-        for item in summary.headers
-    }
-    unseen = (item for summary in summaries for item in summary.headers if item not in seen)
-    header = select_head(item for item in unseen if not is_recovery_entry(item))
-    if header is None or any(
-        item.position > header.position
-        for item in seen
-        if not is_recovery_entry(item) and not item.is_start
-    ):
+    holders = [summary for summary in summaries if recovery.header in summary.headers]
+    header = _select_regular_head(summaries)
+    if header is None or header == _select_regular_head(holders):
         return None
     entry = await pool.load_entry(header.id)
     return entry if get_entry_version(entry) >= get_entry_version(recovery) else None

@@ -1,7 +1,7 @@
 """Where `recover` and `restore` find ledger entries: disks, backups and the running replicas."""
 
 import contextlib
-import tempfile
+import shutil
 from collections.abc import AsyncIterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -156,6 +156,10 @@ async def open_entry_pool(
 ) -> AsyncIterator[EntryPool]:
     """The downloads stay outside the node's ledger, so that a refusal changes nothing."""
     ledgers = [open_node_ledger(node), *offered_ledgers]
-    with tempfile.TemporaryDirectory(".tmp", "downloads-", node.data_directory) as path:
+    downloads = LedgerDirectory(node.data_directory / "recovery.partial")
+    shutil.rmtree(downloads.path, ignore_errors=True)
+    try:
         async with _connect_to_peers(node) as peers:
-            yield EntryPool(ledgers, LedgerDirectory(Path(path)), peers, [*survey.peer_summaries])
+            yield EntryPool(ledgers, downloads, peers, [*survey.peer_summaries])
+    finally:
+        shutil.rmtree(downloads.path, ignore_errors=True)

@@ -92,6 +92,7 @@ class Participant:
         while entry_id := await asyncio.to_thread(self._disk.find_missing_entry, entry_id):
             await write_entries(await self._peers.fetch_chain_page(source_names, entry_id))
         await write_entries([start])
+        await run_in_thread_to_completion(lambda: self._disk.delete_repeated_starts(start.header))
 
     async def launch_generation(self, request: LaunchRequest) -> None:
         async with self._lock:

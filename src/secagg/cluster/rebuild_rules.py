@@ -219,6 +219,15 @@ def plan_rebuild(
     return describe_wait(f"{unwritable_names} cannot write", "Free some space, or repair the disk")
 
 
+def list_repeated_starts(start: EntryHeader, headers: Iterable[EntryHeader]) -> list[EntryHeader]:
+    """Return the start entries that `start` makes redundant, so that retries fill no disk."""
+    return [
+        header
+        for header in headers
+        if header.is_start and header.members == start.members and header.position < start.position
+    ]
+
+
 def find_running_generation(
     peer_starts: Iterable[EntryHeader | None], replica_count: int
 ) -> EntryHeader | None:
@@ -272,5 +281,5 @@ def plan_recovery(own: LedgerSummary, others: Collection[LedgerSummary]) -> Reco
     )
     discarded = list_forked_entries(head, candidates) if head else []
     discarded_heads = summarize_headers(discarded)
-    known_ids = merge_recovery_ids(headers)
+    known_ids = merge_recovery_ids(header for item in summaries for header in item.headers)
     return RecoveryPlan(head, discarded_heads, compute_next_generation(summaries), known_ids)

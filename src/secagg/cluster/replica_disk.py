@@ -6,7 +6,12 @@ import logging
 import threading
 from collections.abc import Collection, Sequence
 
-from secagg.cluster.rebuild_rules import LedgerSummary, list_forked_entries, summarize_headers
+from secagg.cluster.rebuild_rules import (
+    LedgerSummary,
+    list_forked_entries,
+    list_repeated_starts,
+    summarize_headers,
+)
 from secagg.cluster.recovery_token import RecoveryToken
 from secagg.configuration import NodeDirectory
 from secagg.logs import warn_once
@@ -102,6 +107,12 @@ class ReplicaDisk:
         with self._lock:
             self.ledger.write_entries(item for item in entries if item.id not in self._headers)
             self._headers.update((item.id, item.header) for item in entries)
+
+    def delete_repeated_starts(self, start: EntryHeader) -> None:
+        """`start` must be durable on this disk."""
+        with self._lock:
+            repeated = list_repeated_starts(start, self._headers.values())
+            self.ledger.delete_entries(header.id for header in repeated)
 
     def read_chain_page(self, entry_id: EntryId | None) -> list[bytes]:
         """Return `entry_id` and some of its chain, newest first, up to the first absent entry."""

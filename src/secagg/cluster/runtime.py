@@ -100,7 +100,7 @@ class ReplicaRuntime:
         self._exchange.start = None
         if self._children.requested != _READ_ONLY:
             self._children.request_task(None)
-            await self._children.wait_until_stopped()
+        await self._children.wait_until_stopped(ignored=_READ_ONLY)
         await self.etcd.wait_until_stopped()
 
     def start_read_only_children(self) -> None:

@@ -17,16 +17,18 @@ class TaskSwitch(Generic[T]):
     def __init__(self, run_task: Callable[[T], Coroutine[Any, Any, None]]) -> None:
         self._run_task = run_task
         self._changed = Notifier()
-        self._is_running = False
         self.requested: T | None = None
         """It becomes None when the task returns by itself."""
+        self._running: T | None = None
 
     def request_task(self, value: T | None) -> None:
         self.requested = value
         self._changed.notify()
 
-    async def wait_until_stopped(self) -> None:
-        await self._changed.wait_until(lambda: self.requested is None and not self._is_running)
+    async def wait_until_stopped(self, ignored: T | None = None) -> None:
+        """Return once no task runs or is requested, except one for the value `ignored`."""
+        values = (None, ignored)
+        await self._changed.wait_until(lambda: self.requested in values and self._running in values)
 
     async def wait_until_requested(self, timeout_seconds: float | None = None) -> None:
         await self._changed.wait_until(lambda: self.requested is not None, timeout_seconds)
@@ -44,11 +46,11 @@ class TaskSwitch(Generic[T]):
             nonlocal is_replaced
             is_replaced = await self._changed.wait_until(lambda: self.requested != value)
 
-        self._is_running = True
+        self._running = value
         try:
             await run_until_first_returns(self._run_task(value), wait_for_other_request())
         finally:
-            self._is_running = False
+            self._running = None
             if self.requested == value and not is_replaced:
                 self.requested = None
             self._changed.notify()

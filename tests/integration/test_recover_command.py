@@ -1,0 +1,103 @@
+"""What `secagg coordinator recover` refuses, what it asks, and which history it selects."""
+
+import shutil
+
+import pytest
+
+from secagg.cluster.first_boot import prepare_first_boot
+from secagg.errors import ConfigurationError
+from secagg.protocol.rounds.state import get_version_key
+from secagg.storage.ledger.directory import open_node_ledger
+from tests.integration.deployment import Deployment
+from tests.integration.test_corrupt_state import (
+    keep_only_first_disk,
+    read_history,
+    recover,
+    train_and_stop,
+    wait_for_whole_ledgers,
+)
+from tests.support.commands import read_error_output
+from tests.support.ledger_files import destroy_files, find_entry_paths
+from tests.support.replica_group import Replica, wait_until
+
+
+def read_ledger_files(node):
+    paths = node.ledger_directory.rglob("*")
+    return {path: path.read_bytes() for path in paths if path.is_file()}
+
+
+def test_refusals_leave_the_ledger_unchanged(create_deployment, tmp_path):
+    deployment, _ = train_and_stop(create_deployment, 3)
+    node = keep_only_first_disk(deployment)
+    [other_node] = Deployment(tmp_path / "other").cluster.nodes.values()
+    expected_files = read_ledger_files(node)
+
+    def read_refusal(*options):
+        return " ".join(read_error_output("coordinator", "recover", node.path, *options).split())
+
+    assert "replica-2, replica-3, which did not answer, will be lost" in read_refusal()
+    assert "discard versions 1 to 2" in read_refusal("--version", 0)
+    assert "expected 0 to 2" in read_refusal("--yes", "--version", 3)
+    assert "neither ledger/ nor" in read_refusal("--yes", "--from", tmp_path / "absent")
+    assert "another federation" in read_refusal("--yes", "--from", other_node.path)
+    with pytest.raises(ConfigurationError, match="already holds"):
+        prepare_first_boot(node)
+    assert read_ledger_files(node) == expected_files
+
+
+def test_lost_record_of_an_earlier_version_is_named_and_needs_an_explicit_version(
+    create_deployment,
+):
+    deployment, _ = train_and_stop(create_deployment, 1)
+    [node] = deployment.cluster.nodes.values()
+    destroy_files(find_entry_paths(node, get_version_key(1)))
+
+    refusal = " ".join(read_error_output("coordinator", "recover", node.path, "--yes").split())
+
+    assert "the record of version(s) 1;" in refusal and "pass --version 0" in refusal
+    assert "is at version 0" in recover(node, "--version", 0)
+
+
+def test_empty_disk_recovers_from_an_offered_disk(create_deployment, tmp_path):
+    deployment, history = train_and_stop(create_deployment, 3)
+    node = keep_only_first_disk(deployment)
+    offered_path = shutil.move(node.data_directory, tmp_path / "disk")
+
+    assert "is at version 2" in recover(node, "--from", offered_path)
+
+    deployment.cluster.start_all_nodes()
+    assert read_history(deployment) == history
+
+
+def test_unused_recovery_is_only_as_recent_as_its_source(create_deployment):
+    deployment = create_deployment(replica_count=3)
+    cluster = deployment.cluster
+    recent, _, stale = cluster.nodes.values()
+    wait_for_whole_ledgers(deployment)
+    cluster.stop_nodes(stale.config.name)
+    deployment.start_training()
+    deployment.wait_for_version(1)
+    deployment.wait_until_complete(recent.config.name)
+    cluster.stop_nodes(*cluster.nodes)
+    assert "is at version 0" in recover(stale)
+
+    assert "is at version 1" in recover(stale, "--from", recent.path)
+
+
+def test_recover_ends_the_wait_after_two_unaware_recoveries(create_deployment):
+    deployment, history = train_and_stop(create_deployment, 3)
+    cluster = deployment.cluster
+    kept, discarded, third = cluster.nodes.values()
+    recover(kept)
+    recover(discarded, "--version", 1)
+    cluster.start_nodes(kept.config.name, discarded.config.name)
+    Replica(kept.path).wait_for_reason("two histories")
+    cluster.start_nodes(third.config.name)
+    Replica(third.path).wait_for_reason("two histories")
+    cluster.stop_nodes(kept.config.name)
+
+    assert "ends with version 1" in recover(kept)
+
+    cluster.start_nodes(kept.config.name)
+    assert read_history(deployment) == history
+    wait_until(open_node_ledger(discarded).forks.list_ids, "the other recovery is kept aside")
