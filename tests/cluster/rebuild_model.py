@@ -13,7 +13,7 @@ Every decision comes from `secagg.cluster.rebuild_rules`. The model supplies the
 - One participant of a rebuild may have run again since it was read. It then contributes any
   entries and never confirms.
 - One participant may be unable to store, and only confirms. It then counts as faulty, unless the
-  head is the newest entry that exists.
+  head is released, is the newest entry, and no replica runs that could commit another.
 - `recover` first copies a chain and then writes its entry, and may crash in between or before it
   creates its token. The token may also never be used, as after a reboot.
 - A disk that missed a recovery counts as faulty until it has caught up. Alternatively it is intact,
@@ -552,7 +552,10 @@ class Model:
                         continue
                     newest = max(i for i, entry in enumerate(state.entries) if entry.offset)
                     is_intact = full is not None and not state.replicas[full].is_faulty
-                    if is_intact and get_index(plan.head) != newest:
+                    may_commit = any(item.running != STOPPED for item in base.replicas)
+                    if is_intact and (
+                        may_commit or not get_index(plan.head) == newest == state.released
+                    ):
                         continue
                     successor = append_entry(
                         base,

@@ -141,6 +141,26 @@ def test_replicas_restart_etcd_one_at_a_time_and_keep_their_children(tmp_path):
         assert [replica.find_process("child") for replica in replicas] == children
 
 
+def test_successor_serves_only_after_the_restarts_so_that_the_next_replica_may_stop(tmp_path):
+    with create_replicas(tmp_path) as replicas:
+        authority, (replaced, stopped, survivor) = trust_authority(tmp_path, replicas), replicas
+        start_replicas(*replicas)
+        processes = list_etcd_processes([stopped, survivor])
+        replaced.kill()
+        replaced.wipe_disk()
+        revoke_replicas(authority, [replaced], [stopped, survivor])
+        wait_until(lambda: len(survivor.list_members()) == 2, "the member is removed")
+        directory = replaced.directory
+        write_node_directory(directory, authority, directory.config, b"", has_key=True)
+
+        start_replicas(replaced)
+
+        assert all(map(has_exited, processes.values()))
+        assert_all_are_voters(replicas, {})
+        stopped.kill()
+        survivor.write_value("key", b"1")
+
+
 def test_revoked_member_is_removed_once_and_a_new_key_rejoins(tmp_path):
     with create_replicas(tmp_path) as replicas:
         authority = trust_authority(tmp_path, replicas)

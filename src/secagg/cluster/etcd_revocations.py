@@ -59,6 +59,12 @@ class EtcdRevocationList:
         signed_list = builder.sign(generate_key("node"), hashes.SHA256())
         return signed_list.public_bytes(serialization.Encoding.DER)
 
-    async def wait_for_change(self) -> None:
+    async def wait_for_change(self) -> set[str]:
+        """Return the names of the nodes that have been revoked since `prepare_flags`."""
         while self._revocations.list_serial_numbers() == self._serial_numbers:
             await asyncio.sleep(POLL_SECONDS)
+        return {
+            entry.name
+            for entry in self._revocations.entries.values()
+            if any(int(number, 16) not in self._serial_numbers for number in entry.serial_numbers)
+        }

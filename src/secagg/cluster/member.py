@@ -171,6 +171,8 @@ class ReplicaMember:
 
     async def _admit_replica(self, request: messages.JoinRequest) -> dict[str, str]:
         self._check_address(request.sender)
+        if request.sender.name in self._exchange.deferred_names:
+            raise UnavailableError("its etcd first restarts for a revocation")
         if not await is_member_healthy(self._gateway):
             raise UnavailableError("its etcd has no leader yet")
         cluster_version = await self._gateway.get_cluster_version()

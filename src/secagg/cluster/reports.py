@@ -42,6 +42,8 @@ class ReportExchange:
         self.has_leader = False
         self.is_coordinating = False
         self.is_restart_planned = False
+        self.deferred_names: set[str] = set()
+        """The successors that may join only after the planned restart. No report has them."""
 
     def create_report(self) -> Report:
         return Report(

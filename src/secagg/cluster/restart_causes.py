@@ -98,19 +98,29 @@ class RestartCauses:
         return False
 
     async def _wait_for_revocation(self) -> Restart:
-        """The replicas restart one at a time, so that each rejoins if the others are a quorum."""
+        """The replicas restart one at a time, so that each rejoins if the others are a quorum.
+
+        They restart before a successor joins, because an operator may then stop the next replica.
+        """
         exchange = self._exchange
-        await self.revocation_list.wait_for_change()
+        revoked_names = await self.revocation_list.wait_for_change()
         exchange.is_restart_planned = True
-        for poll_count in itertools.count():
-            await asyncio.sleep(_POLL_SECONDS)
-            await exchange.collect_reports()  # The last ones may include the revoked replica.
-            must_yield = poll_count * _POLL_SECONDS < _MAX_YIELD_SECONDS and any(
-                not report.has_leader or (report.is_restart_planned and report.name < self._name)
-                for report in exchange.list_peer_reports()
-            )
-            if not must_yield and await self._can_rebuild():
-                break
+        try:
+            for poll_count in itertools.count():
+                is_early = poll_count * _POLL_SECONDS < _MAX_YIELD_SECONDS
+                exchange.deferred_names = revoked_names if is_early else set()
+                await asyncio.sleep(_POLL_SECONDS)
+                await exchange.collect_reports()  # The last ones may include the revoked replica.
+                must_yield = is_early and any(
+                    not report.has_leader
+                    or (report.is_restart_planned and report.name < self._name)
+                    for report in exchange.list_peer_reports()
+                    if report.start or report.name not in revoked_names
+                )
+                if not must_yield and await self._can_rebuild():
+                    break
+        finally:
+            exchange.deferred_names = set()
         return Restart("a node was revoked")
 
     async def _wait_for_unwritable_list(self) -> Restart:
