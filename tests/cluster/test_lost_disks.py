@@ -10,6 +10,7 @@ import pytest
 
 from secagg.cluster.etcd_binary import require_etcd
 from secagg.storage.etcd_store import KEY_PREFIX
+from secagg.storage.ledger.chain import trace_chain
 from secagg.storage.ledger.core_interface import TAIL_KEY
 from secagg.storage.ledger.entry import parse_entry_id
 from tests.support.corruption import flip_bit
@@ -136,6 +137,8 @@ def test_damaged_replica_catches_up(replicas, all_restart):
 
         start_replicas(*stopped)
 
+        assert not trace_chain(target.read_head(), target.ledger.read_headers()).gaps
+        assert any(damage in item.record_keys for item in target.ledger.read_headers().values())
         assert target.get_member_id() != member_id
         assert_all_are_voters(replicas, expected_values)
 

@@ -9,6 +9,7 @@ import asyncio
 import logging
 import random
 import secrets
+from collections.abc import Sequence
 
 from secagg.cluster import rebuild_rules
 from secagg.cluster.etcd_binary import read_etcd_version
@@ -26,7 +27,9 @@ from secagg.cluster.runtime import Launch, ReplicaRuntime
 from secagg.concurrency import run_in_thread_to_completion
 from secagg.configuration import NodeConfig
 from secagg.errors import UnavailableError
-from secagg.storage.ledger.entry import Entry, EntryHeader, decode_entry
+from secagg.storage.ledger.chain import knows_recoveries, select_head
+from secagg.storage.ledger.entry import Entry, EntryHeader, EntryId, decode_entry
+from secagg.storage.ledger.index import MissingEntryError
 
 logger = logging.getLogger(__name__)
 
@@ -84,15 +87,17 @@ class Participant:
                 raise
             self._stored_start = start.header
 
-    async def _store_start(self, start: Entry, source_names: tuple[str, ...]) -> None:
-        async def write_entries(entries: list[Entry]) -> None:
-            await run_in_thread_to_completion(lambda: self._disk.write_entries(entries))
-
-        entry_id = start.previous
-        while entry_id := await asyncio.to_thread(self._disk.find_missing_entry, entry_id):
-            await write_entries(await self._peers.fetch_chain_page(source_names, entry_id))
-        await write_entries([start])
+    async def _store_start(self, start: Entry, source_names: Sequence[str]) -> None:
+        await self._copy_chain(start.previous, source_names)
+        await self._write_entries([start])
         await run_in_thread_to_completion(lambda: self._disk.delete_repeated_starts(start.header))
+
+    async def _write_entries(self, entries: Sequence[Entry]) -> None:
+        await run_in_thread_to_completion(lambda: self._disk.write_entries(entries))
+
+    async def _copy_chain(self, entry_id: EntryId | None, source_names: Sequence[str]) -> None:
+        while entry_id := await asyncio.to_thread(self._disk.find_missing_entry, entry_id):
+            await self._write_entries(await self._peers.fetch_chain_page(source_names, entry_id))
 
     async def launch_generation(self, request: LaunchRequest) -> None:
         async with self._lock:
@@ -116,6 +121,7 @@ class Participant:
             if not self._runtime.is_in_generation(start):
                 await self._runtime.leave_generation()
                 await self._leave_other_history(start, names)
+                await self._catch_up(start, names)
             version = await asyncio.to_thread(read_etcd_version)
             peer_urls = await self._peers.send_request(
                 random.choice(names),
@@ -127,7 +133,7 @@ class Participant:
             self._runtime.enter_generation(Launch(start, peer_urls, is_new_cluster=False))
 
     async def _leave_other_history(self, start: EntryHeader, names: list[str]) -> None:
-        summary = await self._exchange.create_summary()
+        summary = await self._exchange.create_summary(rereads_entries=True)
         if conflict := rebuild_rules.find_join_conflict(start, summary):
             raise UnavailableError(conflict)
         if recovery_ids := rebuild_rules.list_recoveries_to_reject(start, summary):
@@ -138,3 +144,24 @@ class Participant:
                 raise UnavailableError("no majority has recorded this disk's recovery as rejected")
         self._disk.token.delete_file()
         await run_in_thread_to_completion(lambda: self._disk.discard_foreign_entries(start))
+
+    async def _catch_up(self, start: EntryHeader, names: Sequence[str]) -> None:
+        """Copy every released entry, so that a replica that serves has an intact ledger."""
+        summaries = await self._peers.fetch_summaries(names)
+        if len(summaries) < self._exchange.majority_size:
+            raise UnavailableError("the running majority has not read its ledgers yet")
+        head = select_head(
+            header
+            for summary in summaries.values()
+            for header in summary.headers
+            if header.position > start.position and knows_recoveries(start, header)
+        )
+        # A peer may have deleted a head without records by now, but keeps its chain.
+        for entry_id in (head.previous, head.id) if head else (start.previous,):
+            try:
+                await self._copy_chain(entry_id, names)
+            except (
+                MissingEntryError,
+                OSError,
+            ) as error:  # The core acknowledges only a whole chain.
+                logger.info("the core will continue the copy of the ledger: %s", error)
