@@ -16,7 +16,11 @@ from secagg.transport.errors import ErrorCode, RequestError
 
 
 async def change_base(
-    client: ClusterClient, directory: FederationDirectory, source: int | Path
+    client: ClusterClient,
+    directory: FederationDirectory,
+    source: int | Path,
+    *,
+    accepts_disclosure: bool = False,
 ) -> int:
     """`source` is a version or a file. Return the number of the version that is trained from it."""
     with lock_authority(directory) as authority:
@@ -30,7 +34,13 @@ async def change_base(
         deadline = loop.time() + client.timeout_seconds
         head = await client.get_head()
         while True:
-            base = sign_base(authority.signing_key, head.digest, model, source_version)
+            base = sign_base(
+                authority.signing_key,
+                head.digest,
+                model,
+                source_version,
+                accepts_disclosure=accepts_disclosure,
+            )
             next_version = head.manifest.version + 1
             try:
                 await client.send_command(ChangeBase(base))

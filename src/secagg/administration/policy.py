@@ -6,7 +6,7 @@ from typing import Any
 
 from secagg.administration.settings import POLICY_KEYS
 from secagg.errors import ConfigurationError
-from secagg.protocol.membership import Policy
+from secagg.protocol.membership import DEFAULT_MIN_CHANGED_SITES, Policy
 from secagg.protocol.parameters import (
     MIN_SAMPLE_SIZE,
     compute_parameters,
@@ -57,6 +57,12 @@ def derive_policy(
             f"min_organizations={min_organizations} is invalid: "
             f"expected 1 to sample_size={sample_size}"
         )
+    min_changed_sites = values.get("min_changed_sites", DEFAULT_MIN_CHANGED_SITES)
+    if min_changed_sites > sample_size:
+        raise ConfigurationError(
+            f"min_changed_sites={min_changed_sites} is invalid: "
+            f"expected 1 to sample_size={sample_size}"
+        )
     organization_cap = max(max_colluding_sites, 1)
     if len(organizations) >= sample_size:
         while sum(min(count, organization_cap) for count in site_counts) < sample_size:
@@ -73,6 +79,10 @@ def derive_policy(
         threat_model,
         values.get("max_sample_count"),
         values.get("max_update_norm"),
+        admitted_sample_count=values.get("admitted_sample_count"),
+        admitted_update_norm=values.get("admitted_update_norm"),
+        tolerance=values.get("tolerance"),
+        min_changed_sites=min_changed_sites,
     )
 
 

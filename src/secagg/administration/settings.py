@@ -25,6 +25,10 @@ POLICY_KEYS = (
     "threat_model",
     "max_sample_count",
     "max_update_norm",
+    "admitted_sample_count",
+    "admitted_update_norm",
+    "tolerance",
+    "min_changed_sites",
 )
 
 _METRIC_PATTERN = re.compile(r"[A-Za-z_][A-Za-z0-9_./@-]{0,63}")
@@ -37,6 +41,8 @@ class _Rule:
     expected: str
     parse: Callable[[Any], object]
     """Raises ValueError, TypeError or KeyError for an invalid value."""
+    none_word: str | None = None
+    """The text of the value None."""
 
 
 def _create_number_rule(
@@ -54,7 +60,7 @@ def _create_number_rule(
         return number
 
     expected = f"{'an integer' if number_type is int else 'a number'} from {minimum} to {maximum}"
-    return _Rule(expected + (f", or {none_word}" if none_word else ""), parse_number)
+    return _Rule(expected + (f", or {none_word}" if none_word else ""), parse_number, none_word)
 
 
 def _parse_metrics(value: Any) -> tuple[str, ...]:
@@ -78,7 +84,6 @@ _RULES = {
     "round_seconds": _create_number_rule(float, 8, 86_400),
     "back_to_back": _BOOLEAN_RULE,
     "max_versions": _create_number_rule(int, 1, 10**9, "unlimited"),
-    "modulus_bits": _create_number_rule(int, 16, 32),
     "metrics": _Rule(
         f"at most {MAX_METRIC_COUNT} distinct names separated by commas, each matching "
         f"{_METRIC_PATTERN.pattern}",
@@ -92,6 +97,10 @@ _RULES = {
     "threat_model": _Rule("malicious or semi_honest", _parse_threat_model),
     "max_sample_count": _create_number_rule(int, 1, MAX_SAMPLE_COUNT, "unlimited"),
     "max_update_norm": _create_number_rule(float, 1e-30, 1e30, "unlimited"),
+    "admitted_sample_count": _create_number_rule(int, 1, MAX_SAMPLE_COUNT, "auto"),
+    "admitted_update_norm": _create_number_rule(float, 1e-30, 1e30, "auto"),
+    "tolerance": _create_number_rule(float, 1e-6, 0.1, "auto"),
+    "min_changed_sites": _create_number_rule(int, 1, MAX_SAMPLE_SIZE),
     "worker_count": _create_number_rule(int, 1, MAX_WORKER_COUNT, "auto"),
 }
 
@@ -113,6 +122,11 @@ def parse_settings(values: Mapping[str, object]) -> dict[str, Any]:
     """Validate values that are strings or TOML values. `auto` and `unlimited` become None."""
     parsed_values = {}
     for key, value in values.items():
+        if key == "modulus_bits":
+            raise ConfigurationError(
+                "modulus_bits no longer exists, because each attempt uses the fewest bits that "
+                "meet the accuracy floor. For smaller uploads, raise the floor: tolerance=1e-3"
+            )
         if key not in _RULES:
             nearest_keys = difflib.get_close_matches(key.lower(), _RULES, n=1)
             suggestion = f"did you mean {nearest_keys[0]}? " if nearest_keys else ""
@@ -129,11 +143,13 @@ def parse_settings(values: Mapping[str, object]) -> dict[str, Any]:
     return parsed_values
 
 
-def format_value(value: object) -> str:
-    """Return the text that `parse_settings` reads back as `value`."""
+def format_value(key: str, value: object) -> str:
+    """Return the text that `parse_settings` reads back as the `value` of `key`."""
     if isinstance(value, tuple):
         return ",".join(value)
-    return "unlimited" if value is None else str(value).lower().removesuffix(".0")
+    if value is None:
+        return str(_RULES[key].none_word)
+    return str(value).lower().removesuffix(".0")
 
 
 def select_policy_values(values: Mapping[str, Any]) -> dict[str, Any]:

@@ -71,7 +71,8 @@ def show_settings(
     if as_json:
         print_json(values)
     else:
-        print_table(("KEY", "VALUE"), ((key, format_value(value)) for key, value in values.items()))
+        rows = ((key, format_value(key, value)) for key, value in values.items())
+        print_table(("KEY", "VALUE"), rows)
 
 
 @settings_app.command("set")

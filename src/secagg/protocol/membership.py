@@ -12,6 +12,7 @@ from secagg.protocol.wire import FORMAT_VERSION, Count, Digest, Document, decode
 
 ConfigValue = bool | int | float | str
 TrainerConfig = dict[str, ConfigValue]
+DEFAULT_MIN_CHANGED_SITES = 3
 
 
 class RosterEntry(Document, frozen=True, array_like=True):
@@ -65,6 +66,13 @@ class Policy(Document, frozen=True):
     """A site whose result exceeds one of these two withdraws."""
     trainer_config: TrainerConfig = {}  # noqa: RUF012 - msgspec copies the default
     """What every trainer receives as `context.config`."""
+    admitted_sample_count: int | None = None
+    admitted_update_norm: float | None = None
+    """Up to these two, the limits that an attempt measures make no site an outlier."""
+    tolerance: float | None = None
+    """The accuracy floor, relative to the survivors' mean largest change. None is the default."""
+    min_changed_sites: int = DEFAULT_MIN_CHANGED_SITES
+    """An attempt aborts if some survivors changed the model, but fewer than this."""
 
     @property
     def parameters(self) -> Parameters:

@@ -1,4 +1,4 @@
-"""Operational settings: timing, precision and the averaged metrics. They are not signed."""
+"""Operational settings: timing and the averaged metrics. They are not signed."""
 
 from secagg.protocol.wire import Document
 
@@ -11,8 +11,6 @@ class Settings(Document, frozen=True, kw_only=True):
     back_to_back: bool = False
     max_versions: int | None = None
     """No attempt opens once this version is published."""
-    modulus_bits: int = 32
-    """16 to 32."""
     metrics: tuple[str, ...] = ("loss",)
     """Names of the training metrics that are averaged under the masks."""
     paused: bool = False

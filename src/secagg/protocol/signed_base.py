@@ -6,6 +6,7 @@ It is no version: the head stays, and its successor is the average of survivors 
 import struct
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
 from secagg.errors import ProtocolError
 from secagg.protocol.signatures import sign_payload, verify_signature
@@ -20,6 +21,8 @@ class SignedBase(Document, frozen=True):
     source_version: Count | None
     """The version that has this model, after a revert; None for a replacement."""
     signature: bytes
+    accepts_disclosure: bool = False
+    """Whether the authority accepts what repeated sums can disclose; see `differencing`."""
 
     @property
     def model(self) -> BlobRef:
@@ -32,24 +35,31 @@ class SignedBase(Document, frozen=True):
         return f"revert to version {self.source_version}"
 
 
-def _encode_payload(head_digest: bytes, model: BlobRef, source_version: int | None) -> bytes:
-    version = -1 if source_version is None else source_version
-    return head_digest + model.digest + struct.pack("<qq", model.size, version)
+def _encode_payload(base: SignedBase) -> bytes:
+    version = -1 if base.source_version is None else base.source_version
+    payload = base.head_digest + base.model_digest + struct.pack("<qq", base.model_size, version)
+    return payload + b"\x01" if base.accepts_disclosure else payload
 
 
 def sign_base(
-    authority_key: Ed25519PrivateKey, head_digest: bytes, model: BlobRef, source_version: int | None
+    authority_key: Ed25519PrivateKey,
+    head_digest: bytes,
+    model: BlobRef,
+    source_version: int | None,
+    *,
+    accepts_disclosure: bool = False,
 ) -> SignedBase:
-    payload = _encode_payload(head_digest, model, source_version)
-    signature = sign_payload(authority_key, "base", payload)
-    return SignedBase(head_digest, model.digest, model.size, source_version, signature)
+    base = SignedBase(
+        head_digest, model.digest, model.size, source_version, b"", accepts_disclosure
+    )
+    return replace(base, signature=sign_payload(authority_key, "base", _encode_payload(base)))
 
 
 def verify_base(authority_key: bytes, base: SignedBase | None, head_digest: bytes) -> None:
     """None, which selects the head's own model, needs no signature."""
     if base is None:
         return
-    payload = _encode_payload(base.head_digest, base.model, base.source_version)
+    payload = _encode_payload(base)
     verify_signature(authority_key, "base", payload, base.signature, signer="the authority")
     if base.head_digest != head_digest:
         raise ProtocolError(
