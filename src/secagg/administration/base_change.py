@@ -9,6 +9,7 @@ from secagg.administration.client import ClusterClient
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.provisioning import load_model
 from secagg.errors import ConfigurationError, UnavailableError
+from secagg.protocol.differencing import require_disclosure_acceptance
 from secagg.protocol.operations import ChangeBase
 from secagg.protocol.signed_base import sign_base
 from secagg.protocol.wire import BytesLike, create_blob_ref
@@ -25,9 +26,15 @@ async def change_base(
     """`source` is a version or a file. Return the number of the version that is trained from it."""
     with lock_authority(directory) as authority:
         data = await _load_source(client, source)
-        model, source_version = (
-            create_blob_ref(0, data),
-            None if isinstance(source, Path) else source,
+        model = create_blob_ref(0, data)
+        source_version = None if isinstance(source, Path) else source
+        # The leader checks this too, but only after the upload.
+        state = authority.read_state()
+        require_disclosure_acceptance(
+            "a replacement" if source_version is None else "a revert",
+            state.policy.sample_size,
+            state.roster,
+            is_accepted=accepts_disclosure,
         )
         await client.upload_base(model, data)
         loop = asyncio.get_running_loop()

@@ -7,6 +7,7 @@ import typer
 
 from secagg.cli.options import (
     DEFAULT_TIMEOUT_SECONDS,
+    AcceptDisclosure,
     AsJson,
     ClientPath,
     FederationPath,
@@ -122,14 +123,18 @@ def download_model(
     )
 
 
-def _change_base(directory: Path, source: int | Path, timeout_seconds: float) -> None:
+def _change_base(
+    directory: Path, source: int | Path, accepts_disclosure: bool, timeout_seconds: float
+) -> None:
     from secagg.administration.base_change import change_base
     from secagg.administration.directories import FederationDirectory
 
     next_version = run_with_client(
         directory,
         timeout_seconds,
-        lambda client: change_base(client, FederationDirectory(directory), source),
+        lambda client: change_base(
+            client, FederationDirectory(directory), source, accepts_disclosure=accepts_disclosure
+        ),
     )
     description = source if isinstance(source, Path) else f"version {source}"
     print_line(
@@ -142,10 +147,11 @@ def _change_base(directory: Path, source: int | Path, timeout_seconds: float) ->
 def revert_model(
     directory: FederationPath,
     version: Annotated[int, typer.Option("--to", min=0, metavar="N", help="A published version.")],
+    accepts_disclosure: AcceptDisclosure = False,
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Train the next version from an earlier one. An open attempt is aborted."""
-    _change_base(directory, version, timeout)
+    _change_base(directory, version, accepts_disclosure, timeout)
 
 
 @app.command("replace")
@@ -155,6 +161,7 @@ def replace_model(
     dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Only compare FILE with the newest version.")
     ] = False,
+    accepts_disclosure: AcceptDisclosure = False,
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Train the next version from a file, which may have other tensors and shapes."""
@@ -165,7 +172,7 @@ def replace_model(
     ):
         print_line(line)
     if not dry_run:
-        _change_base(directory, file, timeout)
+        _change_base(directory, file, accepts_disclosure, timeout)
 
 
 @app.command("verify")

@@ -61,6 +61,13 @@ AllowStall = Annotated[
     bool,
     typer.Option("--allow-stall", help="Apply it even if the roster can no longer fill a sample."),
 ]
+AcceptDisclosure = Annotated[
+    bool,
+    typer.Option(
+        "--accept-disclosure",
+        help="Sign that sums on a repeated model may disclose the update of a site that drops out.",
+    ),
+]
 Timeout = Annotated[
     float,
     typer.Option(
