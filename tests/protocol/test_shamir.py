@@ -1,10 +1,11 @@
+import os
+
 import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from secagg.errors import ConfigurationError, ProtocolError
-from secagg.protocol.sharing import shamir
 from secagg.protocol.sharing.shamir import SHARE_BYTES, combine_shares, split_secret
 
 SECRET = bytes(range(7, 256, 8))
@@ -62,7 +63,7 @@ def test_share_bits_are_uniform():
 
 def test_random_value_equal_to_prime_is_redrawn(monkeypatch):
     random_bytes = iter([b"\xff" * 72, b"\x01\x00\x00\x00" * 18])
-    monkeypatch.setattr(shamir.os, "urandom", lambda _: next(random_bytes))
+    monkeypatch.setattr(os, "urandom", lambda _: next(random_bytes))
 
     assert split_secret(bytes(32), 2, 2)[0] == b"\x01\x00\x00\x00" * 9
 

@@ -9,7 +9,8 @@ from secagg.errors import ProtocolError
 from secagg.protocol.descriptor import Descriptor, RunContext, RunKind
 from secagg.protocol.manifest import Certificate, Evidence, Manifest, Statement
 from secagg.protocol.membership import Roster, verify_policy
-from secagg.protocol.signatures import SIGNATURE_BYTES, verify_signature
+from secagg.protocol.sharing.reports import SumStatement
+from secagg.protocol.signatures import SIGNATURE_BYTES, Purpose, verify_signature
 from secagg.protocol.signed_base import verify_base
 from secagg.protocol.wire import (
     compute_digest,
@@ -34,9 +35,22 @@ def validate_statement(context: RunContext, statement: Statement) -> None:
         raise ProtocolError(f"cannot accept survivor set: {validation_error}")
 
 
+def validate_sum_statement(context: RunContext, statement: SumStatement) -> None:
+    if statement.descriptor_digest != context.digest:
+        raise ProtocolError(f"{statement.kind} statement names another descriptor")
+    if validation_error := context.find_survivor_error(context.unpack(statement.reporters)):
+        raise ProtocolError(
+            f"cannot accept the set of the {statement.kind} sum: {validation_error}"
+        )
+
+
+def get_signature_purpose(statement: Statement | SumStatement) -> Purpose:
+    return "sum" if isinstance(statement, SumStatement) else "statement"
+
+
 def verify_certificate(
     context: RunContext,
-    statement: Statement,
+    statement: Statement | SumStatement,
     certificate: Certificate,
     verify: SignatureVerifier = verify_signature,
 ) -> None:
@@ -49,10 +63,11 @@ def verify_certificate(
     if len(certificate.signatures) != len(member_indexes) * SIGNATURE_BYTES:
         raise ProtocolError("certificate does not have one signature for each signer")
     payload = statement.payload
+    purpose = get_signature_purpose(statement)
     for row, member_index in enumerate(member_indexes):
         site = context.sites[context.committee[member_index]]
         signature = certificate.signatures[row * SIGNATURE_BYTES : (row + 1) * SIGNATURE_BYTES]
-        verify(site.identity_key, "statement", payload, signature, signer=site.site_id)
+        verify(site.identity_key, purpose, payload, signature, signer=site.site_id)
 
 
 def verify_link(previous_version: int, previous_digest: bytes, manifest: Manifest) -> None:

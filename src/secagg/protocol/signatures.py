@@ -10,7 +10,16 @@ from secagg.errors import ProtocolError
 
 SIGNATURE_BYTES = 64
 Purpose = Literal[
-    "policy", "roster", "base", "keys", "statement", "revocation", "renewal", "renewals", "waiver"
+    "policy",
+    "roster",
+    "base",
+    "keys",
+    "sum",
+    "statement",
+    "revocation",
+    "renewal",
+    "renewals",
+    "waiver",
 ]
 
 

@@ -24,7 +24,8 @@ from secagg.protocol.sharing.shamir import SHARE_BYTES, split_secret
 from secagg.protocol.wire import BytesLike, compute_digest
 
 COMMITMENT_BYTES = 32
-CIPHERTEXT_BYTES = SHARE_BYTES + 16
+TAG_BYTES = 16
+CIPHERTEXT_BYTES = SHARE_BYTES + TAG_BYTES
 SHARE_DIGEST_BYTES = 8
 ENTRY_BYTES = CIPHERTEXT_BYTES + SHARE_DIGEST_BYTES
 _NONCE = bytes(12)
@@ -35,6 +36,8 @@ class ShareKind(StrEnum):
     MASK_KEY = "mask-key-share"
     TRAILER_MASK = "trailer-mask-share"
     SELF_MASK = "self-mask-share"
+    SIZE_REPORT = "size-report-share"
+    BOUND_REPORT = "bound-report-share"
 
 
 def get_bundle_size(committee_size: int) -> int:
@@ -67,11 +70,31 @@ def get_self_mask_binding(participants: bytes, encoding_digest: bytes) -> bytes:
     return compute_digest(participants) + encoding_digest
 
 
-def _create_cipher(
-    shared_secret: bytes, run: bytes, kind: ShareKind, sender: int, recipient: int, binding: bytes
-) -> tuple[AESGCM, bytes]:
-    associated_data = run + kind.encode() + struct.pack("<2I", sender, recipient) + binding
-    return AESGCM(derive_key(shared_secret, run, kind, sender, recipient)), associated_data
+class ShareCipher:
+    """Encrypts the one share of `kind` that `sender` sends to `recipient` in a run."""
+
+    def __init__(
+        self,
+        shared_secret: bytes,
+        run: bytes,
+        kind: ShareKind,
+        sender: int,
+        recipient: int,
+        binding: bytes = b"",
+    ) -> None:
+        self._cipher = AESGCM(derive_key(shared_secret, run, kind, sender, recipient))
+        positions = struct.pack("<2I", sender, recipient)
+        self._associated_data = run + kind.encode() + positions + binding
+
+    def encrypt_share(self, share: bytes) -> bytes:
+        return self._cipher.encrypt(_NONCE, share, self._associated_data)
+
+    def decrypt_share(self, ciphertext: bytes) -> bytes | None:
+        """Return None if `ciphertext` fails authentication."""
+        try:
+            return self._cipher.decrypt(_NONCE, ciphertext, self._associated_data)
+        except InvalidTag:
+            return None
 
 
 def create_bundle(
@@ -89,10 +112,10 @@ def create_bundle(
         if recipient not in shared_secrets:
             parts.append(bytes(ENTRY_BYTES))
             continue
-        cipher, associated_data = _create_cipher(
+        cipher = ShareCipher(
             shared_secrets[recipient], context.digest, kind, sender, recipient, binding
         )
-        parts += (cipher.encrypt(_NONCE, share, associated_data), compute_share_digest(share))
+        parts += (cipher.encrypt_share(share), compute_share_digest(share))
     return b"".join(parts)
 
 
@@ -124,11 +147,8 @@ def decrypt_share(
     binding: bytes,
 ) -> bytes:
     """Return the share, or zeros: one sender's bad entry must not block the other shares."""
-    cipher, associated_data = _create_cipher(shared_secret, run, kind, sender, recipient, binding)
-    try:
-        return cipher.decrypt(_NONCE, ciphertext, associated_data)
-    except InvalidTag:
-        return bytes(SHARE_BYTES)
+    cipher = ShareCipher(shared_secret, run, kind, sender, recipient, binding)
+    return cipher.decrypt_share(ciphertext) or bytes(SHARE_BYTES)
 
 
 def encode_share_table(bundles: Sequence[BytesLike]) -> memoryview:
