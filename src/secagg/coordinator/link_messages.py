@@ -69,8 +69,6 @@ class SiteEvent(Document, frozen=True, array_like=True):
     """From a core: the run of the site's upload that it has verified; empty if that is lost."""
     processes: tuple[SiteProcess, ...] = ()
     """With an arrival, and whenever they change: all that the worker holds, the newest last."""
-    is_blocking: bool = False
-    """With `staged_run`: the upload is deferred, and others wait for its disk space."""
 
 
 class EventBatch(Document, frozen=True):

@@ -117,17 +117,15 @@ def test_overdue_commit(slot, now, leaderless_at, is_overdue):
     assert state.is_commit_overdue(now, leaderless_at) == is_overdue
 
 
-def test_uploads_that_are_not_addable_are_verified_once_and_are_no_backlog():
-    state = create_state(deferred_slots=range(40))
+def test_uploads_are_verified_once_while_the_sum_is_invalid():
+    state = create_state()
+    state.is_sum_valid = False
     for slot in range(40):
         state.record_file_size(slot, SIZE, 0.0)
-        upload = state.select_complete_upload()
-        assert not state.can_add(upload)
-        state.record_verification(upload, 0.0, is_added=False)
+        state.record_verification(state.select_complete_upload(), 0.0, is_added=False)
 
     assert state.select_complete_upload() is None
-    assert not state.has_backlog(0.0)
-    state.adopt_view(create_view(), 0, 0.0)
+    state.record_sum_reset(0.0)
     assert state.select_complete_upload().slot == 0
 
 
@@ -235,7 +233,7 @@ def check_random_schedule(seed):
             checkpoints.append((state.sequence_number, list(running_sum)))
         elif (upload := state.select_complete_upload()) is not None:
             is_corrupt = has_faults and generator.random() < 0.2
-            if can_add := state.can_add(upload):
+            if can_add := state.is_sum_valid:
                 running_sum.append(-1 if is_corrupt else upload.slot)
             if is_corrupt:
                 state.record_corruption(upload, 0, 0.0, is_added=can_add)

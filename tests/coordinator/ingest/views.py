@@ -14,21 +14,18 @@ SLOW_RATE, MEDIUM_RATE, FAST_RATE = 250_000, 625_000, 125_000_000
 NARROW_SLOT = SAMPLE_SIZE - 1
 
 
-def create_view(closed_slots=(), deferred_slots=()):
+def create_view(closed_slots=(), size=SIZE):
     open_slots = np.ones(SAMPLE_SIZE, np.bool_)
     open_slots[list(closed_slots)] = False
-    addable_slots = open_slots.copy()
-    addable_slots[list(deferred_slots)] = False
     return SimpleNamespace(
         attempt=SimpleNamespace(settings=SETTINGS, upload_deadline=570.0),
         context=SimpleNamespace(size=SAMPLE_SIZE),
         upload_format=SimpleNamespace(
             sum_size=SIZE,
-            get_upload_size=lambda slot: SIZE,
+            get_upload_size=lambda slot: size,
             is_narrow=lambda slot: slot == NARROW_SLOT,
         ),
         open_slots=open_slots,
-        addable_slots=addable_slots,
     )
 
 

@@ -97,8 +97,8 @@ class Accumulator:
             await self._changed.wait(min(delay_seconds, state.run.attempt.settings.round_seconds))
 
     async def _add_upload(self, upload: Upload) -> None:
-        """An upload that is not addable is only verified, so that its site can repeat it early."""
-        state, slot, can_add = self._state, upload.slot, self._state.can_add(upload)
+        """While the sum is invalid an upload is only verified, so that its site can repeat it."""
+        state, slot, can_add = self._state, upload.slot, self._state.is_sum_valid
         remaining_size = None
         if self._has_found_corruption or not can_add:
             remaining_size = await asyncio.to_thread(self._read_file, upload, should_add=False)

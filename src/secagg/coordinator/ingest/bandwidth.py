@@ -94,12 +94,12 @@ class BandwidthBudget:
     def end_transfer(self, key: Hashable) -> None:
         self._transfers.pop(key, None)
 
-    def request_capacity(self) -> bool:
-        """Whether one more transfer may start."""
+    def request_capacity(self, fraction: float = 1.0) -> bool:
+        """Whether one more transfer may start within `fraction` of the budget."""
         transfers = self._list_counted_transfers()
         load = sum(min(1.0, item.demand / self._max_transfer_demand) for item in transfers)
         self._has_refused |= load >= self._max_fast_count
-        return load < self._max_fast_count
+        return load < fraction * self._max_fast_count
 
     def adjust_rate(self, now: float, idle_fraction: float, *, is_link_full: bool) -> None:
         """Call every `ADJUSTMENT_SECONDS`. It also forgets the transfers that no worker reports.

@@ -6,6 +6,7 @@ from typing import NoReturn, TypeVar
 
 from secagg.concurrency import (
     Notifier,
+    get_monotonic_time,
     repeat_forever,
     retry_until_available,
     run_until_first_raises,
@@ -51,6 +52,7 @@ class RunIngest:
         self._checks: dict[int, asyncio.Event] = {}
         """By slot, for each upload whose site awaits its verification."""
         self._is_closed = False
+        self._started_at = get_monotonic_time()
 
     async def load_files(self) -> None:
         """Adopt the uploads that a previous core process staged."""
@@ -99,13 +101,11 @@ class RunIngest:
             if upload.is_verified:
                 self._report_upload(upload)
 
-    def _report_upload(self, upload: Upload, *, is_blocking: bool = False) -> None:
+    def _report_upload(self, upload: Upload) -> None:
         """The leader asks for the last checkpoints once every awaited upload is on a node."""
         index = self.state.run.context.sample[upload.slot]
         staged_run = self.digest if upload.is_verified else b""
-        self._services.follower.send_event(
-            SiteEvent(index, staged_run=staged_run, is_blocking=is_blocking)
-        )
+        self._services.follower.send_event(SiteEvent(index, staged_run=staged_run))
 
     def _publish_check(self, upload: Upload) -> None:
         self._corruptions.record_check(
@@ -139,8 +139,6 @@ class RunIngest:
         self.queue.start_transfers()
         if self.queue.is_waiting_for_disk:
             self.changed.notify()
-            for upload in self.state.list_blocking_uploads():
-                self._report_upload(upload, is_blocking=True)
 
     async def _report_overdue_commits(self) -> NoReturn:
         """The sites of a degraded node leave it, and send their uploads to another."""
@@ -180,6 +178,7 @@ class RunIngest:
                 rate=call.rate,
                 seconds_left=state.run.attempt.upload_deadline - self._get_time(),
                 is_resumed=call.is_resumed,
+                phase_started_at=self._started_at,
                 reserve_disk=lambda: state.reserve_upload(slot, call.rate, self._get_time()),
             )
             await self._wait_for_admission(slot, request)

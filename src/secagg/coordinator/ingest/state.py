@@ -129,15 +129,6 @@ class IngestState:
             self._set_stage(upload, Stage.RESERVED, now)
         return True
 
-    def list_blocking_uploads(self) -> list[Upload]:
-        """Return the verified deferred uploads, if they take more than half of the disk budget."""
-        held = [
-            upload
-            for upload in self.iterate_uploads(Stage.COMPLETE)
-            if upload.is_verified and not self.run.addable_slots[upload.slot]
-        ]
-        return held if 2 * sum(upload.size for upload in held) > self._disk_budget else []
-
     def evict_prefixes(self, waiting_slot: int, rate: int) -> list[int]:
         """Return the idle slots to delete so that `waiting_slot` fits, or none if it cannot."""
         waiting = self.get_upload(waiting_slot)
@@ -170,12 +161,8 @@ class IngestState:
         return extra_size + sum(upload.predict_size(seconds) for upload in self.uploads.values())
 
     def _list_uncommitted_times(self) -> list[float]:
-        """Return since when each upload that calls for a checkpoint has waited, oldest first."""
-        return sorted(
-            upload.updated_at
-            for upload in self.iterate_uploads(*_WHOLE_STAGES)
-            if self.run.addable_slots[upload.slot]
-        )
+        """Return since when each whole upload has waited for a checkpoint, oldest first."""
+        return sorted(upload.updated_at for upload in self.iterate_uploads(*_WHOLE_STAGES))
 
     def has_backlog(self, now: float) -> bool:
         """Whether more uploads await a checkpoint than the next one needs, and commits go on."""
@@ -216,10 +203,7 @@ class IngestState:
     def select_complete_upload(self) -> Upload | None:
         """Return the oldest complete upload that needs to be verified or added."""
         uploads = self.iterate_uploads(Stage.COMPLETE)
-        return next((item for item in uploads if not item.is_verified or self.can_add(item)), None)
-
-    def can_add(self, upload: Upload) -> bool:
-        return self.is_sum_valid and bool(self.run.addable_slots[upload.slot])
+        return next((item for item in uploads if self.is_sum_valid or not item.is_verified), None)
 
     def record_verification(self, upload: Upload, now: float, *, is_added: bool) -> None:
         upload.is_verified = True
@@ -242,7 +226,7 @@ class IngestState:
             return math.inf
         if len(added) >= _CHECKPOINT_FRACTION * self._max_uncommitted_count:
             return 0.0
-        if any(map(self.can_add, self.iterate_uploads(Stage.COMPLETE))):
+        if self._uploads_by_stage[Stage.COMPLETE]:
             return math.inf
         if should_flush or needs_disk:
             return 0.0
@@ -269,10 +253,10 @@ class IngestState:
             committed_slots, self.pending_slots = self.pending_slots, frozenset()
             self._committed_at = now
         for slot in self._uploads_by_stage[Stage.ADDED].keys() - committed_slots:
-            if not run.addable_slots[slot]:
+            if not run.open_slots[slot]:
                 self.is_sum_valid = False
-        # The leader refuses every checkpoint with a new member that is not addable.
-        if not all(run.addable_slots[slot] for slot in self.pending_slots):
+        # The leader refuses every checkpoint with a new member whose slot is closed.
+        if not all(run.open_slots[slot] for slot in self.pending_slots):
             self.pending_slots = frozenset()
         closed_slots = [slot for slot in self.uploads if not run.open_slots[slot]]
         for slot in closed_slots:

@@ -12,9 +12,15 @@ from secagg.coordinator.ingest.bandwidth import BandwidthBudget
 from secagg.protocol.rounds.pacing import (
     MIN_QUEUED_BYTES,
     get_slack_seconds,
+    get_transfer_seconds,
     is_slow,
 )
 from secagg.transport.errors import ErrorCode, RequestError
+
+_MAX_BURST_SECONDS = 2.0
+_BURST_DURATION_FRACTION = 0.05
+"""A transfer belongs to the initial burst for this fraction of its own duration."""
+_BURST_BUDGET_FRACTION = 0.5
 
 
 @dataclass(eq=False, kw_only=True)
@@ -24,6 +30,8 @@ class TransferRequest:
     rate: int
     seconds_left: float
     is_resumed: bool = False
+    phase_started_at: float = -math.inf
+    """The monotonic time at which all sites were asked for this transfer at once."""
     reserve_disk: Callable[[], bool] = lambda: True
     """Returns False, and reserves nothing, if the transfer does not fit yet."""
     has_started: asyncio.Event = field(default_factory=asyncio.Event)
@@ -36,6 +44,16 @@ class TransferRequest:
     def is_urgent(self) -> bool:
         """An urgent transfer waits only for disk space."""
         return self.is_resumed or self.size < MIN_QUEUED_BYTES or self.is_slow
+
+    def get_budget_fraction(self, now: float) -> float:
+        """Return the part of the bandwidth budget within which this transfer may start.
+
+        Slower links ask a few round trips later, and a running transfer is never preempted. So
+        the initial burst of requests leaves a part of the budget to them.
+        """
+        duration_seconds = get_transfer_seconds((self.size, self.rate))
+        burst_seconds = min(_MAX_BURST_SECONDS, _BURST_DURATION_FRACTION * duration_seconds)
+        return _BURST_BUDGET_FRACTION if now < self.phase_started_at + burst_seconds else 1.0
 
     @property
     def priority(self) -> tuple[bool, float]:
@@ -76,8 +94,9 @@ class TransferQueue:
         while self._requests:
             index = -1 if self.is_waiting_for_disk else 0
             request = self._requests[index]
+            budget_fraction = request.get_budget_fraction(get_monotonic_time())
             if not request.is_urgent and (
-                self._has_backlog() or not self._budget.request_capacity()
+                self._has_backlog() or not self._budget.request_capacity(budget_fraction)
             ):
                 return
             if request.reserve_disk():

@@ -18,25 +18,18 @@ from secagg.coordinator.leader.links import LinkHub
 from secagg.coordinator.leader.lost_tables import load_view_or_abort
 from secagg.coordinator.leader.publication import Publication
 from secagg.coordinator.leader.state_store import StateRecord, commit_proposal
-from secagg.coordinator.leader.sum_history import SumHistory
 from secagg.coordinator.link_messages import Hints
 from secagg.coordinator.services import NodeServices
 from secagg.errors import ConfigurationError, SecaggError, UnavailableError
 from secagg.protocol.operations import ChangeBase, OperatorCommand
 from secagg.protocol.rounds.audit import add_audit_record
 from secagg.protocol.rounds.commands import apply_command, change_base, require_unrevoked_key
-from secagg.protocol.rounds.known_sums import KnownSums
 from secagg.protocol.rounds.leader import Leader
 from secagg.protocol.rounds.phases.planner import UnmaskJob
 from secagg.protocol.rounds.scheduling import get_idle_seconds
 from secagg.protocol.rounds.state import Checkpoint, ClusterState, Phase
 from secagg.protocol.rounds.state_size import describe_oversized_change, describe_oversized_opening
-from secagg.protocol.rounds.transitions import (
-    CheckpointRejectedError,
-    Proposal,
-    commit_checkpoint,
-    complete_known_sums,
-)
+from secagg.protocol.rounds.transitions import CheckpointRejectedError, Proposal, commit_checkpoint
 from secagg.protocol.rounds.view import StateView
 from secagg.storage.store import Store
 
@@ -71,10 +64,6 @@ class Driver:
         self._leases_read_at = -math.inf
         self._changes: deque[tuple[Change, asyncio.Future[None]]] = deque()
         self._publication: Publication | None = None
-        self._history = SumHistory(services, store)
-        self._sum_lookup: (
-            tuple[ClusterState, asyncio.Task[tuple[KnownSums, tuple[bytes, ...]]]] | None
-        ) = None
         self._has_stopped = False
         self.failing_organizations = FailingOrganizations()
         self.command_token = secrets.token_bytes(_COMMAND_TOKEN_BYTES)
@@ -133,8 +122,6 @@ class Driver:
                     await wait_for_event(self._hub.should_wake_driver, self._get_plan_interval())
         finally:
             self._has_stopped = True
-            if self._sum_lookup is not None:
-                self._sum_lookup[1].cancel()
             if self._publication is not None:
                 self._publication.cancel()
             for _, future in self._changes:
@@ -155,9 +142,7 @@ class Driver:
                 if event.message is not None:
                     self.leader.receive_message(event.index, event.message)
                 elif event.staged_run is not None:
-                    self.leader.set_staged(
-                        link.name, event.index, event.staged_run, is_blocking=event.is_blocking
-                    )
+                    self.leader.set_staged(link.name, event.index, event.staged_run)
                 elif event.departure is not None:
                     logger.debug("site index=%d departed: %s", event.index, event.departure)
                     presence.disconnect_site(
@@ -198,7 +183,7 @@ class Driver:
         return True
 
     async def _plan_step(self) -> bool:
-        step = self._advance_sum_lookup() or await self._run_planner()
+        step = await self._run_planner()
         publication = self._get_publication()
         if isinstance(step, UnmaskJob) and publication is not None:
             publication.start(step)
@@ -232,33 +217,6 @@ class Driver:
             return None
         seconds_left = attempt.deadline - self._get_time()
         return seconds_left if seconds_left > 0 else None
-
-    def _advance_sum_lookup(self) -> Proposal | None:
-        """The history may be long, so commands continue while another task reads it."""
-        state = self.leader.view.state
-        if self._sum_lookup is not None and self._sum_lookup[1].done():
-            (read_state, task), self._sum_lookup = self._sum_lookup, None
-            if read_state is state:
-                return complete_known_sums(self.leader.view, *task.result())
-        if self._sum_lookup is None and state.needs_known_sums:
-            task = asyncio.create_task(
-                retry_until_available(lambda: self._find_needed_sums(state), 1.0)
-            )
-            task.add_done_callback(lambda _: self._hub.should_wake_driver.set())
-            self._sum_lookup = (state, task)
-        return None
-
-    async def _find_needed_sums(self, state: ClusterState) -> tuple[KnownSums, tuple[bytes, ...]]:
-        """The result for an outdated `state` is discarded, so its retries end."""
-        if state is not (view := self.leader.view).state:
-            return KnownSums(), ()
-        try:
-            sums = await self._history.find_known_sums(view)
-        except UnavailableError:
-            if not state.signed_waivers:
-                raise
-            sums = KnownSums()  # A waiver also ends the wait for a history whose evidence is lost.
-        return sums, await self._history.list_recent_sets(view)
 
     async def _run_planner(self) -> Proposal | UnmaskJob | None:
         """Building a large share table on the event loop would stop the leader's heartbeats."""
