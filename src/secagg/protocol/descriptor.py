@@ -1,7 +1,7 @@
 """A run's descriptor, and everything that a site or a coordinator derives from it."""
 
 from collections import Counter
-from enum import StrEnum
+from typing import Literal
 
 import numpy as np
 
@@ -22,17 +22,13 @@ from secagg.protocol.wire import (
 )
 
 
-class RunKind(StrEnum):
-    CALIBRATION = "calibration"
-    MAIN = "main"
-
-
 class Descriptor(Document, frozen=True, kw_only=True, omit_defaults=True):
     federation_id: str
     policy_digest: Digest
     roster_digest: Digest
     attempt: Count
-    kind: RunKind
+    kind: Literal["main"] = "main"
+    """Formats 1 to 3 also had calibration runs, whose certificates must not pass as evidence."""
     base_version: Count
     base_digest: Digest
     """Digest of the base version's manifest, which names the model."""
@@ -43,12 +39,8 @@ class Descriptor(Document, frozen=True, kw_only=True, omit_defaults=True):
 
     @property
     def sequence_number(self) -> int:
-        return get_sequence_number(self.attempt, self.kind)
-
-
-def get_sequence_number(attempt: int, kind: RunKind) -> int:
-    """Orders all runs of a federation."""
-    return 2 * attempt + (kind is RunKind.MAIN)
+        """Orders all runs. Sites have stored the even numbers for the calibrations of format 3."""
+        return 2 * self.attempt + 1
 
 
 class RunContext:

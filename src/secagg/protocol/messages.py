@@ -10,9 +10,9 @@ from typing import Annotated
 import msgspec
 
 from secagg.protocol.manifest import Certificate, Statement
-from secagg.protocol.rounds.known_sums import MAX_POSSIBLE_SET_COUNT, KnownSums
+from secagg.protocol.rounds.known_sums import KnownSums
+from secagg.protocol.sharing.statements import SumKind, SumStatement
 from secagg.protocol.signed_base import SignedBase
-from secagg.protocol.vector.outliers import NO_LIMITS, Sizes
 from secagg.protocol.wire import Count, Digest, Document
 
 PublicKey = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
@@ -23,6 +23,7 @@ NODE_BEHIND_CLOSE_CODE = 4000
 MAX_PROCESS_COUNT = 4
 ProcessIds = Annotated[tuple[Count, ...], msgspec.Meta(max_length=MAX_PROCESS_COUNT)]
 
+SizeName = Annotated[str, msgspec.Meta(max_length=40, pattern="^[a-z_]*$")]
 HeadReceipt = Annotated[bytes, msgspec.Meta(max_length=24)]
 
 
@@ -114,22 +115,54 @@ class SharesRequest(Message, frozen=True):
 
 
 class MemberKeys(Message, frozen=True):
-    """For committee members: the share encryption key of every participant."""
+    """For committee members: the signed keys of every participant, in position order."""
 
     run: Digest
     participants: bytes
-    share_keys: bytes
+    signed_keys: bytes
+
+
+class ReportRequest(Message, frozen=True):
+    """Asks a participant to train, and to share its size report and its bound report."""
+
+    run: Digest
+    participants: bytes
+    seconds_left: Seconds
+    """Time until the report deadline. It is the only field that differs in a repetition."""
+    requires_same_result: bool = False
+    """Whether an opened vector may hold the update that the site last sent on this base."""
+
+
+class SumConfirmRequest(Message, frozen=True):
+    """Asks a member to sign the set of sites of one small sum."""
+
+    run: Digest
+    statement: SumStatement
+
+
+class SumRevealRequest(Message, frozen=True):
+    """`ciphertexts` holds one encrypted share for each site of the statement, in position order."""
+
+    run: Digest
+    statement: SumStatement
+    certificate: Certificate
+    ciphertexts: bytes
+
+
+class LimitsRequest(Message, frozen=True):
+    """Asks a reporter to accept the limits on its sizes, or to withdraw as an outlier."""
+
+    run: Digest
+    limits: tuple[float, ...]
+    """One for each size of the outlier rule."""
 
 
 class UploadRequest(Message, frozen=True):
+    """For the sites of the bound sum. They mask with their neighbors among `participants`."""
+
     run: Digest
     participants: bytes
     encoding: bytes
-    upload_bytes: Count = 0
-    """What this site must send by the deadline. It serves only to plan the training."""
-    size_limits: Sizes = NO_LIMITS
-    requires_same_result: bool = False
-    """Whether an opened vector may hold the update that the site last sent on this base."""
     group_key_offset: bytes = b""
 
 
@@ -183,26 +216,51 @@ class KeysAnswer(Message, frozen=True):
     share_key: PublicKey
     signature: Signature
     known_sums: KnownSums = KnownSums()
-    """The sums on this base that the site has helped to open."""
-    forked_sums: KnownSums = KnownSums()
-    """`similar_sums` without a signed base. They count after a restore or a repetition.
-
-    With one, the sums on the model that it was probably made from.
-    """
-    similar_sums: KnownSums = KnownSums()
-    """The same for other bases with nearly the values of this one."""
-    possible_sets: Annotated[
-        tuple[bytes, ...], msgspec.Meta(max_length=MAX_POSSIBLE_SET_COUNT)
-    ] = ()
-    """Of the sums on models of which the base may be an edited copy, the likeliest first."""
+    """The vectors on this base, under this head, that the site has helped to open."""
 
 
 class SharesAnswer(Message, frozen=True):
     run: Digest
     bundle: bytes
     group_key_links: bytes
-    has_opened_vector: bool = False
-    """Whether the site has revealed shares for a vector on this base, under this head."""
+
+
+class ReportAnswer(Message, frozen=True):
+    """The packed shares of both reports. The site's update is frozen from here on."""
+
+    run: Digest
+    bundle: bytes
+
+
+class SumConfirmation(Message, frozen=True):
+    run: Digest
+    kind: SumKind
+    signature: Signature
+
+
+class SumAnswer(Message, frozen=True):
+    """A member's share of a small sum: the sum of its shares from the statement's sites."""
+
+    run: Digest
+    kind: SumKind
+    share: bytes
+
+    def __repr__(self) -> str:
+        return f"SumAnswer(run={self.run.hex()}, kind={self.kind})"
+
+
+class SumRefusal(Message, frozen=True):
+    """Replaces a `SumAnswer` if the member cannot use the share of the site at `sender`."""
+
+    run: Digest
+    kind: SumKind
+    sender: Count
+
+
+class LimitsAnswer(Message, frozen=True):
+    """The site's sizes are within the limits."""
+
+    run: Digest
 
 
 class Confirmation(Message, frozen=True):
@@ -226,10 +284,35 @@ class Withdrawal(Message, frozen=True):
 
     run: Digest
     reason: WithdrawalReason
+    size_name: SizeName = ""
+    """For an outlier: which size exceeds its limit. The value stays in the site's own log."""
 
 
-Request = KeysRequest | SharesRequest | MemberKeys | UploadRequest | ConfirmRequest | RevealRequest
-Answer = KeysAnswer | SharesAnswer | Confirmation | RevealAnswer | Withdrawal
+Request = (
+    KeysRequest
+    | SharesRequest
+    | MemberKeys
+    | ReportRequest
+    | SumConfirmRequest
+    | SumRevealRequest
+    | LimitsRequest
+    | UploadRequest
+    | ConfirmRequest
+    | RevealRequest
+)
+PhaseAnswer = (
+    KeysAnswer
+    | SharesAnswer
+    | ReportAnswer
+    | SumConfirmation
+    | SumAnswer
+    | SumRefusal
+    | LimitsAnswer
+    | Confirmation
+    | RevealAnswer
+)
+"""Each of these belongs to one phase."""
+Answer = PhaseAnswer | Withdrawal
 NodeMessage = Status | Endpoints | Credentials | Request
 SiteMessage = Report | Answer
 

@@ -16,14 +16,22 @@ class AbortReason(StrEnum):
     TOO_FEW_MEMBERS = "too_few_members"
     RETRY_RULE = "retry_rule"
     DEADLINE_PASSED = "deadline_passed"
-    UPDATE_SCALE_CHANGED = "update_scale_changed"
-    POSSIBLE_OUTLIER = "possible_outlier"
-    EXTENSION_MISSING = "extension_missing"
-    """Only in records that format version 2 stored."""
+    OUTLIERS = "outliers"
+    """Too few sites remain within the size limits."""
+    BAD_SHARES = "bad_shares"
+    """Too many members could not use a site's shares of a small sum."""
     CHECKSUM_MISMATCH = "checksum_mismatch"
+    MISSED_FLOOR = "missed_floor"
+    """Sites vanished after the plan, and its steps are too coarse for the survivors' updates."""
+    TOO_FEW_CHANGED = "too_few_changed"
+    """The version would disclose the updates of the few sites that changed the model."""
     TABLE_LOST = "table_lost"
     UPGRADED = "upgraded"
     BASE_CHANGED = "base_changed"
+    # Only the records of formats 1 to 3 have the remaining reasons.
+    UPDATE_SCALE_CHANGED = "update_scale_changed"
+    POSSIBLE_OUTLIER = "possible_outlier"
+    EXTENSION_MISSING = "extension_missing"
 
 
 class Exclusion(StrEnum):
@@ -43,6 +51,12 @@ class Exclusion(StrEnum):
     RESULT_CHANGED = "result_changed"
     RESTARTED = "restarted"
     REFUSED_REQUEST = "refused_request"
+    BAD_SHARES = "bad_shares"
+    """Members could not use the site's shares, in this attempt or an earlier one of the round."""
+    MISSED_FLOOR = "missed_floor"
+    """An earlier attempt of the round missed the accuracy floor after this site had vanished."""
+    FAULT_ISOLATION = "fault_isolation"
+    """Small sums keep failing their checksum, so each retry omits other sites."""
 
 
 class AttemptRecord(Document, frozen=True, kw_only=True):
@@ -62,8 +76,21 @@ class AttemptRecord(Document, frozen=True, kw_only=True):
     survivor_count: int
     exclusions: dict[Exclusion, bytes]
     """Roster indexes, packed by `pack_indexes`."""
-    modulus_bits: int
     mask_degree: int
+    phase_seconds: dict[str, float] = {}  # noqa: RUF012 - msgspec copies the default
+    """The duration of each phase that the attempt entered, in their order."""
+    upload_bytes: int = 0
+    narrow_upload_bytes: int = 0
+    """The largest and the smallest upload of the plan; 0 if the attempt ended before its plan."""
+    size_limits: dict[str, float] = {}  # noqa: RUF012
+    """The finite limits of the outlier rule, by the name of the size."""
+    outlier_sizes: dict[str, bytes] = {}  # noqa: RUF012
+    """By the name of the size that they exceeded: the outliers' packed roster indexes."""
+    changed_site_count: int | None = None
+    """The survivors that changed the model; None if the trailer was not opened."""
+    exposed_tensors: tuple[str, ...] = ()
+    """The first names of the `exposed_tensor_count` tensors that only 1 or 2 survivors changed."""
+    exposed_tensor_count: int = 0
 
 
 class Command(Document, frozen=True, tag=True, kw_only=True):
@@ -150,14 +177,14 @@ class SiteSoftware(Document, frozen=True, kw_only=True):
 
 class AttemptStatus(Document, frozen=True, kw_only=True):
     attempt: int
-    run_kind: str
     phase: str
     opened_at: float
+    report_deadline: float | None = None
     upload_deadline: float
     deadline: float
     site_counts: dict[str, int]
-    """Sampled sites by state: connected, downloading, training, uploading, committed or an
-    `Exclusion`."""
+    """Sampled sites by state: connected, downloading, training, reported, uploading, committed
+    or an `Exclusion`."""
 
 
 class ClusterStatus(Document, frozen=True, kw_only=True):

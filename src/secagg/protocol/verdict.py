@@ -33,6 +33,8 @@ class ProblemCode(StrEnum):
     ATTEMPT_OVERDUE = "attempt_overdue"
     DUPLICATE_IDENTITY = "duplicate_identity"
     ORGANIZATION_LEFT_OUT = "organization_left_out"
+    MODEL_UNCHANGED = "model_unchanged"
+    TENSORS_EXPOSED = "tensors_exposed"
     PAUSED = "paused"
     NODE_DOWN = "node_down"
     NODE_DEGRADED = "node_degraded"

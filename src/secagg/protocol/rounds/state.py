@@ -1,33 +1,76 @@
 """The replicated state of a cluster: one small record that names blobs by digest.
 
-Every change is a compare-and-swap of this record, so that two leaders cannot both succeed.
+A *round* is the work on one base model, until the next version is published. It consists of
+*attempts*, of which at most one is open. An attempt has a sample, its deadlines and one *run* of
+the protocol, which either publishes or aborts. A site's *position* is its index in the sample;
+sets of sites are bitmaps of positions. Whatever outlasts an attempt uses roster indexes.
+
+A run passes through `Phase` in order, and each step can only shrink the set of sites:
+
+    sample -> key holders -> participants -> reporters -> bound set -> survivors
+           KEYS           SHARES          REPORT       LIMITS       UPLOAD
+
+The run opens three sums. For each one, the leader commits a set of sites, a threshold of the
+committee signs that set in a *confirm* phase, and members answer that certificate with their
+shares in a *reveal* phase. A member signs one set for each sum, so no sum is opened twice.
+
+1. The *size sum* over the reporters holds histograms. Their medians give the outlier limits.
+2. The *bound sum* over the reporters within those limits bounds each tensor of the weighted sum.
+   It gives the *plan* (`Run.encoding`): steps and widths under which no subset overflows.
+3. The sum of the survivors' uploads opens in two parts. Its *trailer* shows whether the plan meets
+   the accuracy floor and enough sites changed the model. Only then is its *vector* opened.
+
+No upload can start before the plan, so the report phase is a barrier with its own deadline. A site
+that leaves the chain above after the keys phase still serves on the committee.
+
+Every change is a compare-and-swap of this record, so that two leaders cannot both succeed, and a
+node sends a request only from a committed state. Answers are never stored, except in the commit
+that closes their phase. A new leader therefore resumes the committed phase: nodes repeat its
+request, sites repeat their answers, and no committed set, limit or plan is computed again.
+
+An abort keeps the model. What the next attempt of the round must know is in `revealed_sets`, for
+the retry check of `retry_rule`, and in `RetryState`.
 """
 
-from collections.abc import Iterable
 from enum import StrEnum
 from functools import cached_property
-
-from msgspec.structs import replace
 
 from secagg.protocol.manifest import Certificate, Manifest, Statement
 from secagg.protocol.operations import AttemptRecord, Exclusion
 from secagg.protocol.rounds.known_sums import BaseId, KnownSums
 from secagg.protocol.settings import Settings
+from secagg.protocol.sharing.statements import SumKind, SumStatement
 from secagg.protocol.signed_base import SignedBase
-from secagg.protocol.vector.outliers import TypicalSizes
-from secagg.protocol.vector.precision import Scales
 from secagg.protocol.wire import BlobRef, Document, compute_digest, decode
 
 
 class Phase(StrEnum):
+    """In the order of a run."""
+
     KEYS = "keys"
     SHARES = "shares"
+    REPORT = "report"
+    """Participants train, and share both of their reports among the committee."""
+    SIZE_CONFIRM = "size_confirm"
+    SIZE_REVEAL = "size_reveal"
+    LIMITS = "limits"
+    """Reporters accept the limits or withdraw. Skipped if the histograms show no outlier."""
+    BOUND_CONFIRM = "bound_confirm"
+    BOUND_REVEAL = "bound_reveal"
     UPLOAD = "upload"
     CONFIRM = "confirm"
     REVEAL = "reveal"
-    """The committee opens the trailer. A calibration ends here."""
+    """The committee opens the trailer."""
     PUBLISH = "publish"
     """It opens the vector. This lasts until publication, as revealed shares are never stored."""
+
+    def precedes(self, other: "Phase") -> bool:
+        return _PHASE_INDEXES[self] < _PHASE_INDEXES[other]
+
+
+_PHASE_INDEXES = {phase: index for index, phase in enumerate(Phase)}
+SUM_CONFIRM_PHASES = {SumKind.SIZE: Phase.SIZE_CONFIRM, SumKind.BOUND: Phase.BOUND_CONFIRM}
+SUM_REVEAL_PHASES = {SumKind.SIZE: Phase.SIZE_REVEAL, SumKind.BOUND: Phase.BOUND_REVEAL}
 
 
 class ShareTableRef(Document, frozen=True):
@@ -48,30 +91,57 @@ class Checkpoint(Document, frozen=True, kw_only=True):
     self_mask_shares: tuple[ShareTableRef, ...]
 
 
+class TrailerSummary(Document, frozen=True, kw_only=True):
+    """What the opened trailer contributes to the `AttemptRecord`, which describes the fields."""
+
+    changed_site_count: int
+    exposed_tensors: tuple[str, ...] = ()
+    exposed_tensor_count: int = 0
+
+
 class Run(Document, frozen=True, kw_only=True):
+    """The fields are in the order of the commits that set them."""
+
     descriptor: bytes
     phase: Phase = Phase.KEYS
-    phase_started_at: float
+    phase_start_times: dict[Phase, float]
+    """Of every phase so far."""
+    exclusions: dict[int, Exclusion] = {}  # noqa: RUF012 - msgspec copies the default
+    """By position: the sites that can no longer become survivors."""
+    outlier_sizes: dict[int, str] = {}  # noqa: RUF012
+    """By position: the name of the size that an outlier exceeded."""
+
     key_holders: bytes = b""
     key_table: BlobRef | None = None
+
     mask_key_shares: ShareTableRef | None = None
     """Its senders are the participant list."""
-    encoding: bytes = b""
+    group_key_digest: bytes = b""
     group_key_offsets: BlobRef | None = None
-    """None unless the encoding names metrics."""
-    possible_sets: tuple[bytes, ...] = ()
-    """Those of `KeysAnswer`. Each run ranks them again, and none makes a round wait."""
-    deferred: bytes = b""
-    """Participants whose uploads nodes hold but do not add; see `survivor_search`."""
-    revealed_positions: bytes = b""
-    """Participants that may upload only the result that they last sent on this base."""
+    """None unless the settings name metrics."""
+    report_deadline: float | None = None
+
+    report_table: ShareTableRef | None = None
+    """The shares of both small sums. Its senders are the reporters."""
+    sum_statement: SumStatement | None = None
+    """The set of the size sum, and from `Phase.BOUND_CONFIRM` on that of the bound sum."""
+    sum_certificate: Certificate | None = None
+    """Of `sum_statement`, in its reveal phase."""
+
+    encoding: bytes = b""
+    """The plan."""
     checkpoints: tuple[Checkpoint, ...] = ()
     """No two have a member in common. Their union is the survivor set."""
+
     statement: Statement | None = None
     signed_waivers: tuple[bytes, ...] = ()
-    certificate: Certificate | None = None
-    exclusions: dict[int, Exclusion] = {}  # noqa: RUF012 - msgspec copies the default
     upload_cutoff_at: float | None = None
+    certificate: Certificate | None = None
+    trailer_summary: TrailerSummary | None = None
+
+    @property
+    def phase_started_at(self) -> float:
+        return self.phase_start_times[self.phase]
 
     @cached_property
     def digest(self) -> bytes:
@@ -87,16 +157,36 @@ class Attempt(Document, frozen=True, kw_only=True):
     signed_policy: bytes
     roster: BlobRef
     run: Run
-    calibration_seconds: float = 0.0
-    """Not counted toward the deadlines, so that the main run has the time of any other."""
 
     @property
     def upload_deadline(self) -> float:
-        return self.opened_at + self.calibration_seconds + self.settings.upload_window_seconds
+        return self.opened_at + self.settings.upload_window_seconds
 
     @property
     def deadline(self) -> float:
-        return self.opened_at + self.calibration_seconds + self.settings.round_seconds
+        return self.opened_at + self.settings.round_seconds
+
+
+class RetryState(Document, frozen=True, kw_only=True):
+    """What the aborted attempts of the current round change in its next attempt."""
+
+    omitted_sites: dict[int, Exclusion] = {}  # noqa: RUF012 - msgspec copies the default
+    """By roster index. They stay out of the reporter set, as far as sites can be spared."""
+    missed_floor_count: int = 0
+    """The plan spends further bits after such an abort."""
+    failed_sum_count: int = 0
+    """The attempts whose small sum was inconsistent, without a member naming the sender."""
+    accepts_changed_results: bool = False
+    """Enough sites' results have changed since the last opened vector to hide each other."""
+
+
+class UploadMeasurement(Document, frozen=True):
+    """Of the latest upload phase. The next report deadline leaves time for a similar one."""
+
+    seconds: float
+    """The time that all uploads would have needed at the throughput of the faster ones."""
+    byte_count: int
+    """Of one upload at full width."""
 
 
 class ClusterState(Document, frozen=True, kw_only=True):
@@ -109,8 +199,6 @@ class ClusterState(Document, frozen=True, kw_only=True):
     """The encoded manifest of the newest version."""
     signed_base: SignedBase | None = None
     """Set by a revert or a replacement, until the next version."""
-    base_extends_head: bool = False
-    """Whether `signed_base` holds all of the head's values, in their positions."""
     signed_policy: bytes
     roster: BlobRef
     settings: Settings
@@ -124,21 +212,10 @@ class ClusterState(Document, frozen=True, kw_only=True):
     slot_at: float | None = None
     """The cadence slot in which the last attempt opened."""
     next_sample: bytes | None = None
-    scales: Scales | None = None
-    typical_sizes: TypicalSizes = TypicalSizes()
+    last_upload: UploadMeasurement | None = None
     revealed_sets: tuple[bytes, ...] = ()
-    trailer_sets: tuple[bytes, ...] = ()
-    """These two are the fields of `known_sums`."""
-    recent_sets: tuple[bytes, ...] = ()
-    """Under a replacement, those of the newest versions, of which sites may have no record."""
-    needs_known_sums: bool = False
-    """The history may hold further sums on this base. No attempt opens until they are added."""
-    opened_base: BaseId | None = None
-    """Of the last attempt that aborted in the phase `publish`."""
-    accepted_base: BaseId | None = None
-    """On it, enough sites' results have changed since the last opened vector to accept any."""
-    is_head_repeated: bool = False
-    """Whether the head may repeat an earlier version: its base already had an opened vector."""
+    """The survivor sets whose vectors this round has opened; see `KnownSums`."""
+    retry: RetryState = RetryState()
     signed_waivers: tuple[bytes, ...] = ()
     """Of the current base."""
     signed_revocations: tuple[bytes, ...] = ()
@@ -161,26 +238,8 @@ class ClusterState(Document, frozen=True, kw_only=True):
         return BaseId(self.head_manifest.version, self.head_digest, self.base_manifest.model.digest)
 
     @property
-    def may_repeat_version(self) -> bool:
-        is_restored = self.head_manifest.model.attempt < self.first_prunable_attempt
-        return self.is_head_repeated or is_restored  # A restore loses that field.
-
-    @property
-    def may_copy_earlier_model(self) -> bool:
-        return self.may_repeat_version or bool(self.signed_base and not self.base_extends_head)
-
-    @property
     def known_sums(self) -> KnownSums:
-        """The sums on the base model, and on the models that are equivalent to it."""
-        return KnownSums(self.revealed_sets, self.trailer_sets)
-
-    def replace_known_sums(self, sums: KnownSums, *, is_complete: bool = True) -> "ClusterState":
-        return replace(
-            self,
-            revealed_sets=sums.revealed_sets,
-            trailer_sets=sums.trailer_sets,
-            needs_known_sums=not is_complete,
-        )
+        return KnownSums(self.revealed_sets)
 
     @property
     def ended_attempt(self) -> int:
@@ -202,7 +261,6 @@ class ClusterState(Document, frozen=True, kw_only=True):
 
 
 STATE_KEY = "secagg/state"
-TRAILER_KEY_SUFFIX = "/trailer"
 
 
 def get_version_key(version: int) -> str:
@@ -211,33 +269,6 @@ def get_version_key(version: int) -> str:
 
 def get_attempt_key(attempt: int) -> str:
     return f"secagg/attempts/{attempt:012d}"
-
-
-def get_revealed_set_key(model_digest: bytes, attempt: int) -> str:
-    """Of an aborted attempt. The state forgets the set, but a revert may return to its model."""
-    return f"secagg/revealed/{model_digest.hex()}/{attempt:012d}"
-
-
-def create_known_sum_records(state: ClusterState, sums: KnownSums) -> dict[str, bytes]:
-    """Return a record in the base's `get_revealed_set_range` for each set of `sums`."""
-    prefix = get_revealed_set_key(state.base_manifest.model.digest, state.attempt_count)
-    return {
-        f"{prefix}/{state.sequence_number}/{index}{suffix}": item
-        for suffix, items in (("", sums.revealed_sets), (TRAILER_KEY_SUFFIX, sums.trailer_sets))
-        for index, item in enumerate(items)
-    }
-
-
-def parse_known_sum_records(records: Iterable[tuple[str, bytes]]) -> KnownSums:
-    """`records` are keys in a `get_revealed_set_range`, with their values."""
-    revealed_sets, trailer_sets = list[bytes](), list[bytes]()
-    for key, item in records:
-        (trailer_sets if key.endswith(TRAILER_KEY_SUFFIX) else revealed_sets).append(item)
-    return KnownSums(tuple(revealed_sets), tuple(trailer_sets))
-
-
-def get_revealed_set_range(model_digest: bytes) -> tuple[str, str]:
-    return get_revealed_set_key(model_digest, 0), get_revealed_set_key(model_digest, 10**12 - 1)
 
 
 def get_roster_key(digest: bytes) -> str:

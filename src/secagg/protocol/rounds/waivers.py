@@ -16,7 +16,7 @@ class Waiver(Document, frozen=True):
 
 
 def create_waiver(base: BaseId, sums: KnownSums) -> Waiver:
-    return Waiver(base, tuple(map(compute_digest, sums.revealed_sets + sums.trailer_sets)))
+    return Waiver(base, tuple(map(compute_digest, sums.revealed_sets)))
 
 
 def sign_waiver(authority_key: Ed25519PrivateKey, waiver: Waiver) -> bytes:
@@ -36,6 +36,5 @@ def remove_waived_sums(
             )
         digests.update(waiver.set_digests)
     return KnownSums(
-        tuple(item for item in sums.revealed_sets if compute_digest(item) not in digests),
-        tuple(item for item in sums.trailer_sets if compute_digest(item) not in digests),
+        tuple(item for item in sums.revealed_sets if compute_digest(item) not in digests)
     )
