@@ -11,7 +11,7 @@ import msgspec
 
 from secagg.protocol.manifest import Certificate, Statement
 from secagg.protocol.rounds.known_sums import KnownSums
-from secagg.protocol.sharing.statements import SumKind, SumStatement
+from secagg.protocol.sharing.reports import SumKind, SumStatement
 from secagg.protocol.signed_base import SignedBase
 from secagg.protocol.wire import Count, Digest, Document
 
@@ -104,6 +104,8 @@ class KeysRequest(Message, frozen=True):
     signed_policy: bytes
     seconds_left: Seconds
     """Time until the upload deadline."""
+    report_seconds_left: Seconds
+    """Time until the report deadline, which caps the trainer's deadline."""
 
 
 class SharesRequest(Message, frozen=True):
@@ -127,8 +129,6 @@ class ReportRequest(Message, frozen=True):
 
     run: Digest
     participants: bytes
-    seconds_left: Seconds
-    """Time until the report deadline. It is the only field that differs in a repetition."""
     requires_same_result: bool = False
     """Whether an opened vector may hold the update that the site last sent on this base."""
 
@@ -158,7 +158,7 @@ class LimitsRequest(Message, frozen=True):
 
 
 class UploadRequest(Message, frozen=True):
-    """For the sites of the bound sum. They mask with their neighbors among `participants`."""
+    """`participants` is the bound set. Its sites mask only with their neighbors in it."""
 
     run: Digest
     participants: bytes
@@ -250,11 +250,12 @@ class SumAnswer(Message, frozen=True):
 
 
 class SumRefusal(Message, frozen=True):
-    """Replaces a `SumAnswer` if the member cannot use the share of the site at `sender`."""
+    """Replaces a `SumAnswer` if the member cannot use the shares of some sites."""
 
     run: Digest
     kind: SumKind
-    sender: Count
+    senders: bytes
+    """A bitmap of their positions."""
 
 
 class LimitsAnswer(Message, frozen=True):

@@ -179,7 +179,7 @@ class AttemptStatus(Document, frozen=True, kw_only=True):
     attempt: int
     phase: str
     opened_at: float
-    report_deadline: float | None = None
+    report_deadline: float
     upload_deadline: float
     deadline: float
     site_counts: dict[str, int]

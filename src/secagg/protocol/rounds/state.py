@@ -39,7 +39,7 @@ from secagg.protocol.manifest import Certificate, Manifest, Statement
 from secagg.protocol.operations import AttemptRecord, Exclusion
 from secagg.protocol.rounds.known_sums import BaseId, KnownSums
 from secagg.protocol.settings import Settings
-from secagg.protocol.sharing.statements import SumKind, SumStatement
+from secagg.protocol.sharing.reports import SumKind, SumStatement
 from secagg.protocol.signed_base import SignedBase
 from secagg.protocol.wire import BlobRef, Document, compute_digest, decode
 
@@ -119,7 +119,6 @@ class Run(Document, frozen=True, kw_only=True):
     group_key_digest: bytes = b""
     group_key_offsets: BlobRef | None = None
     """None unless the settings name metrics."""
-    report_deadline: float | None = None
 
     report_table: ShareTableRef | None = None
     """The shares of both small sums. Its senders are the reporters."""
@@ -153,6 +152,8 @@ class Attempt(Document, frozen=True, kw_only=True):
 
     number: int
     opened_at: float
+    report_deadline: float
+    """Later reports count only while the earlier ones are too few for a version."""
     settings: Settings
     signed_policy: bytes
     roster: BlobRef
