@@ -172,7 +172,8 @@ class ReportTable:
     def get_ciphertexts(self, kind: SumKind, member_index: int, positions: Sequence[int]) -> bytes:
         """`positions` is the set of the sum, which must be a subset of `senders`."""
         rows = np.searchsorted(self._senders, positions)
-        return self._sections[kind][member_index].take(rows).tobytes()
+        ciphertexts: NDArray[np.void] = self._sections[kind][member_index, rows]
+        return ciphertexts.tobytes()
 
 
 def add_report_shares(
