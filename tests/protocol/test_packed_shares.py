@@ -213,7 +213,7 @@ def test_ciphertexts_of_the_other_kind_are_undecryptable():
 
     with pytest.raises(reports.UndecryptableShareError) as error:
         run.add_shares(statement, 0, ciphertexts)
-    assert error.value.senders == (0, 1, 2, 3)
+    assert error.value.senders == pack_positions(positions, 4)
 
 
 @seeded

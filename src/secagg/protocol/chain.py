@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from secagg.errors import ProtocolError
-from secagg.protocol.descriptor import Descriptor, RunContext, RunKind
+from secagg.protocol.descriptor import Descriptor, RunContext
 from secagg.protocol.manifest import Certificate, Evidence, Manifest, Statement
 from secagg.protocol.membership import Roster, verify_policy
 from secagg.protocol.sharing.reports import SumStatement
@@ -113,8 +113,6 @@ def verify_evidence(
     descriptor = context.descriptor
     if descriptor.policy_digest != compute_digest(evidence.signed_policy):
         raise ProtocolError(f"evidence of version {manifest.version} holds another policy")
-    if descriptor.kind is not RunKind.MAIN:
-        raise ProtocolError(f"evidence of version {manifest.version} is of a calibration run")
     verify_link(descriptor.base_version, descriptor.base_digest, manifest)
     verify_base(authority_key, descriptor.signed_base, descriptor.base_digest)
     if manifest.signed_base != descriptor.signed_base:

@@ -10,7 +10,6 @@ from concurrent.futures import Executor
 from secagg.concurrency import run_until_first_returns, wait_until_cancelled
 from secagg.configuration import ClientDirectory
 from secagg.errors import ProtocolError
-from secagg.protocol.descriptor import RunKind
 from secagg.protocol.membership import verify_policy
 from secagg.protocol.messages import Report
 from secagg.protocol.signed_base import SignedBase, verify_base
@@ -126,7 +125,7 @@ class SiteAgent:
 
     def _build_report(self, guard: Guard) -> Report:
         status = self._connection.status
-        used_attempt = guard.state.run_sequence_number // len(RunKind)
+        used_attempt = guard.state.last_attempt
         return Report(
             run=status.run if status else None,
             target_version=self._downloader.target_version,

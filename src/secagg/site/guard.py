@@ -6,7 +6,7 @@ Each method returns only after the new state is durable.
 import asyncio
 import contextlib
 import fcntl
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -14,10 +14,10 @@ from msgspec.structs import replace
 from secagg.concurrency import run_in_thread_to_completion
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.protocol.descriptor import RunContext
-from secagg.protocol.manifest import Statement
 from secagg.protocol.membership import Roster
+from secagg.protocol.rounds.known_sums import BaseId
 from secagg.protocol.wire import Document, decode, encode
-from secagg.site.base_records import BaseRecord, insert_record
+from secagg.site.base_records import BaseRecord, get_record, insert_record
 from secagg.site.roster_indexes import translate_records
 from secagg.storage.files import (
     CorruptFileError,
@@ -36,20 +36,25 @@ class GuardState(Document, frozen=True, kw_only=True):
     policy_serial: int = 0
     roster_serial: int = 0
     run_sequence_number: int = -1
-    """The latest run for which this site created keys."""
-    statement: Statement | None = None
-    """The statement that this site accepted in that run."""
+    """The latest run for which this site created keys. No later process takes part in that run,
+    so whatever the site accepted or signed in it is final."""
     version: int = 0
     version_digest: bytes | None = None
     """The manifest digest of the highest verified version; None before version 1."""
     head_receipt: bytes = b""
     base_records: tuple[BaseRecord, ...] = ()
-    """The newest first."""
+    """Of the latest round in which the site reported or revealed."""
+
+    @property
+    def last_attempt(self) -> int:
+        """The attempt of `run_sequence_number`."""
+        return self.run_sequence_number // 2
 
 
 class Guard:
     def __init__(self, path: Path) -> None:
         self._path, self._lock = path, asyncio.Lock()
+        self._record_lock = asyncio.Lock()
         self.announced_receipt = b""
         """Of the latest `Status`. It is stored with the next version."""
         try:
@@ -95,14 +100,16 @@ class Guard:
             policy_serial=context.policy.serial,
             roster_serial=context.roster.serial,
             run_sequence_number=descriptor.sequence_number,
-            statement=None,
         )
 
-    async def store_statement(self, statement: Statement) -> None:
-        await self._store_changes(statement=statement)
-
-    async def store_base_record(self, record: BaseRecord) -> None:
-        await self._store_changes(base_records=insert_record(self.state.base_records, record))
+    async def update_base_record(
+        self, base: BaseId, change: Callable[[BaseRecord], BaseRecord]
+    ) -> None:
+        """Apply `change` atomically, because a report and a reveal can overlap."""
+        async with self._record_lock:
+            records = self.state.base_records
+            record = change(get_record(records, base))
+            await self._store_changes(base_records=insert_record(records, record))
 
     async def translate_sums(self, previous: Roster, roster: Roster) -> None:
         """The new serial number excludes a run under `previous`, and a second translation."""

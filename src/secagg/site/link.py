@@ -240,8 +240,6 @@ class Link:
         self._connection, self._observer = connection, observer
         self.download = Direction(connection, self._send_download_probe, is_buffered=False)
         self.upload = Direction(connection, self._send_upload_probe, is_buffered=True)
-        self.upload_size: int | None = None
-        """Of the current run, once the leader has fixed the width."""
 
     @property
     def is_slow(self) -> bool:
@@ -259,7 +257,7 @@ class Link:
         """Return the time that masking, sending and committing the upload may take."""
         if (status := self._connection.status) is None:
             return 0.0
-        seconds = get_transfer_seconds((self.upload_size or status.upload_bytes, self.upload.rate))
+        seconds = get_transfer_seconds((status.upload_bytes, self.upload.rate))
         commit_seconds = Settings(round_seconds=status.round_seconds).liveness_timeout_seconds / 2
         return _UPLOAD_MARGIN * seconds + commit_seconds
 

@@ -45,6 +45,6 @@ def translate_records(
         return tuple(pack_indexes(sorted(indexes)) for indexes in index_sets)
 
     def translate_sums(sums: KnownSums) -> KnownSums:
-        return KnownSums(translate_sets(sums.revealed_sets), translate_sets(sums.trailer_sets))
+        return KnownSums(translate_sets(sums.revealed_sets))
 
     return tuple(replace(record, sums=translate_sums(record.sums)) for record in records)

@@ -6,7 +6,7 @@ import time
 
 from secagg.concurrency import get_monotonic_time
 from secagg.errors import ProtocolError
-from secagg.protocol.descriptor import Descriptor, RunKind
+from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.messages import (
     KeysRequest,
@@ -37,7 +37,7 @@ class RoundLog(SiteObserver):
         """Since the last new version, so that a site that cycles through the nodes logs little."""
         self._head_version = -1
         self._attempt = -1
-        self._main_run: bytes | None = None
+        self._run: bytes | None = None
         """The run whose outcome is not logged yet."""
         self._base_version = -1
         self._trained_version: int | None = None
@@ -68,34 +68,34 @@ class RoundLog(SiteObserver):
                 self._log_sampling(message, decode(message.descriptor, Descriptor))
 
     def on_sent(self, message: SiteMessage) -> None:
-        if isinstance(message, Withdrawal) and message.run == self._main_run:
+        if isinstance(message, Withdrawal) and message.run == self._run:
             logger.warning(
                 "attempt %d: withdrew with reason=%s", self._attempt, message.reason.value
             )
-            self._main_run = None
+            self._run = None
 
     def on_upload_received(self, run: bytes, upload_digest: bytes, node_name: str) -> None:
-        if run == self._main_run:
+        if run == self._run:
             logger.info("attempt %d: %s received the masked upload", self._attempt, node_name)
 
     def _log_sampling(self, request: KeysRequest, descriptor: Descriptor) -> None:
         if descriptor.attempt != self._attempt:
             self._attempt, self._base_version = descriptor.attempt, descriptor.base_version
             logger.info(
-                "attempt %d: sampled on version %d, upload due in %.0f s",
+                "attempt %d: sampled on version %d, report due in %.0f s, upload in %.0f s",
                 descriptor.attempt,
                 descriptor.base_version,
+                request.report_seconds_left,
                 request.seconds_left,
             )
-        if descriptor.kind is RunKind.MAIN:
-            self._main_run = compute_digest(request.descriptor)
+        self._run = compute_digest(request.descriptor)
 
     def _log_status(self, status: Status) -> None:
         self.round_seconds = status.round_seconds
-        is_current = status.run is not None and status.run == self._main_run
+        is_current = status.run is not None and status.run == self._run
         if is_current and status.upload_state is UploadState.COMMITTED:
             logger.info("attempt %d: upload committed", self._attempt)
-            self._main_run = None
+            self._run = None
         elif is_current and status.upload_state is UploadState.CLOSED:
             logger.warning(
                 "attempt %d: cut off %s; `secagg site check` shows the cause",
@@ -104,7 +104,7 @@ class RoundLog(SiteObserver):
                 if self._trained_version == self._base_version
                 else "without a trained update",
             )
-            self._main_run = None
+            self._run = None
 
     def on_version_verified(self, manifest: Manifest, manifest_digest: bytes) -> None:
         """The guard now holds this version, so the site never reports an earlier one."""

@@ -1,7 +1,6 @@
 """Answers the coordinator's requests: guard state and audit log first, then the network."""
 
 import asyncio
-import functools
 import logging
 from concurrent.futures import Executor
 from dataclasses import dataclass
@@ -13,65 +12,48 @@ from secagg.concurrency import run_until_first_raises, run_until_first_returns
 from secagg.configuration import ClientDirectory
 from secagg.errors import ProtocolError, SecaggError
 from secagg.identity.certificates import load_identity_key
-from secagg.protocol.descriptor import Descriptor, RunKind
+from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.membership import verify_policy
 from secagg.protocol.messages import (
     Answer,
-    ConfirmRequest,
     KeysRequest,
-    MemberKeys,
     Request,
-    RevealRequest,
     SharesRequest,
     Status,
-    UploadRequest,
+    SumRefusal,
     UploadState,
     Withdrawal,
     WithdrawalReason,
 )
 from secagg.protocol.participant import DuplicateIdentityError, Participant
-from secagg.protocol.rounds.known_sums import BaseId, create_known_sum
-from secagg.protocol.rounds.waivers import remove_waived_sums
+from secagg.protocol.rounds.known_sums import BaseId
+from secagg.protocol.sharing.reports import UndecryptableShareError
 from secagg.protocol.signed_base import verify_base
-from secagg.protocol.vector.model import Model
-from secagg.protocol.vector.outliers import OutlierError
-from secagg.protocol.vector.quantization import UnencodableUpdateError
-from secagg.protocol.vector.update import Update
-from secagg.protocol.wire import compute_digest, decode, pack_indexes
-from secagg.site import base_records, related_sums
+from secagg.protocol.wire import compute_digest, decode
+from secagg.site import base_records
 from secagg.site.audit import AuditLog
+from secagg.site.committee import CommitteeDuty
 from secagg.site.connection import Connection
+from secagg.site.contribution import Contribution, ContributionRequest, SiteServices
 from secagg.site.guard import Guard
 from secagg.site.link import Link
 from secagg.site.observer import SiteObserver
-from secagg.site.update_source import TrainingResult, UpdateSource
-from secagg.site.uploads import UploadTransfer
+from secagg.site.update_source import UpdateSource
 from secagg.site.versions import VersionTracker
-from secagg.transport.errors import RequestError
 
 logger = logging.getLogger(__name__)
 
-_MAX_INLINE_SKETCH_SIZE = 2**20
-"""In parameters. A larger model is sketched in a thread, so that heartbeats continue."""
 
-
-@dataclass
+@dataclass(frozen=True)
 class _Run:
     participant: Participant
     base: BaseId
-    training: asyncio.Task[TrainingResult]
-    upload_task: asyncio.Task[None] | None = None
-    transfer: UploadTransfer | None = None
-    withdrawal: Withdrawal | None = None
-    has_revealed: bool = False
+    contribution: Contribution
+    committee_duty: CommitteeDuty
 
     @property
     def digest(self) -> bytes:
         return self.participant.context.digest
-
-    @property
-    def is_main(self) -> bool:
-        return self.participant.context.descriptor.kind is RunKind.MAIN
 
     def has_ended(self, status: Status) -> bool:
         descriptor = self.participant.context.descriptor
@@ -97,11 +79,21 @@ class RunHandler:
         self._config, self._identity_key = directory.config, load_identity_key(directory)
         self._audit_log = AuditLog(directory.data_directory / "audit.jsonl")
         self._connection, self._guard, self._versions = connection, guard, versions
-        self._updates, self._link, self._observer = updates, link, observer
+        self._updates, self._link = updates, link
+        self._services = SiteServices(
+            self._config.name,
+            self._identity_key.private_bytes_raw(),
+            connection,
+            guard,
+            self._audit_log,
+            updates,
+            link,
+            observer,
+            executor,
+        )
         self.genesis_digest: bytes | None = None
         """From the policy of the latest run that this process joined."""
         self._run: _Run | None = None
-        self._record_lock = asyncio.Lock()
         self._duplicate: Withdrawal | None = None
         """The answer to every request of a run in which this process found another one."""
 
@@ -111,17 +103,14 @@ class RunHandler:
 
     @property
     def is_model_needed(self) -> bool:
-        status, run = self._connection.status, self._get_current_run()
-        if status is None or status.run is None:
-            return False
-        # A site that is too late for the calibration still uploads in the main run.
-        is_main = run is not None and run.is_main
-        return not (is_main and status.upload_state is UploadState.CLOSED)
+        status = self._connection.status
+        return bool(status and status.run and status.upload_state is not UploadState.CLOSED)
 
     @property
     def upload_bytes_left(self) -> int | None:
         run = self._get_current_run()
-        return run.transfer.bytes_left if run and run.transfer else None
+        transfer = run.contribution.transfer if run else None
+        return transfer.bytes_left if transfer else None
 
     async def run(self) -> NoReturn:
         try:
@@ -132,14 +121,12 @@ class RunHandler:
 
     def _leave_run(self) -> None:
         run, self._run = self._run, None
-        self._link.upload_size = None
-        if run and run.upload_task is not None:
-            run.upload_task.cancel()
-            # The cancelled task's traceback refers to `run`, which would close a cycle.
-            run.upload_task = None
-        if run and run.is_main and run.transfer:
-            self._updates.trainer_deadline.record_upload(run.transfer.elapsed_seconds)
-        if run and run.is_main and (run.transfer is None or run.transfer.bytes_left):
+        if run is None:
+            return
+        run.contribution.end()
+        if transfer := run.contribution.transfer:
+            self._updates.trainer_deadline.record_upload(transfer.elapsed_seconds)
+        if transfer is None or transfer.bytes_left:
             # A site that is cut off for its rate would never measure another.
             self._link.upload.request_probes()
 
@@ -178,6 +165,8 @@ class RunHandler:
                     answer = self._duplicate = Withdrawal(
                         digest, WithdrawalReason.DUPLICATE_IDENTITY
                     )
+                elif isinstance(error, UndecryptableShareError):
+                    answer = SumRefusal(digest, error.kind, error.senders)
             self._leave_ended_run()  # The run may have ended while the site joined it.
             if answer is not None:
                 await self._connection.send(answer)
@@ -213,102 +202,16 @@ class RunHandler:
         if run is None:
             # The keys lived only in memory, so a restarted site withdraws from the run.
             return Withdrawal(digest, WithdrawalReason.RESTARTED)
-        participant, run_in_executor = run.participant, asyncio.get_running_loop().run_in_executor
-        match request:
-            case KeysRequest():
-                records = self._guard.state.base_records
-                return replace(
-                    participant.answer_keys(),
-                    known_sums=base_records.find_known_sums(records, participant.context, run.base),
-                    **related_sums.find_related_sums(
-                        records, participant.context, run.base
-                    )._asdict(),
-                )
-            case SharesRequest():
-                answer = await run_in_executor(self._executor, participant.answer_shares, request)
-                if run.is_main:  # The leader fixes the upload widths when the shares are in.
-                    await self._link.wait_for_upload_rate()
-                record = base_records.get_record(self._guard.state.base_records, run.base)
-                return replace(answer, has_opened_vector=bool(record.sums.revealed_sets))
-            case UploadRequest():
-                await run_in_executor(self._executor, participant.accept_upload_request, request)
-                if run is not self._run:
-                    return None  # It ended meanwhile, which cancelled the first upload task.
-                if run.is_main:
-                    self._link.upload_size = request.upload_bytes
-                run.upload_task = run.upload_task or asyncio.create_task(
-                    self._upload_or_withdraw(run, request)
-                )
-                return run.withdrawal
-            case MemberKeys():
-                await run_in_executor(self._executor, participant.accept_member_keys, request)
-                return None
-            case ConfirmRequest():
-                confirmation = participant.answer_confirm(request)
-                await self._store_statement(run, request)
-                return confirmation
-            case RevealRequest():
-                reveal = await run_in_executor(self._executor, participant.answer_reveal, request)
-                await self._store_statement(run, request)
-                if run.is_main:
-                    await self._store_opened_sum(run, request)
-                if not run.has_revealed:
-                    await self._audit_log.record_event(
-                        "reveal", participant.context, survivors=request.statement.survivors
-                    )
-                    run.has_revealed = True
-                return reveal
-
-    async def _store_statement(self, run: _Run, request: ConfirmRequest | RevealRequest) -> None:
-        if self._guard.state.statement != request.statement:
-            context, authority_key = run.participant.context, self._config.authority_key
-            sums = base_records.find_known_sums(self._guard.state.base_records, context, run.base)
-            sums = remove_waived_sums(sums, request.signed_waivers, authority_key, run.base)
-            if run.is_main:
-                base_records.require_permitted_survivors(context, request.statement, sums)
-            # If the guard came first, a repeated request would skip a record that failed.
-            await self._audit_log.record_event(
-                "confirm",
-                run.participant.context,
-                participants=request.statement.participants,
-                survivors=request.statement.survivors,
-            )
-            await self._guard.store_statement(request.statement)
-
-    async def _store_opened_sum(self, run: _Run, request: RevealRequest) -> None:
-        survivors = base_records.list_survivor_indexes(run.participant.context, request.statement)
-        sums = create_known_sum(pack_indexes(survivors), opens_vector=request.opens_vector)
-        async with self._record_lock:
+        if isinstance(request, KeysRequest):
             record = base_records.get_record(self._guard.state.base_records, run.base)
-            await self._guard.store_base_record(replace(record, sums=record.sums.merge_sums(sums)))
-
-    async def _store_result(
-        self, run: _Run, request: UploadRequest, result: tuple[Model, Update]
-    ) -> bool:
-        """Return False, and store nothing, if the site may send only its earlier result.
-
-        A calibration follows each signed base and each repeated version, so its sketch is ready
-        for the main run's keys.
-        """
-        async with self._record_lock:
-            create_record = functools.partial(
-                related_sums.create_compared_record,
-                self._guard.state.base_records,
-                run.base,
-                result[0],
-                run.participant.context.descriptor.signed_base,
+            return replace(run.participant.answer_keys(), known_sums=record.sums)
+        if isinstance(request, SharesRequest):
+            return await asyncio.get_running_loop().run_in_executor(
+                self._executor, run.participant.answer_shares, request
             )
-            is_large = result[0].parameter_count > _MAX_INLINE_SKETCH_SIZE
-            record = await asyncio.to_thread(create_record) if is_large else create_record()
-            if run.is_main:
-                secret = self._identity_key.private_bytes_raw()
-                fingerprint = base_records.compute_update_fingerprint(secret, *result)
-                has_changed = record.update_fingerprint not in (None, fingerprint)
-                if has_changed and request.requires_same_result:
-                    return False
-                record = replace(record, update_fingerprint=fingerprint)
-            await self._guard.store_base_record(record)
-        return True
+        if isinstance(request, ContributionRequest):
+            return await run.contribution.answer_request(request)
+        return await run.committee_duty.answer_request(request)
 
     async def _join_run(self, request: KeysRequest) -> _Run | None:
         descriptor = decode(request.descriptor, Descriptor)
@@ -342,80 +245,21 @@ class RunHandler:
         )
         base = manifests[-1].apply_base(descriptor.signed_base)
         training = self._updates.start_training(
-            base, policy.trainer_config, descriptor.attempt, request.seconds_left, context.size
+            base, policy.trainer_config, descriptor.attempt, request, context.size
         )
+        participant = Participant(context, position, self._identity_key, self._versions.verify)
+        base_id = BaseId(descriptor.base_version, descriptor.base_digest, base.model.digest)
         self._run = _Run(
-            Participant(context, position, self._identity_key, self._versions.verify),
-            BaseId(descriptor.base_version, descriptor.base_digest, base.model.digest),
-            training,
+            participant,
+            base_id,
+            Contribution(self._services, participant, base_id, training),
+            CommitteeDuty(
+                participant,
+                base_id,
+                self._config.authority_key,
+                self._guard,
+                self._audit_log,
+                self._executor,
+            ),
         )
         return self._run
-
-    async def _upload_or_withdraw(self, run: _Run, request: UploadRequest) -> None:
-        try:
-            reason = await self._upload_when_trained(run, request)
-        except Exception:  # Nothing awaits this task, so the round would wait until its deadline.
-            logger.exception("site %s cannot upload", self._config.name)
-            reason = WithdrawalReason.REFUSED_REQUEST
-        run.withdrawal = Withdrawal(run.digest, reason)
-        await self._connection.send(run.withdrawal)
-
-    async def _upload_when_trained(self, run: _Run, request: UploadRequest) -> WithdrawalReason:
-        """Return only after a failure. Otherwise `_leave_run` cancels the task."""
-        if isinstance(result := await asyncio.shield(run.training), WithdrawalReason):
-            return result
-        try:
-            upload = run.participant.create_upload(*result)
-            if not await self._store_result(run, request, result):
-                logger.error(
-                    "site %s stays out of the sum: an earlier sum on this base holds another "
-                    "result of its trainer, and the two sums would show the difference",
-                    self._config.name,
-                )
-                return WithdrawalReason.RESULT_CHANGED
-            await self._audit_log.record_event(
-                "upload",
-                run.participant.context,
-                participants=request.participants,
-                encoding_digest=compute_digest(request.encoding).hex(),
-            )
-            if run.is_main:
-                self._updates.mark_update_sent()
-            run.transfer = UploadTransfer(
-                self._connection, self._observer, self._link.upload, run.digest, upload
-            )
-        except OutlierError as error:
-            logger.error("site %s stays out of the sum as an outlier: %s", self._config.name, error)
-            self._updates.discard_unsent_update()
-            return WithdrawalReason.OUTLIER
-        except (SecaggError, OSError) as error:
-            logger.error("site %s refuses the upload: %s", self._config.name, error)
-            if isinstance(error, UnencodableUpdateError):
-                return WithdrawalReason.TRAINING_FAILED
-            return WithdrawalReason.REFUSED_REQUEST
-        try:
-            await self._send_while_pending(run.digest, run.transfer)
-        except SecaggError as error:
-            logger.error("site %s stops its upload: %s", self._config.name, error)
-            if isinstance(error, RequestError):
-                return WithdrawalReason.REFUSED_REQUEST
-            return WithdrawalReason.TRAINING_FAILED
-
-    async def _send_while_pending(self, run_digest: bytes, transfer: UploadTransfer) -> NoReturn:
-        """A new leader may withdraw a cut-off; the transfer then resumes."""
-        connection = self._connection
-
-        def is_upload_pending() -> bool:
-            status = connection.status
-            return (
-                status is not None
-                and status.run == run_digest
-                and status.upload_state is UploadState.PENDING
-            )
-
-        while True:
-            await connection.changed.wait_until(is_upload_pending)
-            await run_until_first_returns(
-                transfer.send_until_cancelled(),
-                connection.changed.wait_until(lambda: not is_upload_pending()),
-            )

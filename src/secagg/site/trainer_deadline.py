@@ -1,8 +1,11 @@
 """How long a trainer may run so that its upload arrives, even if all trainers return at once.
 
 Two delays compete, and the longer one is reserved: the transfer on the site's own link, and the
-queue of the whole sample at the nodes, which no measured rate includes.
+queue of the whole sample at the nodes, which no measured rate includes. The report deadline caps the
+result, because every upload waits for the last report.
 """
+
+import math
 
 from secagg.protocol.messages import Status
 from secagg.protocol.rounds.pacing import get_transfer_seconds
@@ -21,6 +24,9 @@ _MIN_TRAINING_FRACTION = 1 / 8
 """Of the slack. A trainer whose deadline has passed would be averaged untrained."""
 _RESERVE_DECAY = 0.98
 """For each upload. A site that returns early sees no queue, although the others need it to."""
+_NARROW_FRACTION = estimate_upload_size(2**20, is_narrow=True) / estimate_upload_size(
+    2**20, is_narrow=False
+)
 
 
 class TrainerDeadline:
@@ -31,7 +37,13 @@ class TrainerDeadline:
         self._queue_reserve_seconds = 0.0
 
     def plan_training_seconds(
-        self, seconds_left: float, sample_size: int, status: Status, integer_fraction: float = 0.0
+        self,
+        seconds_left: float,
+        sample_size: int,
+        status: Status,
+        integer_fraction: float = 0.0,
+        *,
+        report_seconds_left: float = math.inf,
     ) -> float:
         """`seconds_left` is the time until the upload deadline.
 
@@ -48,7 +60,7 @@ class TrainerDeadline:
         transfer_seconds = self._transfer_reserve_seconds = link.get_upload_reserve_seconds()
         slack_seconds = seconds_left - get_transfer_seconds(
             (
-                link.upload_size or self._estimate_upload_size(status, integer_fraction),
+                self._estimate_upload_size(status, integer_fraction),
                 link.upload.rate,
             )
         )
@@ -56,6 +68,12 @@ class TrainerDeadline:
             max(seconds_left - transfer_seconds, slack_seconds / 2),
             max(seconds_left - queue_seconds, _MIN_TRAINING_FRACTION * slack_seconds),
         )
+        # After the report deadline, a report counts only while the leader lacks reporters. A
+        # trainer whose deadline has passed would then be averaged untrained.
+        if report_seconds_left > 0:
+            delivery_seconds = settings.liveness_timeout_seconds / 2
+            max_seconds = max(report_seconds_left - delivery_seconds, report_seconds_left / 2)
+            training_seconds = min(training_seconds, max_seconds)
         self._reserve_seconds = seconds_left - training_seconds
         return training_seconds
 
@@ -63,8 +81,7 @@ class TrainerDeadline:
         """The leader narrows the upload of a slow link, but may not have said so yet."""
         if not self._link.is_slow:
             return status.upload_bytes
-        bits = Settings().modulus_bits
-        narrow_size = estimate_upload_size(status.upload_bytes * 8 // bits, bits, is_narrow=True)
+        narrow_size = status.upload_bytes * _NARROW_FRACTION
         return narrow_size + integer_fraction * (status.upload_bytes - narrow_size)
 
     def record_upload(self, elapsed_seconds: float) -> None:

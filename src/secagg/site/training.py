@@ -4,7 +4,6 @@ import asyncio
 import concurrent.futures
 import contextlib
 import math
-import sys
 import threading
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -15,15 +14,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from secagg.errors import SecaggError
-from secagg.protocol.kernel import subtract_values
 from secagg.protocol.messages import WithdrawalReason
-from secagg.protocol.vector.model import DTYPE_NAMES, Model, Segment, Tensor, split_range
-from secagg.protocol.vector.signs import measure_signs
+from secagg.protocol.vector.measurement import measure_tensor, subtract_tensors
+from secagg.protocol.vector.model import DTYPE_NAMES, Model, Segment, Tensor
 from secagg.protocol.vector.update import MAX_SAMPLE_COUNT, Update
 
 TRAINER_DIRECTORY_NAME = "trainer"
 """In the site's data directory."""
-_TILE_VALUES = 2**16
 
 
 @dataclass(frozen=True)
@@ -32,7 +29,7 @@ class TrainContext:
     version: int
     """The base version: the number of the model that the trainer receives."""
     deadline: float
-    """Unix time by which the trainer must return for the upload to arrive in time."""
+    """Unix time by which the trainer must return for the update to be counted."""
     data_directory: Path | None = None
     """A private directory of this site that outlives a restart. `site check` passes a copy."""
     config: Mapping[str, bool | int | float | str] = field(default_factory=dict)
@@ -95,40 +92,21 @@ class TrainedUpdate:
         self.sample_count, self.metrics = result.sample_count, result.metrics
         self._base = base
         self._values = [values.reshape(-1) for values in result.model.values()]
-        measurements = [self._measure_tensor(index) for index in range(len(base.tensors))]
-        self.magnitudes = [magnitude for magnitude, _ in measurements]
-        self.norms = [norm for _, norm in measurements]
-        self.signs = [measure_signs(values) for values in self._values]
+        measurements = [
+            measure_tensor(values, base.get_values(index))
+            for index, values in enumerate(self._values)
+        ]
+        for tensor, measurement in zip(base.tensors, measurements, strict=True):
+            if not math.isfinite(measurement.magnitude):
+                raise InvalidResultError(f"tensor {tensor.name!r} holds NaN or infinity")
+        self.magnitudes = [item.magnitude for item in measurements]
+        self.norms = [item.norm for item in measurements]
+        self.signs = [item.signs for item in measurements]
 
     def read_segment(self, segment: Segment, output: NDArray[np.float64]) -> None:
         trained = self._values[segment.tensor_index][segment.start : segment.stop]
         base = self._base.get_values(segment.tensor_index)[segment.start : segment.stop]
-        if base.dtype.kind in "iu" and base.dtype.itemsize == 8:
-            # float64 cannot hold every 64-bit integer, so the difference is taken first.
-            distances = (np.maximum(trained, base) - np.minimum(trained, base)).view(np.uint64)
-            np.multiply(distances, np.where(trained < base, -1.0, 1.0), out=output)
-        else:
-            subtract_values(output, trained, base)
-
-    def _measure_tensor(self, index: int) -> tuple[float, float]:
-        """Return the largest absolute value and the L2 norm of one tensor's update."""
-        tensor = self._base.tensors[index]
-        magnitude = norm = 0.0
-        buffer = np.empty(min(tensor.size, _TILE_VALUES), dtype=np.float64)
-        for start, stop in split_range(tensor.size, _TILE_VALUES):
-            values = buffer[: stop - start]
-            with np.errstate(over="ignore", invalid="ignore"):
-                self.read_segment(Segment(index, start, stop, tensor.vector_offset + start), values)
-            largest, smallest = float(values.max()), float(values.min())
-            if not (math.isfinite(largest) and math.isfinite(smallest)):
-                raise InvalidResultError(f"tensor {tensor.name!r} holds NaN or infinity")
-            if tile_magnitude := max(largest, -smallest):
-                magnitude = max(magnitude, tile_magnitude)
-                values /= tile_magnitude  # The squares could otherwise overflow or underflow.
-                norm = math.hypot(
-                    norm, tile_magnitude * math.sqrt(np.einsum("i,i", values, values))
-                )
-        return magnitude, min(norm, sys.float_info.max)
+        subtract_tensors(output, trained, base)
 
 
 def _validate_sample_count(value: Any) -> int:

@@ -1,4 +1,4 @@
-"""Trains once for each base and configuration: a calibration, its main run and a retry share it.
+"""Trains once for each base and configuration: the attempts of a round share the result.
 
 A version records its configuration, so an update is never reused under another one. Only the
 authority can change it, so a coordinator cannot make a site train twice on one base.
@@ -12,7 +12,7 @@ from pathlib import Path
 from secagg.errors import SecaggError
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import TrainerConfig
-from secagg.protocol.messages import WithdrawalReason
+from secagg.protocol.messages import KeysRequest, WithdrawalReason
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.update import Update
 from secagg.protocol.wire import encode
@@ -46,7 +46,10 @@ class UpdateSource:
         self._sample_size = self._disk_error_count = 0
         self._models, self._produce_update = models, produce_update
         self._task: asyncio.Task[TrainingResult] | None = None
-        self._version, self._attempt, self._deadline = -1, 0, 0.0
+        self._version = -1
+        self._attempt = 0
+        self._upload_deadline = self._report_deadline = 0.0
+        """Of the latest attempt, in Unix seconds."""
         self._inputs = b""
         """The encoded base and configuration of the task."""
         self._sent_inputs: bytes | None = None
@@ -57,10 +60,12 @@ class UpdateSource:
         base: Manifest,
         config: TrainerConfig,
         attempt: int,
-        seconds_left: float,
+        request: KeysRequest,
         sample_size: int,
     ) -> asyncio.Task[TrainingResult]:
-        task, self._deadline = self._task, time.time() + seconds_left
+        task = self._task
+        self._upload_deadline = time.time() + request.seconds_left
+        self._report_deadline = time.time() + request.report_seconds_left
         self._sample_size = sample_size
         has_failed = self._is_rejected or (
             task is not None and task.done() and isinstance(task.result(), WithdrawalReason)
@@ -115,14 +120,16 @@ class UpdateSource:
             )
             return WithdrawalReason.REFUSED_REQUEST
         model = self._models.get_model()
-        now, deadline = time.time(), self._deadline
+        now = time.time()
+        deadline = self._report_deadline
         if status := self._connection.status:
             integer_count = sum(tensor.size for tensor in model.tensors if tensor.is_integer)
             deadline = now + self.trainer_deadline.plan_training_seconds(
-                deadline - now,
+                self._upload_deadline - now,
                 self._sample_size,
                 status,
                 integer_count / max(model.parameter_count, 1),
+                report_seconds_left=self._report_deadline - now,
             )
         context = TrainContext(
             self._site_id, base.version, deadline, self._trainer_directory, dict(config)

@@ -1,13 +1,14 @@
 """Keeps a masked upload on the site's node until a checkpoint commits it."""
 
 import asyncio
+import contextlib
 import math
 import random
 from collections.abc import AsyncIterator
 from typing import NoReturn
 
 from secagg.concurrency import get_monotonic_time
-from secagg.errors import ProtocolError, UnavailableError
+from secagg.errors import ProtocolError, SecaggError, UnavailableError
 from secagg.protocol.messages import Endpoint, UploadProgress
 from secagg.protocol.vector.masking import MaskedUpload
 from secagg.protocol.wire import BytesLike, decode
@@ -18,8 +19,23 @@ from secagg.transport.client import CHUNK_BYTES
 from secagg.transport.errors import ErrorCode, RequestError
 
 _POLL_HEARTBEATS = 3
+_KEEPALIVE_SECONDS = 20.0
+"""`HttpClient` closes a connection that has been idle for 30 s."""
 _MAX_REJECTION_COUNT = 4
 """Two of five replicas may each corrupt the upload, and its mirror on another node."""
+
+
+async def keep_connection_open(connection: Connection) -> NoReturn:
+    """Keep an idle HTTPS connection in the pool, so that the upload starts without handshakes."""
+
+    async def repeat_request(endpoint: Endpoint) -> NoReturn:
+        while True:
+            with contextlib.suppress(SecaggError):  # The upload reports a failure that persists.
+                await connection.client.request(endpoint, "GET", "/v1/head")
+            await asyncio.sleep(_KEEPALIVE_SECONDS)
+
+    while True:
+        await connection.call(repeat_request)
 
 
 class UploadTransfer:

@@ -35,6 +35,14 @@ def join_seeds(parts: Iterable[MaskSeeds]) -> MaskSeeds:
     )
 
 
+def split_rows(data: bytes, row_count: int, row_bytes: int, description: str) -> list[bytes]:
+    if len(data) != row_count * row_bytes:
+        raise ProtocolError(
+            f"{description} has {len(data)} bytes, expected {row_count * row_bytes}"
+        )
+    return [data[start : start + row_bytes] for start in range(0, len(data), row_bytes)]
+
+
 class PrivateKey:
     def __init__(self, secret: bytes) -> None:
         self.secret = secret

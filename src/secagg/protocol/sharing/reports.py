@@ -23,7 +23,7 @@ from secagg.protocol.sharing.keys import SIGNED_KEYS_BYTES
 from secagg.protocol.sharing.packed import combine_elements, get_column_count, split_elements
 from secagg.protocol.sharing.shares import TAG_BYTES, ShareCipher, ShareKind
 from secagg.protocol.signatures import SIGNATURE_BYTES
-from secagg.protocol.wire import BytesLike, Digest, Document
+from secagg.protocol.wire import BytesLike, Digest, Document, pack_positions
 
 BUNDLE_DIGEST_BYTES = 16
 _MESSAGE_OVERHEAD_BYTES = 512
@@ -51,7 +51,7 @@ class SumStatement(Document, frozen=True):
 
 
 class UndecryptableShareError(ProtocolError):
-    """A member refuses a whole sum. `senders` are the positions whose shares fail."""
+    """A member refuses a whole sum. `senders` is a bitmap of the positions whose shares fail."""
 
     def __init__(self, context: RunContext, kind: SumKind, senders: Sequence[int]) -> None:
         site_ids = [context.sites[sender].site_id for sender in senders[:10]]
@@ -59,7 +59,8 @@ class UndecryptableShareError(ProtocolError):
             f"cannot add the shares of the {kind} sum: those of {len(senders)} sender(s) are "
             f"undecryptable, starting with site_ids={site_ids}"
         )
-        self.senders = tuple(senders)
+        self.kind = kind
+        self.senders = pack_positions(senders, context.size)
 
 
 @dataclass(frozen=True)
@@ -104,8 +105,8 @@ class ReportLayout:
 def create_report_bundle(
     context: RunContext,
     sender: int,
-    size_report: Elements,
-    bound_report: Elements,
+    size_report: NDArray[np.integer],
+    bound_report: NDArray[np.integer],
     shared_secrets: Mapping[int, bytes],
 ) -> bytes:
     """Share both reports. A member whose position is not in `shared_secrets` gets zeros."""

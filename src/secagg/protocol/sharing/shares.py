@@ -137,20 +137,6 @@ def create_upload_bundle(
     return trailer_bundle + vector_bundle[COMMITMENT_BYTES:]
 
 
-def decrypt_share(
-    ciphertext: bytes,
-    shared_secret: bytes,
-    run: bytes,
-    kind: ShareKind,
-    sender: int,
-    recipient: int,
-    binding: bytes,
-) -> bytes:
-    """Return the share, or zeros: one sender's bad entry must not block the other shares."""
-    cipher = ShareCipher(shared_secret, run, kind, sender, recipient, binding)
-    return cipher.decrypt_share(ciphertext) or bytes(SHARE_BYTES)
-
-
 def encode_share_table(bundles: Sequence[BytesLike]) -> memoryview:
     """Transpose bundles, so that the entries of one member are contiguous.
 
@@ -180,7 +166,7 @@ class ShareTable:
 
 
 class RevealTables:
-    """For each participant, the shares that the committee opens in one reveal."""
+    """For each site of the bound set, `participants`: the shares that one reveal opens."""
 
     def __init__(
         self,
@@ -188,10 +174,11 @@ class RevealTables:
         key_table: ShareTable,
         self_mask_tables: Sequence[ShareTable],
         survivor_kind: ShareKind,
+        participants: Sequence[int],
     ) -> None:
         self.survivor_kind = survivor_kind
         self._size = size
-        self._participants = key_table.senders
+        self._participants = np.array(participants, dtype=np.intp)
         # Later tables overwrite earlier ones, so a survivor's row is its self-mask bundle.
         self._tables = [key_table, *self_mask_tables]
         start = len(key_table.entries) if survivor_kind is ShareKind.SELF_MASK else 0

@@ -1,0 +1,214 @@
+"""A site's own update in one run: it reports the sizes, answers the limits, and uploads."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Coroutine
+from concurrent.futures import Executor
+from dataclasses import dataclass
+from typing import Any, NoReturn
+
+from msgspec.structs import replace
+
+from secagg.concurrency import run_until_first_returns
+from secagg.errors import SecaggError
+from secagg.protocol.messages import (
+    Answer,
+    LimitsRequest,
+    ReportAnswer,
+    ReportRequest,
+    UploadRequest,
+    UploadState,
+    Withdrawal,
+    WithdrawalReason,
+)
+from secagg.protocol.participant import Participant
+from secagg.protocol.rounds.known_sums import BaseId
+from secagg.protocol.vector.outliers import OutlierError
+from secagg.protocol.vector.update import UnencodableUpdateError, UpdateChangedError
+from secagg.protocol.wire import compute_digest
+from secagg.site import base_records
+from secagg.site.audit import AuditLog
+from secagg.site.connection import Connection
+from secagg.site.guard import Guard
+from secagg.site.link import Link
+from secagg.site.observer import SiteObserver
+from secagg.site.update_source import TrainingResult, UpdateSource
+from secagg.site.uploads import UploadTransfer, keep_connection_open
+
+logger = logging.getLogger(__name__)
+
+ContributionRequest = ReportRequest | LimitsRequest | UploadRequest
+
+
+@dataclass(frozen=True)
+class SiteServices:
+    """The parts of a site that outlive a run."""
+
+    site_id: str
+    fingerprint_secret: bytes
+    connection: Connection
+    guard: Guard
+    audit_log: AuditLog
+    updates: UpdateSource
+    link: Link
+    observer: SiteObserver
+    executor: Executor | None
+
+
+class Contribution:
+    """Training and the upload take long, so one task does both while further requests arrive."""
+
+    def __init__(
+        self,
+        site: SiteServices,
+        participant: Participant,
+        base: BaseId,
+        training: asyncio.Task[TrainingResult],
+    ) -> None:
+        self.transfer: UploadTransfer | None = None
+        self._site = site
+        self._participant = participant
+        self._run = participant.context.digest
+        self._base = base
+        self._training = training
+        self._task: asyncio.Task[None] | None = None
+        """It reports and then waits for the plan, or it uploads."""
+        self._report: ReportAnswer | None = None
+        """Set once its records are durable."""
+        self._is_uploading = False
+        self._withdrawal: Withdrawal | None = None
+        """It is final, and answers every later request."""
+        self._has_ended = False
+
+    def end(self) -> None:
+        self._has_ended = True
+        self._cancel_task()
+
+    async def answer_request(self, request: ContributionRequest) -> Answer | None:
+        """Return None if the task sends the answer, or if there is none."""
+        participant, executor = self._participant, self._site.executor
+        run_in_executor = asyncio.get_running_loop().run_in_executor
+        if self._withdrawal is not None:
+            return self._withdrawal
+        match request:
+            case ReportRequest():
+                await run_in_executor(executor, participant.accept_report_request, request)
+                if self._task is None:
+                    self._start_task(lambda: self._report_when_trained(request))
+                return self._withdrawal or self._report
+            case LimitsRequest():
+                try:
+                    return participant.answer_limits(request)
+                except OutlierError as error:
+                    self._cancel_task()
+                    self._withdrawal = self._withdraw_outlier(error)
+                    return self._withdrawal
+            case UploadRequest():
+                participant.accept_upload_request(request)
+                if self._report is not None and not self._is_uploading:
+                    self._is_uploading = True
+                    self._start_task(lambda: self._upload_update(request))
+                return None
+
+    def _cancel_task(self) -> None:
+        if self._task is not None:
+            self._task.cancel()
+            # The cancelled task's traceback refers to this object, which would close a cycle.
+            self._task = None
+
+    def _start_task(self, step: Callable[[], Coroutine[Any, Any, WithdrawalReason]]) -> None:
+        self._cancel_task()
+        if not self._has_ended and self._withdrawal is None:
+            self._task = asyncio.create_task(self._run_or_withdraw(step))
+
+    async def _run_or_withdraw(
+        self, step: Callable[[], Coroutine[Any, Any, WithdrawalReason]]
+    ) -> None:
+        """`step` returns only after a failure. Otherwise it runs until it is cancelled."""
+        site_id = self._site.site_id
+        try:
+            withdrawal = Withdrawal(self._run, await step())
+        except OutlierError as error:
+            withdrawal = self._withdraw_outlier(error)
+        except (UnencodableUpdateError, UpdateChangedError) as error:
+            logger.error("site %s stays out of the sum: %s", site_id, error)
+            withdrawal = Withdrawal(self._run, WithdrawalReason.TRAINING_FAILED)
+        except Exception as error:  # Nothing awaits this task, so the leader would wait in vain.
+            logger.error(
+                "site %s refuses the %s: %s",
+                site_id,
+                "upload" if self._is_uploading else "report",
+                error,
+                exc_info=not isinstance(error, SecaggError | OSError),
+            )
+            withdrawal = Withdrawal(self._run, WithdrawalReason.REFUSED_REQUEST)
+        self._withdrawal = withdrawal
+        await self._site.connection.send(withdrawal)
+
+    def _withdraw_outlier(self, error: OutlierError) -> Withdrawal:
+        logger.error("site %s stays out of the sum as an outlier: %s", self._site.site_id, error)
+        self._site.updates.discard_unsent_update()
+        return Withdrawal(self._run, WithdrawalReason.OUTLIER, error.size)
+
+    async def _report_when_trained(self, request: ReportRequest) -> WithdrawalReason:
+        site = self._site
+        await site.link.wait_for_upload_rate()
+        if isinstance(result := await asyncio.shield(self._training), WithdrawalReason):
+            return result
+        fingerprint = base_records.compute_update_fingerprint(site.fingerprint_secret, *result)
+        record = base_records.get_record(site.guard.state.base_records, self._base)
+        if request.requires_same_result and record.update_fingerprint not in (None, fingerprint):
+            logger.error(
+                "site %s stays out of the sum: an earlier sum on this base holds another "
+                "result of its trainer, and the two sums would show the difference",
+                site.site_id,
+            )
+            return WithdrawalReason.RESULT_CHANGED
+        report = await asyncio.get_running_loop().run_in_executor(
+            site.executor, self._participant.create_report, *result
+        )
+        await site.guard.update_base_record(
+            self._base, lambda record: replace(record, update_fingerprint=fingerprint)
+        )
+        await site.audit_log.record_event(
+            "report", self._participant.context, participants=request.participants
+        )
+        self._report = report
+        await site.connection.send(report)
+        await keep_connection_open(site.connection)
+
+    async def _upload_update(self, request: UploadRequest) -> WithdrawalReason:
+        site = self._site
+        upload = await asyncio.get_running_loop().run_in_executor(
+            site.executor, self._participant.create_upload
+        )
+        await site.audit_log.record_event(
+            "upload",
+            self._participant.context,
+            participants=request.participants,
+            encoding_digest=compute_digest(request.encoding).hex(),
+        )
+        site.updates.mark_update_sent()
+        self.transfer = UploadTransfer(
+            site.connection, site.observer, site.link.upload, self._run, upload
+        )
+        await self._send_while_pending(self.transfer)
+
+    async def _send_while_pending(self, transfer: UploadTransfer) -> NoReturn:
+        """A new leader may withdraw a cut-off; the transfer then resumes."""
+        connection = self._site.connection
+
+        def is_upload_pending() -> bool:
+            status = connection.status
+            return (
+                status is not None
+                and status.run == self._run
+                and status.upload_state is UploadState.PENDING
+            )
+
+        while True:
+            await connection.changed.wait_until(is_upload_pending)
+            await run_until_first_returns(
+                transfer.send_until_cancelled(),
+                connection.changed.wait_until(lambda: not is_upload_pending()),
+            )
