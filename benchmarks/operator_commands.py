@@ -36,7 +36,7 @@ from secagg.configuration import Genesis
 from secagg.coordinator.leader.state_store import read_state
 from secagg.identity.certificates import load_signing_key
 from secagg.protocol import wire
-from secagg.protocol.descriptor import Descriptor, RunKind
+from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.manifest import Certificate, Evidence, Manifest, Statement
 from secagg.protocol.operations import AttemptRecord, Exclusion
 from secagg.protocol.rounds.state import STATE_KEY, get_attempt_key, get_version_key
@@ -108,7 +108,6 @@ def fabricate_history(federation, case):
                 policy_digest=wire.compute_digest(state.signed_policy),
                 roster_digest=roster_digest,
                 attempt=version,
-                kind=RunKind.MAIN,
                 base_version=version - 1,
                 base_digest=previous_digest,
                 sample=wire.pack_indexes(sample),
@@ -143,7 +142,6 @@ def fabricate_history(federation, case):
                 sampled_count=size,
                 survivor_count=manifest.survivor_count,
                 exclusions={Exclusion.DISCONNECTED: wire.pack_indexes(sample[~survivors])},
-                modulus_bits=32,
                 mask_degree=2 * parameters.half_degree,
             )
         )

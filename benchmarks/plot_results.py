@@ -12,7 +12,7 @@ from matplotlib import pyplot
 ROOT = Path(__file__).parents[1]
 COLOR_BY_SYSTEM = {"flower": "tab:orange", "baseline": "tab:gray", "current": "tab:blue"}
 LATER_ATTEMPTS = slice(1, None)
-"""The first attempt of a run also calibrates."""
+"""The first attempt of a run also downloads the whole model."""
 
 
 def read_runs():

@@ -123,7 +123,7 @@ class Machine:
             attempt = status.attempt
             committed_count = attempt.site_counts.get("committed", 0) if attempt else 0
             is_due = committed_count >= options.kill_progress * self.scenario.federation.sample_size
-            if is_due and (attempt.attempt, attempt.run_kind) == (options.kill_in_attempt, "main"):
+            if is_due and attempt.attempt == options.kill_in_attempt:
                 break
             leader_name = status.leader  # A later status may already name its successor.
         if options.kill_only_leader and leader_name != name:

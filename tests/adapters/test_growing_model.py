@@ -52,9 +52,11 @@ def test_table_grows_and_shrinks_under_one_trainer(tmp_path, monkeypatch):
         train_version(1)
         run_code_block("operations.md", "Grow an embedding table")
         larger = adapter.load_file("larger.safetensors")
-        run_command("model", "replace", federation.path, "larger.safetensors")
+        run_command(
+            "model", "replace", federation.path, "larger.safetensors", "--accept-disclosure"
+        )
         grown = train_version(2)
-        run_command("model", "revert", federation.path, "--to", 0)
+        run_command("model", "revert", federation.path, "--to", 0, "--accept-disclosure")
         reverted = train_version(3)
 
     assert grown["embedding.weight"].shape == (1005, 2)

@@ -20,7 +20,8 @@ from secagg.protocol.settings import Settings
 NUMERIC_KEYS = [
     "round_seconds",
     "max_versions",
-    "modulus_bits",
+    "min_changed_sites",
+    "admitted_sample_count",
     "sample_size",
     "min_survivors",
     "max_colluding_sites",
@@ -54,7 +55,9 @@ def test_strings_and_toml_values_are_equivalent():
     "expected", [Settings(), Settings(metrics=("MAE",), max_versions=10), Settings(metrics=())]
 )
 def test_every_field_is_read_back_from_its_printed_value(expected):
-    strings = {key: format_value(value) for key, value in msgspec.structs.asdict(expected).items()}
+    strings = {
+        key: format_value(key, value) for key, value in msgspec.structs.asdict(expected).items()
+    }
     assert (
         apply_settings(Settings(max_versions=1, paused=True), parse_settings(strings)) == expected
     )
@@ -124,3 +127,13 @@ def test_organization_cap_is_the_least_that_fills_a_sample(site_counts, data):
         cap == max(policy.max_colluding_sites, 1)
         or sum(min(count, cap - 1) for count in site_counts) < sample_size
     )
+
+
+def test_removed_setting_names_its_replacement():
+    with pytest.raises(ConfigurationError, match=r"modulus_bits no longer exists.*tolerance="):
+        parse_settings({"modulus_bits": "24"})
+
+
+@pytest.mark.parametrize("key", ["tolerance", "admitted_update_norm", "max_update_norm"])
+def test_unset_policy_key_is_read_back_from_its_printed_value(key):
+    assert parse_settings({key: format_value(key, None)}) == {key: None}

@@ -8,7 +8,7 @@ from secagg.administration.verification import verify_chain
 from secagg.errors import ProtocolError
 from secagg.identity.certificates import load_identity_key
 from secagg.protocol import wire
-from secagg.protocol.descriptor import Descriptor, RunContext, RunKind
+from secagg.protocol.descriptor import Descriptor, RunContext
 from secagg.protocol.manifest import Certificate, Evidence, Manifest, Statement
 from secagg.protocol.signatures import sign_payload
 from secagg.protocol.signed_base import sign_base
@@ -37,7 +37,6 @@ def publish_version(federation, replica):
             policy_digest=wire.compute_digest(state.signed_policy),
             roster_digest=wire.compute_digest(state.signed_roster),
             attempt=len(replica.manifests),
-            kind=RunKind.MAIN,
             base_version=len(replica.manifests) - 1,
             base_digest=wire.compute_digest(replica.manifests[-1]),
             sample=wire.pack_indexes(range(4)),

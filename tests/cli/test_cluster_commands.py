@@ -210,9 +210,9 @@ def test_settings_change_from_stale_status_keeps_other_keys(start_command):
     wait_for_status(lambda report: True)
     stale_settings = run_with_client(Path("federation"), 60, ClusterClient.get_status).settings
     run_command("pause", "federation")
-    command = ChangeSettings(replace(stale_settings, modulus_bits=24), ("modulus_bits",))
+    command = ChangeSettings(replace(stale_settings, round_seconds=24), ("round_seconds",))
     run_with_client(Path("federation"), 60, lambda client: client.send_command(command))
     settings = read_json_output("settings", "show", "federation")
-    assert (settings["paused"], settings["modulus_bits"]) == (True, 24)
+    assert (settings["paused"], settings["round_seconds"]) == (True, 24)
     cluster.terminate()
     cluster.wait()

@@ -1,17 +1,19 @@
-"""An observer that runs an action when a site reaches a step of its first main run."""
+"""An observer that runs an action when a site reaches a step of its first run."""
 
 import asyncio
 import inspect
 import threading
 
 from secagg.protocol import messages
-from secagg.protocol.descriptor import Descriptor, RunKind
-from secagg.protocol.wire import compute_digest, decode
+from secagg.protocol.wire import compute_digest
 from secagg.site.observer import SiteObserver
 
 _STEP_BY_MESSAGE_TYPE = {
     messages.KeysAnswer: "keys",
     messages.SharesAnswer: "shares",
+    messages.ReportAnswer: "report",
+    messages.SumConfirmation: "sum_confirm",
+    messages.SumAnswer: "sum_reveal",
     messages.Confirmation: "confirm",
     messages.RevealAnswer: "reveal",
 }
@@ -32,9 +34,7 @@ class StepObserver(SiteObserver):
     def on_received(self, message):
         self.received_messages.append(message)
         if self.run is None and isinstance(message, messages.KeysRequest):
-            descriptor = decode(message.descriptor, Descriptor)
-            if descriptor.kind is RunKind.MAIN:
-                self.run = compute_digest(message.descriptor)
+            self.run = compute_digest(message.descriptor)
 
     def on_sent(self, message):
         self.sent_messages.append(message)

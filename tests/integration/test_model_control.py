@@ -17,6 +17,7 @@ from tests.integration.base_case import SITE_A
 from tests.integration.deployment import REPOSITORY_PATH
 from tests.support.commands import COMMAND, read_error_output, read_json_output, run_command
 
+ACCEPT = "--accept-disclosure"
 TRAINER = f"{__name__}:add_step"
 
 
@@ -66,7 +67,9 @@ def test_revert_replace_and_restore(create_deployment, tmp_path):
     path, file, backup = deployment.path, tmp_path / "grown.safetensors", tmp_path / "backup"
     train_until(deployment, 2)
 
-    run_command("model", "revert", path, "--to", 0)
+    assert ACCEPT in read_error_output("model", "revert", path, "--to", 0)
+    assert deployment.get_status().signed_base is None
+    run_command("model", "revert", path, "--to", 0, ACCEPT)
     assert "Base:    revert to version 0" in run_command("status", path).stdout
     assert train_until(deployment, 3)["weight"] == pytest.approx([1, 1], abs=1e-4)
 
@@ -74,7 +77,8 @@ def test_revert_replace_and_restore(create_deployment, tmp_path):
     comparison = run_command("model", "replace", path, file, "--dry-run").stdout
     assert "weight changes from float32 [2] to float32 [5]" in comparison
     assert deployment.get_status().signed_base is None
-    assert run_command("model", "replace", path, file).stdout.startswith(comparison)
+    assert ACCEPT in read_error_output("model", "replace", path, file)
+    assert run_command("model", "replace", path, file, ACCEPT).stdout.startswith(comparison)
     assert "2 of 2 tensors changed" in check_site(deployment)
     model = train_until(deployment, 5)
     assert model["weight"] == pytest.approx([12] * 5, abs=1e-4)
@@ -99,7 +103,7 @@ def test_revert_replace_and_restore(create_deployment, tmp_path):
 def test_restore_keeps_a_pending_base(create_deployment, tmp_path):
     deployment, file = start_deployment(create_deployment), tmp_path / "model.safetensors"
     save_file({"weight": np.full(3, 10, np.float32)}, file)
-    run_command("model", "replace", deployment.path, file)
+    run_command("model", "replace", deployment.path, file, ACCEPT)
     run_command("backup", deployment.path, tmp_path / "backup")
     [(name, node)] = deployment.cluster.nodes.items()
     deployment.cluster.kill_nodes(name)
@@ -116,7 +120,7 @@ def test_restore_keeps_a_pending_base(create_deployment, tmp_path):
 def test_recovery_keeps_a_pending_base_and_needs_its_file(create_deployment, tmp_path):
     deployment, file = start_deployment(create_deployment), tmp_path / "model.safetensors"
     save_file({"weight": np.full(3, 10, np.float32)}, file)
-    run_command("model", "replace", deployment.path, file)
+    run_command("model", "replace", deployment.path, file, ACCEPT)
     digest = deployment.get_status().signed_base.model_digest
     [(name, node)] = deployment.cluster.nodes.items()
     deployment.cluster.kill_nodes(name)

@@ -26,7 +26,6 @@ def create_record(attempt, **fields):
         sampled_count=4,
         survivor_count=3,
         exclusions={},
-        modulus_bits=32,
         mask_degree=3,
         **fields,
     )
@@ -68,16 +67,6 @@ def change_last(event_type, **fields):
     return [*CORRECT[:index], replace(CORRECT[index], **fields), *CORRECT[index + 1 :]]
 
 
-def create_calibrated_history(main_start_time):
-    """Attempt 2 lasts from 200 to 270."""
-    return [
-        *change_last(
-            events.AttemptEnded, record=replace(create_record(2, version=2), ended_at=270)
-        ),
-        events.AttemptPlanned(2, (0, 1, 2, 3), is_feasible=True, time=main_start_time),
-    ]
-
-
 def create_fault(replicas, start, stop, index=0, is_degradation=False):
     return [
         events.FaultInjected(index, tuple(replicas), 0.5, is_degradation, time=start),
@@ -104,8 +93,20 @@ OUTLIER_ABORT = [
     events.UploadStarted(b"run-3", 0, is_buggy=True),
     events.SurvivorsProposed(b"run-3", 2, frozenset({0, 1, 2})),
     events.SharesRevealed(b"run-3", 1, b"\x0f", b"\x07"),
-    create_abort(3, AbortReason.POSSIBLE_OUTLIER),
+    create_abort(3, AbortReason.OUTLIERS),
 ]
+
+
+def create_opened_vector(attempt, survivors):
+    run = f"run-{attempt}".encode()
+    return [
+        events.SurvivorsProposed(run, 2, frozenset(survivors)),
+        events.SharesRevealed(run, 1, b"\xff", b"\xff", opens_vector=True),
+        create_abort(attempt, AbortReason.DEADLINE_PASSED),
+    ]
+
+
+MISSED_FLOOR = [*CORRECT, *create_fault("a", 302, 304), create_abort(3, AbortReason.MISSED_FLOOR)]
 INJECTED_VIOLATIONS = {
     "double_count": (
         change_last(events.AccuracyMeasured, max_abs_error=0.1, max_excess_error=0.1),
@@ -165,8 +166,6 @@ INJECTED_VIOLATIONS = {
         change_last(events.AttemptEnded, record=replace(create_record(2, version=2), ended_at=270)),
         "P4: attempt 2 ended after 70.0 s",
     ),
-    "late_calibration": (create_calibrated_history(269), "P4: attempt 2 ended after 69.0 s"),
-    "late_main_run": (create_calibrated_history(202), "P4: attempt 2 ended after 68.0 s"),
     "backward_read": (
         [*CORRECT, events.VersionRead(0, 1, get_digest(1))],
         "P5: site 0 read version 1 after version 2",
@@ -183,9 +182,14 @@ INJECTED_VIOLATIONS = {
         [*CORRECT, *create_fault("a", 302, 304, is_degradation=True), ABORT],
         "P6: attempt 3 aborted with too_few_survivors",
     ),
-    "retry_abort_with_a_permitted_set": (
-        [*CORRECT, create_abort(3, AbortReason.RETRY_RULE), events.PermittedSetFound(3, {0, 1, 2})],
+    "retry_abort_without_an_opened_vector": (
+        [*CORRECT, *create_fault("a", 302, 304), create_abort(3, AbortReason.RETRY_RULE)],
         "P6: attempt 3 aborted with retry_rule",
+    ),
+    "missed_floor_without_a_dropout": (MISSED_FLOOR, "P6: attempt 3 aborted with missed_floor"),
+    "retry_isolates_a_site": (
+        [*CORRECT, *create_opened_vector(3, range(8)), *create_opened_vector(4, range(7))],
+        "P3: the sums that were opened for version 3 isolate",
     ),
     "published_outlier": (
         [*CORRECT, events.UploadStarted(b"run-2", 1, is_buggy=True)],
@@ -199,10 +203,7 @@ INJECTED_VIOLATIONS = {
         [*CORRECT, events.BuggyUpdateProduced(2, 3)],
         "P7: attempt 2 does not name the buggy site 3",
     ),
-    "outlier_costs_two_attempts": (
-        [*OUTLIER_ABORT, create_abort(4, AbortReason.RETRY_RULE)],
-        "P7: buggy sites cost version 3 attempts=[3, 4]",
-    ),
+    "outlier_costs_an_attempt": (OUTLIER_ABORT, "P7: buggy sites cost attempt 3"),
     "fault_not_injected": ([*CORRECT, events.RunFailed("faults[0]")], "run: faults[0]"),
 }
 ALLOWED = {
@@ -211,17 +212,21 @@ ALLOWED = {
     "minority_fault": [*CORRECT, *create_fault("a", 205, 220)],
     "degraded_majority": [*CORRECT, *create_fault("ab", 205, 220, is_degradation=True)],
     "named_outlier": NAMED_OUTLIER,
-    "calibration_has_its_own_deadline": create_calibrated_history(235),
-    "outlier_costs_one_attempt": OUTLIER_ABORT,
-    "outlier_and_scale_change": [
+    "too_many_outliers": [
         *OUTLIER_ABORT,
-        events.AttemptPlanned(3, (0, 1, 2, 3), is_feasible=True, has_scale_change=True),
-        create_abort(4, AbortReason.UPDATE_SCALE_CHANGED),
+        events.AttemptPlanned(3, (0, 1, 2, 3), is_feasible=False),
     ],
-    "retry_abort_without_a_permitted_set": [
+    "missed_floor_after_a_dropout": [*MISSED_FLOOR, events.SiteDropped(3, 0)],
+    "retry_without_three_sites": [
         *CORRECT,
-        *create_fault("a", 302, 304),
-        create_abort(3, AbortReason.RETRY_RULE),
+        *create_opened_vector(3, range(8)),
+        *create_opened_vector(4, range(5)),
+    ],
+    "retry_abort_after_an_opened_vector": [
+        *CORRECT,
+        *create_opened_vector(3, range(4)),
+        *create_fault("a", 402, 404),
+        create_abort(4, AbortReason.RETRY_RULE),
     ],
     "abort_without_majority": [
         *CORRECT,

@@ -7,16 +7,9 @@ from pathlib import Path
 
 import pytest
 
+from secagg.simulation.workload.scenario import DROPOUT_PHASES, FAULT_PHASES
+
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
-DROPOUT_PHASES = [
-    "before_keys",
-    "before_shares",
-    "before_upload",
-    "mid_upload",
-    "after_upload",
-    "before_reveal",
-]
-FAULT_PHASES = ["keys", "shares", "upload", "confirm", "reveal", "vector_reveal", "publish"]
 
 
 def format_tables(name, tables):
@@ -92,8 +85,8 @@ def test_every_dropout_phase_and_mode(tmp_path):
     report = simulate(tmp_path, format_scenario(3, 1, dropouts=dropouts), "--no-shared-cache")
 
     assert list_field(report, "version") == [1, 2, 3]
-    assert list_field(report, "vanished_count") == [6, 6, 6]
-    assert list_field(report, "survivor_count")[:2] == [16, 16]
+    assert list_field(report, "vanished_count") == [7, 7, 7]
+    assert list_field(report, "survivor_count")[:2] == [15, 15]
     assert list_field(report, "cut_off_count") == [0, 0, 0]
 
 
@@ -140,7 +133,7 @@ def test_single_replica_resumes_after_a_kill_in_every_phase(tmp_path):
     report = simulate(tmp_path, format_scenario(1, 1, faults=faults))
 
     assert list_field(report, "version") == [1]
-    assert [fault["index"] for fault in report["faults"]] == list(range(7))
+    assert [fault["index"] for fault in report["faults"]] == list(range(12))
 
 
 def test_too_many_dropouts_abort_and_the_round_is_retried(tmp_path):
@@ -158,9 +151,8 @@ def test_buggy_sites_are_left_out_and_named(tmp_path):
     published = [attempt for attempt in report["attempts"] if attempt["version"]]
 
     assert list_field(report, "buggy_count")[0] == 2
-    # The outliers of a calibration may cost an attempt, and its retry can have fewer of them.
-    assert list_field(report, "version") in ([1, 2, 3], [None, 1, 2, 3])
-    assert [attempt["buggy_count"] for attempt in published[1:]] == [1, 2]
+    assert list_field(report, "version") == [1, 2, 3]
+    assert list_field(report, "buggy_count")[1:] == [1, 2]
     for attempt in published:
         assert attempt["exclusions"].get("outlier", 0) == attempt["buggy_count"]
         assert attempt["survivor_count"] == 20 - attempt["buggy_count"]

@@ -11,7 +11,6 @@ def create_record(attempt, indexes_by_reason, **values):
         sampled_count=20,
         survivor_count=5,
         exclusions={reason: pack_indexes(items) for reason, items in indexes_by_reason.items()},
-        modulus_bits=32,
         mask_degree=4,
         **values,
     )

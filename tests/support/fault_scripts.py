@@ -25,7 +25,5 @@ def check_script(log_directory, script, version_count, **options):
 async def wait_for_upload_phase(control):
     await control.wait_for_status(
         "the upload phase",
-        lambda status: (
-            status.attempt and (status.attempt.run_kind, status.attempt.phase) == ("main", "upload")
-        ),
+        lambda status: status.attempt and status.attempt.phase == "upload",
     )

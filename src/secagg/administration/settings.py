@@ -12,6 +12,7 @@ from secagg.configuration import MAX_WORKER_COUNT
 from secagg.errors import ConfigurationError
 from secagg.protocol.parameters import MAX_SAMPLE_SIZE, MIN_SAMPLE_SIZE, ThreatModel
 from secagg.protocol.settings import MAX_METRIC_COUNT, Settings
+from secagg.protocol.vector.precision import MAX_TOLERANCE, MIN_TOLERANCE
 from secagg.protocol.vector.update import MAX_SAMPLE_COUNT
 
 _MAX_STORED_SAMPLE_SIZE = 8000
@@ -99,7 +100,7 @@ _RULES = {
     "max_update_norm": _create_number_rule(float, 1e-30, 1e30, "unlimited"),
     "admitted_sample_count": _create_number_rule(int, 1, MAX_SAMPLE_COUNT, "auto"),
     "admitted_update_norm": _create_number_rule(float, 1e-30, 1e30, "auto"),
-    "tolerance": _create_number_rule(float, 1e-6, 0.1, "auto"),
+    "tolerance": _create_number_rule(float, MIN_TOLERANCE, MAX_TOLERANCE, "auto"),
     "min_changed_sites": _create_number_rule(int, 1, MAX_SAMPLE_SIZE),
     "worker_count": _create_number_rule(int, 1, MAX_WORKER_COUNT, "auto"),
 }

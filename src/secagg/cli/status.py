@@ -103,7 +103,7 @@ def _print_summary(report: "StatusReport") -> None:
             f"{count} {state}" for state, count in attempt.site_counts.items() if count
         )
         print_line(
-            f"Attempt: {attempt.attempt} ({attempt.run_kind}), phase {attempt.phase}, "
+            f"Attempt: {attempt.attempt}, phase {attempt.phase}, "
             f"{max(attempt.deadline - report.time, 0):.0f} s to the deadline; sites: {counts}"
         )
     elif report.waiting_reason:

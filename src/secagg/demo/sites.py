@@ -13,7 +13,7 @@ from secagg.concurrency import Notifier, run_until_first_returns, wait_until_can
 from secagg.demo.oracle import PlaintextUpdate
 from secagg.forecaster import Model, SiteData, train_model
 from secagg.protocol import messages, wire
-from secagg.protocol.descriptor import Descriptor, RunKind
+from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.vector.model import Model as StoredModel
 from secagg.protocol.vector.update import Update
 from secagg.site.agent import SiteAgent
@@ -114,21 +114,20 @@ class SiteGroup:
 class _DropoutObserver(SiteObserver):
     def __init__(self, group: SiteGroup, site_id: str) -> None:
         self._group, self._site_id = group, site_id
-        self._main_run: bytes | None = None
+        self._run: bytes | None = None
         self.version = 0
         self.is_lost = asyncio.Event()
 
     def on_received(self, message: messages.NodeMessage) -> None:
         if isinstance(message, messages.KeysRequest):
             descriptor = wire.decode(message.descriptor, Descriptor)
-            if descriptor.kind is RunKind.MAIN:
-                self._main_run = wire.compute_digest(message.descriptor)
-                self.version = descriptor.base_version + 1
+            self._run = wire.compute_digest(message.descriptor)
+            self.version = descriptor.base_version + 1
         elif isinstance(message, messages.Status):
             self._group.record_head(message.head_version)
             if (
-                self._main_run
-                and message.run == self._main_run
+                self._run
+                and message.run == self._run
                 and message.upload_state is messages.UploadState.COMMITTED
                 and self._group.record_commit(self._site_id, self.version)
             ):
@@ -139,5 +138,5 @@ class _DropoutObserver(SiteObserver):
             await wait_until_cancelled()  # The group cancels the agent.
 
     async def before_upload_chunk(self, run: bytes, offset: int, size: int) -> None:
-        if run == self._main_run:
+        if run == self._run:
             self._group.rounds[self.version].uploading_sites.add(self._site_id)

@@ -1,26 +1,28 @@
-"""What the scenario's dropouts, bugs and links imply for one main run."""
-
-from collections.abc import Sequence
+"""What the scenario's dropouts, bugs and links imply for one attempt."""
 
 import numpy as np
 
 from secagg.protocol.descriptor import RunContext
-from secagg.protocol.operations import AttemptRecord, Exclusion
 from secagg.protocol.settings import Settings
-from secagg.protocol.wire import unpack_indexes
 from secagg.simulation.phase_progress import PhaseProgress
-from secagg.simulation.records.retry_search import SiteSet, find_permitted_set
 from secagg.simulation.workload.population import Population
 from secagg.simulation.workload.scenario import DROPOUT_PHASES, DropoutPhase, FaultPhase
 
 _LAST_EARLIER_DROPOUT: dict[FaultPhase, DropoutPhase] = {
     "keys": "before_keys",
     "shares": "before_shares",
+    "report": "before_report",
+    "size_confirm": "before_report",
+    "size_reveal": "before_report",
+    "bound_confirm": "before_report",
+    "bound_reveal": "before_report",
     "upload": "before_reveal",
     "confirm": "after_upload",
     "reveal": "before_reveal",
     "vector_reveal": "before_reveal",
 }
+_FULL_WIDTH_BITS = 32
+"""The plan sets the width of an upload, so this only overestimates the usual one."""
 
 
 class AttemptPlan:
@@ -42,7 +44,7 @@ class AttemptPlan:
             [
                 self._is_present(site, "mid_upload")
                 and site not in self._bugs
-                and self._can_finish(site, down_bits, self._settings.modulus_bits)
+                and self._can_finish(site, down_bits, _FULL_WIDTH_BITS)
                 for site in self._context.sample
             ]
         )
@@ -52,30 +54,8 @@ class AttemptPlan:
             and member_count >= self._context.parameters.threshold
         )
 
-    def find_permitted_set(
-        self, record: AttemptRecord, revealed_sets: Sequence[SiteSet]
-    ) -> SiteSet | None:
-        """Search among the sites that were available when `record`'s attempt aborted."""
-        context = self._context
-        excluded = {
-            site
-            for reason, indexes in record.exclusions.items()
-            if reason is not Exclusion.RETRY_RULE
-            for site in unpack_indexes(indexes)
-        }
-        available = frozenset(
-            site for site in context.sample if self._is_present(site, "mid_upload")
-        ).difference(excluded, self._bugs)
-        return find_permitted_set(
-            available,
-            revealed_sets,
-            self._population.organizations.tolist(),
-            context.policy.min_organizations,
-            lambda sites: not context.find_survivor_error(np.isin(context.sample, list(sites))),
-        )
-
     def create_progress(self, phase: FaultPhase) -> PhaseProgress:
-        is_committee_phase = phase in ("confirm", "reveal", "vector_reveal")
+        is_committee_phase = phase.endswith(("confirm", "reveal"))
         sites = [
             site
             for site in (self._members if is_committee_phase else self._context.sample)
@@ -87,7 +67,7 @@ class AttemptPlan:
         # A link that cannot carry even the narrowest transfers will send nothing.
         links = self._population.link_indexes
         groups = {site: int(links[site]) for site in sites if self._can_finish(site, 8, 16)}
-        return PhaseProgress(groups, self._parameter_count * self._settings.modulus_bits // 8, None)
+        return PhaseProgress(groups, self._parameter_count * _FULL_WIDTH_BITS // 8, None)
 
     def _is_present(self, site: int, last_phase: DropoutPhase) -> bool:
         """Whether `site` does not drop out at `last_phase` or earlier."""

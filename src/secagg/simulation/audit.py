@@ -39,7 +39,6 @@ async def audit_versions(
     log_path = groups.temporary_directory / "oracle.log"
     channels = [(await start_worker(groups, log_path))[0] for _ in range(worker_count)]
     sample_counts = Population(scenario).sample_counts
-    magnitudes: dict[int, list[float]] = {}
     for version, base_path, path in _iterate_models(history, stores, groups.temporary_directory):
         if (audit := audits.get(version)) is None:
             continue
@@ -61,9 +60,8 @@ async def audit_versions(
             functools.reduce(TensorComparison.merge, parts) for parts in zip(*shards, strict=True)
         ]
         weights = sample_counts[list(audit.survivors)].astype(np.float64)
-        magnitudes[audit.version] = [item.get_mean_magnitude(weights) for item in comparisons]
-        references = np.maximum(magnitudes[audit.version], magnitudes.get(audit.version - 1, 0.0))
-        history.append_event(summarize_accuracy(audit.version, comparisons, references.tolist()))
+        magnitudes = [item.get_mean_magnitude(weights) for item in comparisons]
+        history.append_event(summarize_accuracy(audit.version, comparisons, magnitudes))
     for channel in channels:
         channel.close()
 

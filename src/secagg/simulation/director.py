@@ -14,10 +14,10 @@ from secagg.administration.client import ClusterClient
 from secagg.administration.provisioning import Federation
 from secagg.configuration import Genesis
 from secagg.errors import ProtocolError, SecaggError, UnavailableError
-from secagg.protocol.descriptor import RunContext, RunKind
+from secagg.protocol.descriptor import RunContext
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_roster
-from secagg.protocol.operations import AbortReason, AttemptRecord, ChangeSettings
+from secagg.protocol.operations import AttemptRecord, ChangeSettings
 from secagg.protocol.wire import compute_digest, decode
 from secagg.simulation.attempt_plan import AttemptPlan
 from secagg.simulation.fault_gates import PendingFaults, SiteGate
@@ -275,21 +275,12 @@ class Director:
 
     def _plan_attempt(self, event: events.RunStarted) -> None:
         context = RunContext(event.descriptor, self._federation.policy, self._roster)
-        attempt, is_main = context.descriptor.attempt, context.descriptor.kind is RunKind.MAIN
+        attempt = context.descriptor.attempt
         if attempt in self._plans:
             return
         parameter_count = self._scenario.model.parameters
         plan = AttemptPlan(context, self._population, self._federation.settings, parameter_count)
-        has_scale_change = self._scenario.model.has_scale_change(plan.base_version) and all(
-            item.base_version != plan.base_version for item in self._plans.values()
-        )
-        self._record_event(
-            events.AttemptPlanned(
-                attempt, tuple(context.sample), plan.is_feasible, has_scale_change
-            )
-        )
-        if not is_main:
-            return
+        self._record_event(events.AttemptPlanned(attempt, tuple(context.sample), plan.is_feasible))
         self._plans[attempt] = plan
         for phase in {fault.phase for fault in self._scenario.faults if fault.attempt == attempt}:
             faults = PendingFaults(
@@ -360,15 +351,3 @@ class Director:
             self._observe_publication(record.attempt)
         self._fleet.broadcast_message(EndAttempt(record.attempt))
         self._record_event(events.AttemptEnded(record))
-        if record.abort_reason is AbortReason.RETRY_RULE and record.attempt in self._plans:
-            self._check_retry_abort(record)
-
-    def _check_retry_abort(self, record: AttemptRecord) -> None:
-        """A proposed set counts as revealed, which can only make fewer sets permitted."""
-        revealed_sets = {
-            proposal.survivors
-            for proposal in self._history.list_events(events.SurvivorsProposed)
-            if proposal.base_version == record.base_version
-        }
-        if survivors := self._plans[record.attempt].find_permitted_set(record, list(revealed_sets)):
-            self._record_event(events.PermittedSetFound(record.attempt, survivors))

@@ -17,7 +17,9 @@ const POLL_MILLISECONDS = 1000;
 const REQUEST_TIMEOUT_MILLISECONDS = 10_000;
 const VERSION_PAGE_SIZE = 10;
 const MIN_CURVE_WIDTH = 300;
-const PHASES = ["keys", "shares", "upload", "confirm", "reveal", "publish"];
+const PHASES = ["keys", "shares", "report", "plan", "upload", "confirm", "reveal", "publish"];
+// The steps between the reports and the upload last a few seconds, so they share one label.
+const getPhaseIndex = (phase) => PHASES.indexOf(PHASES.includes(phase) ? phase : "plan");
 const ACTIVE_STATES = ["committed", "uploading", "training", "downloading", "connected"];
 const VERDICT_BADGES = { healthy: ["good", "Healthy"], warning: ["warning", "Warning"], stalled: ["bad", "Stalled"] };
 
@@ -100,7 +102,7 @@ function createSummary(items) {
 
 function createAttempt(attempt, now) {
   const createPhase = (phase, index) => {
-    const offset = index - PHASES.indexOf(attempt.phase);
+    const offset = index - getPhaseIndex(attempt.phase);
     const attributes = offset ? { class: offset < 0 ? "done" : "" } : { "aria-current": "step" };
     return createElement("li", attributes, phase);
   };
@@ -109,7 +111,7 @@ function createAttempt(attempt, now) {
     .filter(([, count]) => count);
   const total = counts.reduce((sum, [, count]) => sum + count, 0);
   const uploadSeconds = attempt.upload_deadline - now;
-  const acceptsUploads = PHASES.indexOf(attempt.phase) <= PHASES.indexOf("upload");
+  const acceptsUploads = getPhaseIndex(attempt.phase) <= PHASES.indexOf("upload");
   const openText = uploadSeconds > 0 ? `uploads close in ${formatDuration(uploadSeconds)}` : "late uploads are still accepted";
   const createCaption = (label, detail) =>
     createElement("div", { class: "caption" }, label, createElement("span", {}, detail));
@@ -132,9 +134,8 @@ function createAttempt(attempt, now) {
 
 function createRound({ report, now }) {
   const { attempt, last_abort: abort } = report ?? {};
-  const target = attempt?.run_kind === "main" ? "for" : "calibrating for";
   const subtitle = attempt
-    ? `attempt ${formatCount(attempt.attempt)}, ${target} version ${formatCount(report.head_version + 1)}`
+    ? `attempt ${formatCount(attempt.attempt)}, for version ${formatCount(report.head_version + 1)}`
     : "";
   const idleText = report?.settings
     ? `No attempt is open: ${report.waiting_reason ?? "the next one is about to open"}.`

@@ -16,13 +16,11 @@ _STEPS = ("restore", "unmask", "decode", "replicate", "commit", "published")
 
 async def wait_at_gate(gate_path: str, run: RunView, step: str) -> None:
     """Return when the simulator closes the connection."""
-    if not run.upload_format.is_calibration:
-        with contextlib.suppress(OSError):
-            reader, writer = await asyncio.open_unix_connection(gate_path)
-            with contextlib.closing(writer):
-                line = f"{run.attempt.number} {_STEPS.index(step)} {len(_STEPS) - 1}\n"
-                writer.write(line.encode())
-                await reader.read()
+    with contextlib.suppress(OSError):
+        reader, writer = await asyncio.open_unix_connection(gate_path)
+        with contextlib.closing(writer):
+            writer.write(f"{run.attempt.number} {_STEPS.index(step)} {len(_STEPS) - 1}\n".encode())
+            await reader.read()
 
 
 def main() -> None:

@@ -6,9 +6,10 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from secagg.protocol.operations import AbortReason, AttemptRecord
+from secagg.protocol.operations import AbortReason
 from secagg.simulation.records import history as events
 from secagg.simulation.records.history import History
+from secagg.simulation.records.isolation import can_isolate_sites
 from secagg.simulation.records.outlier_checks import check_outliers
 from secagg.simulation.workload.scenario import Scenario
 
@@ -17,7 +18,6 @@ _SLOW_ROUND_FRACTION = 1 / 8
 """A link counts as slow from a third of the upload window, and may be measured at half its rate."""
 RECOVERY_SECONDS = 10.0
 """Time after the end of a fault in which its replicas may not be able to vote yet."""
-_ABORTS_INDEPENDENT_OF_FAULTS = (AbortReason.UPDATE_SCALE_CHANGED, AbortReason.POSSIBLE_OUTLIER)
 
 Interval = tuple[float, float]
 
@@ -36,6 +36,8 @@ class Limits:
 
 def select_accuracy_floor(scenario: Scenario, round_seconds: float) -> float:
     """Only a link that is slow for a download and an upload at 32 bits may cost accuracy."""
+    if tolerance := scenario.merge_settings().get("tolerance"):
+        return float(tolerance)
     megabits = 32e-6 * scenario.model.parameters
     for link in scenario.links:
         seconds = megabits / link.down_mbps + megabits / link.up_mbps
@@ -50,6 +52,7 @@ def check_history(history: History, limits: Limits) -> list[str]:
         ("P1", _check_durability(history, limits)),
         ("P2", _check_averages(history, limits)),
         ("P3", _check_shares(history)),
+        ("P3", _check_retries(history)),
         ("P4", _check_outcomes(history, limits)),
         ("P5", _check_read_order(history)),
         ("P6", _check_fault_tolerance(history, limits)),
@@ -132,10 +135,8 @@ def _check_averages(history: History, limits: Limits) -> Iterator[str]:
 
 
 def _check_accuracy_floor(history: History, floor: float) -> Iterator[str]:
-    """The floor is promised only for the default modulus."""
-    versions = {record.version for record in history.list_records() if record.modulus_bits == 32}
     for accuracy in history.list_events(events.AccuracyMeasured):
-        if accuracy.version in versions and not accuracy.max_relative_error <= floor:
+        if not accuracy.max_relative_error <= floor:
             yield (
                 f"version {accuracy.version} has max_relative_error="
                 f"{accuracy.max_relative_error:.3g}, expected at most {floor}"
@@ -160,6 +161,22 @@ def _check_shares(history: History) -> Iterator[str]:
             yield f"site {upload.site} sent two vectors under the masks of run {upload.run.hex()}"
 
 
+def _list_opened_vectors(history: History) -> dict[int, set[frozenset[int]]]:
+    """Return the survivor sets whose vector a member helped to open, by base version."""
+    runs = {item.run for item in history.list_events(events.SharesRevealed) if item.opens_vector}
+    site_sets: dict[int, set[frozenset[int]]] = defaultdict(set)
+    for proposal in history.list_events(events.SurvivorsProposed):
+        if proposal.run in runs:
+            site_sets[proposal.base_version].add(proposal.survivors)
+    return site_sets
+
+
+def _check_retries(history: History) -> Iterator[str]:
+    for base_version, site_sets in _list_opened_vectors(history).items():
+        if can_isolate_sites(list(site_sets)):
+            yield f"the sums that were opened for version {base_version + 1} isolate a site or two"
+
+
 def _check_outcomes(history: History, limits: Limits) -> Iterator[str]:
     audits = {audit.attempt: audit for audit in history.list_events(events.VersionAudited)}
     for audit in audits.values():
@@ -172,7 +189,7 @@ def _check_outcomes(history: History, limits: Limits) -> Iterator[str]:
     for record in history.list_records():
         if record.version is None and record.attempt in audits:
             yield f"attempt {record.attempt} aborted, but its version was published"
-        seconds = _get_longest_run_seconds(history, record)
+        seconds = record.ended_at - record.opened_at
         is_disturbed = _overlaps_any((record.opened_at, record.ended_at), fault_intervals)
         if seconds > limits.max_attempt_seconds and (record.version or not is_disturbed):
             yield f"attempt {record.attempt} ended after {seconds:.1f} s, past its deadline"
@@ -205,7 +222,6 @@ def _check_fault_tolerance(history: History, limits: Limits) -> Iterator[str]:
     for record in history.list_records():
         if (
             record.abort_reason
-            not in (None, AbortReason.RETRY_RULE, *_ABORTS_INDEPENDENT_OF_FAULTS)
             and record.attempt not in excused_attempts
             and _overlaps_any((record.opened_at, record.ended_at), fault_intervals)
         ):
@@ -213,41 +229,27 @@ def _check_fault_tolerance(history: History, limits: Limits) -> Iterator[str]:
                 f"attempt {record.attempt} aborted with {record.abort_reason} "
                 "although only a minority of replicas had failed"
             )
-    for found in history.list_events(events.PermittedSetFound):
-        yield (
-            f"attempt {found.attempt} aborted with retry_rule although it permitted a set of "
-            f"survivor_count={len(found.survivors)}"
-        )
 
 
 def _list_excused_attempts(history: History, limits: Limits) -> set[int]:
-    """Return the attempts whose abort dropouts, links, a scale change or an outage explain."""
-    plans = {plan.attempt: plan for plan in history.list_events(events.AttemptPlanned)}
+    """Return the attempts whose abort dropouts, links, an outage or an opened vector explain."""
+    plans = history.list_events(events.AttemptPlanned)
+    attempts = {plan.attempt for plan in plans if not plan.is_feasible}
+    attempts_with_dropouts = {item.attempt for item in history.list_events(events.SiteDropped)}
+    opened_versions = _list_opened_vectors(history).keys()
     outages = _list_fault_intervals(history, limits.majority_size, RECOVERY_SECONDS)
-    return {
-        record.attempt
-        for record in history.list_records()
-        if _overlaps_any((record.opened_at, record.ended_at), outages)
-        or (
-            (plan := plans.get(record.attempt))
-            and (
-                not plan.is_feasible
-                or (plan.has_scale_change and record.abort_reason in _ABORTS_INDEPENDENT_OF_FAULTS)
-            )
-        )
-    }
-
-
-def _get_longest_run_seconds(history: History, record: AttemptRecord) -> float:
-    """A calibration and the main run after it each have the whole time."""
-    plans = [
-        item
-        for item in history.list_events(events.AttemptPlanned)
-        if item.attempt == record.attempt
-    ]
-    # The main run is planned once, and last.
-    main_start_time = plans[-1].time if len(plans) > 1 else record.opened_at
-    return max(main_start_time - record.opened_at, record.ended_at - main_start_time)
+    aborted_versions: set[int] = set()
+    for record in history.list_records():
+        reason = record.abort_reason
+        is_opened = record.base_version in aborted_versions & opened_versions
+        if (
+            _overlaps_any((record.opened_at, record.ended_at), outages)
+            or (reason is AbortReason.MISSED_FLOOR and record.attempt in attempts_with_dropouts)
+            or (reason is AbortReason.RETRY_RULE and is_opened)
+        ):
+            attempts.add(record.attempt)
+        aborted_versions.add(record.base_version)
+    return attempts
 
 
 def _list_fault_intervals(

@@ -68,7 +68,7 @@ class UploadCommitted(Event, frozen=True):
 
 
 class SurvivorsProposed(Event, frozen=True):
-    """The first member of a process got a request that names `survivors`, in a main run."""
+    """The first member of a process got a request that names `survivors`."""
 
     run: bytes
     base_version: int
@@ -117,15 +117,6 @@ class AttemptPlanned(Event, frozen=True):
     attempt: int
     sample: tuple[int, ...]
     is_feasible: bool
-    has_scale_change: bool = False
-    """Whether this is the first attempt after a step in `scale_by_version`."""
-
-
-class PermittedSetFound(Event, frozen=True):
-    """`attempt` aborted under the retry rule, although it could have published `survivors`."""
-
-    attempt: int
-    survivors: frozenset[int]
 
 
 class AttemptEnded(Event, frozen=True):

@@ -1,7 +1,6 @@
-"""Checks of P7: a buggy site never enters a version, costs at most one attempt and is named."""
+"""Checks of P7: a buggy site never enters a version, costs no attempt and is named."""
 
 import math
-from collections import defaultdict
 from collections.abc import Collection, Iterator
 
 from secagg.protocol.operations import Exclusion
@@ -52,11 +51,6 @@ def _check_exclusions(history: History) -> Iterator[str]:
 
 def _check_aborts(history: History, excused_attempts: Collection[int]) -> Iterator[str]:
     attempts = {bug.attempt for bug in history.list_events(events.BuggyUpdateProduced)}
-    versions = {item.base_version for item in history.list_records() if item.attempt in attempts}
-    aborts_by_version: dict[int, list[int]] = defaultdict(list)
     for record in history.list_records():
-        if record.abort_reason and record.attempt not in excused_attempts:
-            aborts_by_version[record.base_version].append(record.attempt)
-    for base_version in sorted(versions):
-        if len(aborts := aborts_by_version[base_version]) > 1:
-            yield f"buggy sites cost version {base_version + 1} attempts={aborts}, expected one"
+        if record.abort_reason and record.attempt in attempts.difference(excused_attempts):
+            yield f"buggy sites cost attempt {record.attempt}, which ended with {record.abort_reason}"

@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 
 from secagg.administration.directories import FederationDirectory
-from secagg.protocol.descriptor import Descriptor, RunKind
+from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.topology import Topology
 from secagg.protocol.vector.model import Model
@@ -138,15 +138,17 @@ class SiteHost:
     def _create_plan(self, run: bytes, descriptor: Descriptor) -> RunPlan:
         attempt, base_version = descriptor.attempt, descriptor.base_version
         sample = unpack_indexes(descriptor.sample)
-        bugs = self._population.draw_bugs(base_version, sample)
-        plan = RunPlan(run, attempt, base_version, descriptor.kind is RunKind.MAIN, sample, bugs)
-        if plan.is_main:
-            positions = Topology(run, self._task.parameters).committee
-            plan.committee = frozenset(sample[position] for position in positions)
-            plan.pending_dropouts = self._population.draw_dropouts(attempt, sample)
-            faults = self._scenario.faults
-            plan.armed_phases = {fault.phase for fault in faults if fault.attempt == attempt}
-        return plan
+        positions = Topology(run, self._task.parameters).committee
+        return RunPlan(
+            run,
+            attempt,
+            base_version,
+            sample,
+            bugs=self._population.draw_bugs(base_version, sample),
+            committee=frozenset(sample[position] for position in positions),
+            pending_dropouts=self._population.draw_dropouts(attempt, sample),
+            armed_phases={item.phase for item in self._scenario.faults if item.attempt == attempt},
+        )
 
     def _end_attempt(self, attempt: int) -> None:
         if attempt > self.ended_attempt:

@@ -3,11 +3,12 @@
 import asyncio
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Protocol
+from typing import Any, Protocol
 
 from secagg.concurrency import wait_until_cancelled
 from secagg.protocol import messages
 from secagg.protocol.manifest import Manifest, Statement
+from secagg.protocol.sharing.reports import SumKind
 from secagg.protocol.vector.update import Update
 from secagg.protocol.wire import list_positions, unpack_flags
 from secagg.simulation.records import history as events
@@ -22,35 +23,49 @@ _PERMITS_PER_UPLOAD = 100
 _PHASE_BY_MESSAGE: dict[type, FaultPhase] = {
     messages.KeysRequest: "keys",
     messages.SharesRequest: "shares",
+    messages.ReportRequest: "report",
     messages.UploadRequest: "upload",
     messages.ConfirmRequest: "confirm",
     messages.RevealRequest: "reveal",
     messages.KeysAnswer: "keys",
     messages.SharesAnswer: "shares",
+    messages.ReportAnswer: "report",
     messages.Confirmation: "confirm",
     messages.RevealAnswer: "reveal",
 }
+_DROPOUT_BY_PHASE: dict[FaultPhase | None, DropoutPhase] = {
+    "keys": "before_keys",
+    "shares": "before_shares",
+    "report": "before_report",
+}
+
+
+def _is_size_sum(message: Any) -> bool:
+    return getattr(message, "statement", message).kind is SumKind.SIZE
 
 
 def _get_phase(message: messages.Message) -> FaultPhase | None:
     if getattr(message, "opens_vector", False):
         return "vector_reveal"
+    if isinstance(message, messages.SumConfirmRequest | messages.SumConfirmation):
+        return "size_confirm" if _is_size_sum(message) else "bound_confirm"
+    if isinstance(message, messages.SumRevealRequest | messages.SumAnswer):
+        return "size_reveal" if _is_size_sum(message) else "bound_reveal"
     return _PHASE_BY_MESSAGE.get(type(message))
 
 
 @dataclass
 class RunPlan:
-    """A calibration run has no dropouts and no armed phases."""
+    """What the scenario prescribes for one run. All sites of a process share it."""
 
     run: bytes
     attempt: int
     base_version: int
-    is_main: bool
     sample: list[int]
     bugs: dict[int, Bug]
-    committee: frozenset[int] = frozenset()
-    pending_dropouts: dict[int, Dropout] = field(default_factory=dict)
-    armed_phases: set[FaultPhase] = field(default_factory=set)
+    committee: frozenset[int]
+    pending_dropouts: dict[int, Dropout]
+    armed_phases: set[FaultPhase]
     started_phases: set[FaultPhase] = field(default_factory=set)
 
 
@@ -95,7 +110,7 @@ class SiteProbe(SiteObserver):
         plan, phase = self._plan, _get_phase(message)
         if not (plan and phase and getattr(message, "run", plan.run) == plan.run):
             return
-        if plan.is_main and phase not in plan.started_phases:
+        if phase not in plan.started_phases:
             plan.started_phases.add(phase)
             self._host.record_event(events.PhaseStarted(plan.attempt, phase))
             if isinstance(message, messages.ConfirmRequest | messages.RevealRequest):
@@ -110,8 +125,8 @@ class SiteProbe(SiteObserver):
 
     async def before_send(self, message: messages.SiteMessage) -> None:
         phase = _get_phase(message) if self._is_current(message.run) else None
-        if phase in ("keys", "shares"):
-            self._drop_out_at("before_keys" if phase == "keys" else "before_shares")
+        if phase in _DROPOUT_BY_PHASE:
+            self._drop_out_at(_DROPOUT_BY_PHASE[phase])
         await self._block_if_dropped()
         if phase and (progress := self._create_progress(phase, size=1, done=0, requested=1)):
             await self._host.request_permit(progress)

@@ -22,9 +22,28 @@ Fraction = Annotated[float, msgspec.Meta(ge=0, le=1)]
 RecordCount = Annotated[int, msgspec.Meta(ge=1, le=MAX_SAMPLE_COUNT)]
 
 DropoutPhase = Literal[
-    "before_keys", "before_shares", "before_upload", "mid_upload", "after_upload", "before_reveal"
+    "before_keys",
+    "before_shares",
+    "before_report",
+    "before_upload",
+    "mid_upload",
+    "after_upload",
+    "before_reveal",
 ]
-FaultPhase = Literal["keys", "shares", "upload", "confirm", "reveal", "vector_reveal", "publish"]
+FaultPhase = Literal[
+    "keys",
+    "shares",
+    "report",
+    "size_confirm",
+    "size_reveal",
+    "bound_confirm",
+    "bound_reveal",
+    "upload",
+    "confirm",
+    "reveal",
+    "vector_reveal",
+    "publish",
+]
 DROPOUT_PHASES: tuple[DropoutPhase, ...] = get_args(DropoutPhase)
 FAULT_PHASES: tuple[FaultPhase, ...] = get_args(FaultPhase)
 _OUTLIER_RATIO, _MIN_OUTLIER_SAMPLE_SIZE = 10_000, 10
@@ -58,9 +77,6 @@ class ModelTable(_Table, frozen=True):
     def get_multiplier(self, base_version: int) -> float:
         is_listed = base_version < len(self.scale_by_version)
         return self.scale_by_version[base_version] if is_listed else 1.0
-
-    def has_scale_change(self, base_version: int) -> bool:
-        return self.get_multiplier(base_version) != self.get_multiplier(max(base_version - 1, 0))
 
 
 class RecordsTable(_Table, frozen=True):
