@@ -1,11 +1,16 @@
 import asyncio
 import os
+import shutil
+from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from secagg.administration.watermark import Watermark, accept_lost_versions
 from secagg.errors import ConfigurationError, ProtocolError
-from secagg.protocol.descriptor import RunKind
+from secagg.protocol.rounds.known_sums import BaseId, KnownSums
+from secagg.protocol.wire import pack_indexes
+from secagg.site.base_records import BaseRecord, get_record, insert_record
 from secagg.site.guard import open_guard, read_guard_state
 from tests.protocol.membership_fixtures import get_membership
 from tests.support.federations import create_small_federation
@@ -19,12 +24,53 @@ def join_run(directory, **changes):
 
 
 def test_runs_must_increase_across_restarts(tmp_path):
-    join_run(tmp_path, attempt=2, kind=RunKind.CALIBRATION)
     join_run(tmp_path, attempt=2)
 
-    for changes in ({"attempt": 2}, {"attempt": 2, "kind": RunKind.CALIBRATION}, {"attempt": 1}):
+    for changes in ({"attempt": 2}, {"attempt": 1}):
         with pytest.raises(ProtocolError, match="run sequence number"):
             join_run(tmp_path, **changes)
+
+
+def test_file_of_format_3_keeps_its_sums_and_limits(tmp_path):
+    """Release 0.3 wrote it after the calibration of attempt 7, with records of two rounds."""
+    shutil.copy(Path(__file__).with_name("format-3-guard.bin"), tmp_path / "guard.bin")
+    base = BaseId(5, bytes([5] * 32), bytes([15] * 32))
+    expected = BaseRecord(base, KnownSums((pack_indexes([0, 1, 2, 5]),)), bytes([25] * 32))
+
+    state = read_guard_state(tmp_path)
+
+    assert (state.version, state.last_attempt) == (5, 7)
+    assert get_record(state.base_records, base) == expected
+    with pytest.raises(ProtocolError, match="run sequence number"):
+        join_run(tmp_path, attempt=6, base_version=5)
+    join_run(tmp_path, attempt=8, base_version=5)
+    with open_guard(tmp_path) as guard:
+        asyncio.run(guard.update_base_record(base, lambda record: record))
+    assert read_guard_state(tmp_path).base_records == (expected,)
+
+
+def test_records_of_one_head_outlive_a_signed_base_but_not_the_next_version():
+    own = BaseRecord(BaseId(1, b"head", b"own"), KnownSums((pack_indexes([0, 1, 2]),)))
+    signed = BaseRecord(BaseId(1, b"head", b"signed"))
+    following = BaseRecord(BaseId(2, b"next", b"own"))
+
+    assert insert_record([own], signed) == (signed, own)
+    assert insert_record([signed, own], following) == (following,)
+
+
+def test_overlapping_changes_of_a_record_are_both_stored(tmp_path):
+    base, sums = BaseId(1, bytes(32), bytes(32)), KnownSums((pack_indexes([0, 1, 2]),))
+
+    async def change_twice(guard):
+        await asyncio.gather(
+            guard.update_base_record(base, lambda item: replace(item, sums=sums)),
+            guard.update_base_record(base, lambda item: replace(item, update_fingerprint=b"a")),
+        )
+
+    with open_guard(tmp_path) as guard:
+        asyncio.run(change_twice(guard))
+
+    assert read_guard_state(tmp_path).base_records == (BaseRecord(base, sums, b"a"),)
 
 
 def test_version_never_decreases(tmp_path):

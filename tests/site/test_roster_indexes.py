@@ -33,7 +33,7 @@ def load_roster(path, serial, site_ids):
     )
     asyncio.run(tracker.get_roster(compute_digest(data)))
     if not guard.state.base_records:
-        asyncio.run(guard.store_base_record(RECORD))
+        asyncio.run(guard.update_base_record(RECORD.base, lambda _: RECORD))
     policy = SimpleNamespace(min_organizations=2, sample_size=5)
     return RetryRule(
         SimpleNamespace(roster=roster, policy=policy), guard.state.base_records[0].sums
