@@ -1,6 +1,7 @@
 """A run's descriptor, and everything that a site or a coordinator derives from it."""
 
 from collections import Counter
+from collections.abc import Iterable
 from typing import Literal
 
 import numpy as np
@@ -17,6 +18,7 @@ from secagg.protocol.wire import (
     compute_digest,
     decode,
     list_positions,
+    pack_positions,
     unpack_flags,
     unpack_indexes,
 )
@@ -39,8 +41,12 @@ class Descriptor(Document, frozen=True, kw_only=True, omit_defaults=True):
 
     @property
     def sequence_number(self) -> int:
-        """Orders all runs. Sites have stored the even numbers for the calibrations of format 3."""
-        return 2 * self.attempt + 1
+        return get_sequence_number(self.attempt)
+
+
+def get_sequence_number(attempt: int) -> int:
+    """Orders all runs. Formats 1 to 3 stored the even numbers for their calibration runs."""
+    return 2 * attempt + 1
 
 
 class RunContext:
@@ -94,6 +100,10 @@ class RunContext:
                 f"{self.parameters.min_window_survivors} survivors"
             )
         return None
+
+    def find_set_error(self, positions: Iterable[int]) -> str | None:
+        """Like `find_survivor_error`, for a set of positions."""
+        return self.find_survivor_error(self.unpack(pack_positions(positions, self.size)))
 
     def get_contacts(self, position: int) -> Flags:
         """Return the sites whose keys `position` checks: itself, its neighbors, the committee."""

@@ -10,9 +10,11 @@ from typing import Annotated
 import msgspec
 
 from secagg.protocol.manifest import Certificate, Statement
+from secagg.protocol.operations import Exclusion
 from secagg.protocol.rounds.known_sums import KnownSums
 from secagg.protocol.sharing.reports import SumKind, SumStatement
 from secagg.protocol.signed_base import SignedBase
+from secagg.protocol.vector.outliers import Limits, Size
 from secagg.protocol.wire import Count, Digest, Document
 
 PublicKey = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
@@ -23,7 +25,6 @@ NODE_BEHIND_CLOSE_CODE = 4000
 MAX_PROCESS_COUNT = 4
 ProcessIds = Annotated[tuple[Count, ...], msgspec.Meta(max_length=MAX_PROCESS_COUNT)]
 
-SizeName = Annotated[str, msgspec.Meta(max_length=40, pattern="^[a-z_]*$")]
 HeadReceipt = Annotated[bytes, msgspec.Meta(max_length=24)]
 
 
@@ -67,6 +68,8 @@ class Status(Message, frozen=True, kw_only=True):
     ended_attempt: Count = 0
     """Every attempt up to this one has ended. Unlike `run`, this is true on a lagging node too."""
     upload_state: UploadState = UploadState.PENDING
+    exclusion: Exclusion | None = None
+    """Why the site can no longer become a survivor of `run`, if the leader has committed that."""
     is_in_next_sample: bool = False
     model_bytes: Count = 0
     upload_bytes: Count = 0
@@ -153,8 +156,7 @@ class LimitsRequest(Message, frozen=True):
     """Asks a reporter to accept the limits on its sizes, or to withdraw as an outlier."""
 
     run: Digest
-    limits: tuple[float, ...]
-    """One for each size of the outlier rule."""
+    limits: Limits
 
 
 class UploadRequest(Message, frozen=True):
@@ -285,7 +287,7 @@ class Withdrawal(Message, frozen=True):
 
     run: Digest
     reason: WithdrawalReason
-    size_name: SizeName = ""
+    size_name: Size | None = None
     """For an outlier: which size exceeds its limit. The value stays in the site's own log."""
 
 

@@ -19,7 +19,7 @@ class AbortReason(StrEnum):
     OUTLIERS = "outliers"
     """Too few sites remain within the size limits."""
     BAD_SHARES = "bad_shares"
-    """Too many members could not use a site's shares of a small sum."""
+    """Too many members could not use a site's shares."""
     CHECKSUM_MISMATCH = "checksum_mismatch"
     MISSED_FLOOR = "missed_floor"
     """Sites vanished after the plan, and its steps are too coarse for the survivors' updates."""
@@ -56,7 +56,7 @@ class Exclusion(StrEnum):
     MISSED_FLOOR = "missed_floor"
     """An earlier attempt of the round missed the accuracy floor after this site had vanished."""
     FAULT_ISOLATION = "fault_isolation"
-    """Small sums keep failing their checksum, so each retry omits other sites."""
+    """Sums keep failing their checksum, so each retry omits other sites."""
 
 
 class AttemptRecord(Document, frozen=True, kw_only=True):
@@ -87,10 +87,9 @@ class AttemptRecord(Document, frozen=True, kw_only=True):
     outlier_sizes: dict[str, bytes] = {}  # noqa: RUF012
     """By the name of the size that they exceeded: the outliers' packed roster indexes."""
     changed_site_count: int | None = None
-    """The survivors that changed the model; None if the trailer was not opened."""
+    """The survivors that changed the model; None after an abort."""
     exposed_tensors: tuple[str, ...] = ()
-    """The first names of the `exposed_tensor_count` tensors that only 1 or 2 survivors changed."""
-    exposed_tensor_count: int = 0
+    """The names of the first tensors that only 1 or 2 survivors changed."""
 
 
 class Command(Document, frozen=True, tag=True, kw_only=True):

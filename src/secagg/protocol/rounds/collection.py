@@ -6,7 +6,7 @@ All of it is volatile: a new leader starts empty, and sites repeat their answers
 from collections import Counter
 from collections.abc import Iterator
 
-from secagg.protocol.messages import Answer, Report, Withdrawal, WithdrawalReason
+from secagg.protocol.messages import Answer, Report, ReportAnswer, Withdrawal, WithdrawalReason
 from secagg.protocol.operations import Exclusion
 from secagg.protocol.rounds.pacing import (
     RATE_VARIATION,
@@ -17,7 +17,8 @@ from secagg.protocol.rounds.pacing import (
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.requests import get_answer_phase
 from secagg.protocol.rounds.state import Phase
-from secagg.protocol.rounds.view import RunView
+from secagg.protocol.rounds.view import RunView, StateView
+from secagg.protocol.vector.outliers import Size
 from secagg.protocol.wire import list_positions
 
 _TRAINER_EXCLUSIONS = (
@@ -28,6 +29,10 @@ _TRAINER_EXCLUSIONS = (
     Exclusion.RESULT_CHANGED,
 )
 """Such a site cannot upload, but still serves on the committee."""
+_UPDATE_PHASES = (Phase.REPORT, Phase.LIMITS, Phase.UPLOAD)
+"""Their answers need the site's update."""
+_Demand = tuple[float, tuple[int, int]]
+"""A deadline, with the bytes to download and to upload before it."""
 
 
 class PhaseCollection:
@@ -36,8 +41,8 @@ class PhaseCollection:
         self.started_at = now
         self.answers: dict[int, Answer] = {}
         self.cut_off: set[int] = set()
-        self.blocking_positions: set[int] = set()
-        """Deferred uploads whose disk space a node needs."""
+        self.outlier_sizes: dict[int, Size] = {}
+        """By position: the size that an outlier has exceeded."""
         self.pending = set(self._list_expected_positions())
         self._withdrawals: dict[int, Exclusion] = {}
         self._staged_by_link: dict[str, set[int]] = {}
@@ -47,7 +52,7 @@ class PhaseCollection:
         self.common_upload_deadline = self._select_common_upload_deadline()
         """The result of `get_upload_deadline` for every site that no failover has delayed."""
         self.expected_upload_end = view.attempt.upload_deadline
-        """When the last awaited upload ends at the measured rates, if no training remains."""
+        """When the last awaited upload ends at the measured rates, in the upload phase."""
 
     def _list_expected_positions(self) -> list[int]:
         view = self.view
@@ -56,10 +61,13 @@ class PhaseCollection:
                 return list(range(view.context.size))
             case Phase.SHARES:
                 return list_positions(view.key_holders)
+            case Phase.REPORT:
+                return list_positions(view.participants)
+            case Phase.LIMITS:
+                return list_positions(view.reporters)
             case Phase.UPLOAD:
-                positions = list_positions(view.participants & ~view.committed)
-                return [item for item in positions if item not in view.state.exclusions]
-            case Phase.CONFIRM | Phase.REVEAL | Phase.PUBLISH:
+                return list_positions(view.open_slots)
+            case _:
                 return [
                     position for position in view.context.committee if view.key_holders[position]
                 ]
@@ -85,7 +93,7 @@ class PhaseCollection:
         """Adopt a later state of the same phase."""
         self.view = view
         if view.state.phase is Phase.UPLOAD:
-            self.pending.difference_update(list_positions(view.committed), view.state.exclusions)
+            self.pending.difference_update(list_positions(view.committed))
             # An extension that has begun outlasts the commit that averts the abort.
             if now < view.attempt.upload_deadline:
                 self.common_upload_deadline = self._select_common_upload_deadline()
@@ -94,19 +102,28 @@ class PhaseCollection:
         """`answer` must have passed `accept_answer`. A site's first answer stands."""
         if answer.run != self.view.state.digest:
             return
-        is_duplicate = answer == Withdrawal(answer.run, WithdrawalReason.DUPLICATE_IDENTITY)
-        if is_duplicate and self.view.state.phase is Phase.SHARES and position in self.answers:
-            del self.answers[position]  # Nobody can tell which process is the original.
+        if position in self.answers and self._revokes_answer(answer):
+            del self.answers[position]
             self.pending.add(position)
         if position not in self.pending or self._is_excluded_duplicate(position):
             return
         if isinstance(answer, Withdrawal):
             exclusion = Exclusion(answer.reason.value)
-            if exclusion not in _TRAINER_EXCLUSIONS or self.view.state.phase is Phase.UPLOAD:
+            if exclusion not in _TRAINER_EXCLUSIONS or self.view.state.phase in _UPDATE_PHASES:
                 self._withdrawals[position] = exclusion
+                if exclusion is Exclusion.OUTLIER and answer.size_name:
+                    self.outlier_sizes[position] = answer.size_name
         elif get_answer_phase(answer) is self.view.state.phase:
             self.answers[position] = answer
             self.pending.remove(position)
+            self.outlier_sizes.pop(position, None)
+
+    def _revokes_answer(self, answer: Answer) -> bool:
+        if not isinstance(answer, Withdrawal):
+            return False
+        if answer.reason is WithdrawalReason.DUPLICATE_IDENTITY:
+            return self.view.state.phase is Phase.SHARES  # Nobody can tell the original process.
+        return self.view.state.phase in _UPDATE_PHASES  # The site will not upload.
 
     def _is_excluded_duplicate(self, position: int) -> bool:
         """In later phases, the process that holds the keys may still serve on the committee."""
@@ -138,6 +155,15 @@ class PhaseCollection:
             for position in self.pending
         }
 
+    def list_departures(self, now: float) -> dict[int, Exclusion]:
+        """Return the sites that have answered, and whose leases have ended since."""
+        sample = self.view.context.sample
+        return {
+            position: self._explain_absence(sample[position])
+            for position in self.answers
+            if not self._presence.is_awaited(sample[position], now)
+        }
+
     def _explain_absence(self, index: int) -> Exclusion:
         if index in self._presence.ahead_sites:
             return Exclusion.AHEAD_OF_CLUSTER
@@ -148,55 +174,78 @@ class PhaseCollection:
     def _explain_missed_deadline(self, position: int) -> Exclusion:
         if (index := self.view.context.sample[position]) not in self._presence.connected:
             return self._explain_absence(index)  # Its lease outlasts the phase.
-        if self.view.state.phase is Phase.UPLOAD and self._get_activity(position) == "training":
+        if self.view.state.phase is Phase.REPORT and self._get_activity(position) == "training":
             return Exclusion.TRAINING_TIMED_OUT
         return Exclusion.MISSED_DEADLINE
 
-    def update_estimates(self, now: float) -> None:
-        """Find the pending uploads that cannot finish by their deadlines."""
-        view = self.view
-        if now < self._paced_at + view.attempt.settings.heartbeat_seconds:
+    def _is_estimate_due(self, now: float) -> bool:
+        is_due = now >= self._paced_at + self.view.attempt.settings.heartbeat_seconds
+        if is_due:
+            self._paced_at = now
+        return is_due
+
+    def update_report_estimates(self, view: StateView, report_deadline: float, now: float) -> None:
+        """Find the pending sites that cannot report in time, or could not upload afterward.
+
+        Waiting for either kind would delay every other upload.
+        """
+        if not self._is_estimate_due(now):
             return
-        self._paced_at, transfer_seconds = now, 0.0
+        pacing = view.expected_pacing
+        for position in self.pending:
+            report = self._presence.get_report(self.view.context.sample[position])
+            download_size = get_download_bytes_left(report, pacing.base_version)
+            sizes = (download_size, pacing.narrow_upload_size)
+            demands = [(self.get_upload_deadline(position), sizes)]
+            if download_size:
+                demands.append((report_deadline, (download_size, 0)))
+            self._update_lateness(position, report, demands, now)
+
+    def update_upload_estimates(self, now: float) -> None:
+        """Find the pending uploads that cannot finish by their deadlines."""
+        if not self._is_estimate_due(now):
+            return
+        view, transfer_seconds = self.view, 0.0
         for position in self.pending:
             report = self._presence.get_report(view.context.sample[position])
-            sizes = self._get_bytes_left(position, report)
-            self._update_lateness(position, report, sizes, now)
+            upload_size = report.upload_bytes_left
+            if report.run != view.state.digest or upload_size is None:
+                upload_size = view.upload_format.get_upload_size(position)
+            demands = [(self.get_upload_deadline(position), (0, upload_size))]
+            self._update_lateness(position, report, demands, now)
             if position not in self._late_since and self.get_exclusion(position, now) is None:
-                transfer_seconds = max(transfer_seconds, -get_site_slack(0, report, *sizes))
+                transfer_seconds = max(transfer_seconds, -get_site_slack(0, report, 0, upload_size))
         self.expected_upload_end = min(now + transfer_seconds, view.attempt.upload_deadline)
 
     def _update_lateness(
-        self, position: int, report: Report, sizes: tuple[int, int], now: float
+        self, position: int, report: Report, demands: list[_Demand], now: float
     ) -> None:
-        """A site is late while its slack is negative at its peak rates.
+        """A site is late while its slack for any demand is negative at its peak rates.
 
         It is also told to stop, which is final, if a link faster than ever would not help.
         """
         settings = self.view.attempt.settings
-        # The report is up to one heartbeat old.
-        seconds_left = self.get_upload_deadline(position) - now + settings.heartbeat_seconds
+
+        def is_late(rates: Report, time_factor: float) -> bool:
+            # The report is up to one heartbeat old.
+            start = now - settings.heartbeat_seconds
+            return any(
+                get_site_slack(time_factor * (deadline - start), rates, *sizes) < 0
+                for deadline, sizes in demands
+            )
+
         if (
-            get_site_slack(seconds_left, assume_peak_rates(report, RATE_VARIATION), *sizes) >= 0
+            not is_late(assume_peak_rates(report, RATE_VARIATION), 1.0)
             or self.has_sent_upload(position)
             # The rates may be those of a failing node.
             or self._presence.was_failing_over(self.view.context.sample[position], now)
         ):
             self._late_since.pop(position, None)
-        elif (
-            now - self._late_since.setdefault(position, now)
-            >= 2 * settings.liveness_timeout_seconds
-            and get_site_slack(RATE_VARIATION * seconds_left, assume_peak_rates(report), *sizes) < 0
-        ):
+            return
+        late_seconds = now - self._late_since.setdefault(position, now)
+        is_persistent = late_seconds >= 2 * settings.liveness_timeout_seconds
+        if is_persistent and is_late(assume_peak_rates(report), RATE_VARIATION):
             self.cut_off.add(position)
-
-    def _get_bytes_left(self, position: int, report: Report) -> tuple[int, int]:
-        """Return what the site has to download and to upload."""
-        view = self.view
-        upload_size = report.upload_bytes_left
-        if report.run != view.state.digest or upload_size is None:
-            upload_size = view.upload_format.get_upload_size(position)
-        return get_download_bytes_left(report, view.context.descriptor.base_version), upload_size
 
     def set_staged(self, link_name: str, position: int, is_staged: bool) -> None:
         positions = self._staged_by_link.setdefault(link_name, set())
@@ -208,6 +257,11 @@ class PhaseCollection:
     def has_sent_upload(self, position: int) -> bool:
         """Whether a connected node has verified the whole upload."""
         return any(position in positions for positions in self._staged_by_link.values())
+
+    def count_sent(self) -> int:
+        """Return how many uploads are committed, or verified by a connected node."""
+        staged = self.pending.intersection(set[int]().union(*self._staged_by_link.values()))
+        return int(self.view.committed.sum()) + len(staged)
 
     def count_site_states(self, now: float) -> dict[str, int]:
         return dict(Counter(self._get_state(item, now) for item in range(self.view.context.size)))
@@ -228,4 +282,6 @@ class PhaseCollection:
             return "connected"
         if report.upload_bytes_left is not None:
             return "uploading"
+        if self.view.reporters[position] or isinstance(self.answers.get(position), ReportAnswer):
+            return "reported"
         return "downloading" if report.download_bytes_left else "training"

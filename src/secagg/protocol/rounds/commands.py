@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from secagg.errors import ConfigurationError
 from secagg.protocol.credentials import verify_renewals, verify_revocation
+from secagg.protocol.differencing import require_disclosure_acceptance
 from secagg.protocol.membership import verify_policy, verify_roster
 from secagg.protocol.operations import (
     AbortReason,
@@ -13,11 +14,9 @@ from secagg.protocol.operations import (
     ChangeCredentials,
     ChangeMembership,
     ChangeSettings,
-    Exclusion,
 )
 from secagg.protocol.rounds import transitions
-from secagg.protocol.rounds.known_sums import KnownSums
-from secagg.protocol.rounds.state import ClusterState, get_roster_key
+from secagg.protocol.rounds.state import ClusterState, RetryState, get_roster_key
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import StateView
 from secagg.protocol.rounds.waivers import remove_waived_sums
@@ -50,8 +49,7 @@ def _apply_waiver(view: StateView, command: AllowRetry) -> ClusterState:
     state = view.state
     waivers = tuple(dict.fromkeys((*state.signed_waivers, command.signed_waiver)))
     sums = remove_waived_sums(state.known_sums, waivers, view.authority_key, state.base_id)
-    state = state.replace_known_sums(sums, is_complete=not state.needs_known_sums)
-    return replace(state, signed_waivers=waivers)
+    return replace(state, revealed_sets=sums.revealed_sets, signed_waivers=waivers)
 
 
 def require_unrevoked_key(view: StateView, key_fingerprint: str) -> None:
@@ -74,15 +72,7 @@ def _change_credentials(view: StateView, command: ChangeCredentials) -> Proposal
     return Proposal(replace(state, renewals=blob), [(blob, command.signed_renewals)])
 
 
-def _may_have_outliers(state: ClusterState) -> bool:
-    """A pending base may have aborted the last attempt before its outliers withdrew."""
-    exclusions = state.last_attempt.exclusions if state.last_attempt else {}
-    return state.signed_base is not None or Exclusion.OUTLIER in exclusions
-
-
-def change_base(
-    view: StateView, base: SignedBase, now: float, *, extends_head: bool = False
-) -> Proposal | None:
+def change_base(view: StateView, base: SignedBase, now: float) -> Proposal | None:
     """Return None if `base` is already installed, so that a retry is harmless.
 
     The model must be stored on a majority.
@@ -91,19 +81,23 @@ def change_base(
     if base == state.signed_base:
         return None
     verify_base(view.authority_key, base, state.head_digest)
+    require_disclosure_acceptance(
+        "a replacement" if base.source_version is None else "a revert",
+        view.policy.sample_size,
+        view.roster,
+        is_accepted=base.accepts_disclosure,
+    )
     if view.run is not None:
         message = "the authority set another base for this round; no action is needed"
         proposal = transitions.abort_attempt(
             state, view.run, AbortReason.BASE_CHANGED, message, now
         )
-    state = proposal.state.replace_known_sums(KnownSums(), is_complete=False)
-    # Results on another base may have any size, but a revert must not admit known outliers.
-    if base.source_version is None or not _may_have_outliers(view.state):
-        state = transitions.reset_size_limits(state)
     state = replace(
-        transitions.require_calibration(state),
+        proposal.state,
         signed_base=base,
-        base_extends_head=extends_head,
+        last_upload=None,
+        revealed_sets=(),
+        retry=RetryState(),
         signed_waivers=(),
         abort_count=min(proposal.state.abort_count, 1),
     )

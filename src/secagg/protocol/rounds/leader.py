@@ -8,9 +8,12 @@ import random
 
 from secagg.protocol.messages import Report, SiteMessage
 from secagg.protocol.rounds.collection import PhaseCollection
+from secagg.protocol.rounds.phases.committee import ConfirmPlanner
 from secagg.protocol.rounds.phases.planner import PhasePlanner, UnmaskJob
-from secagg.protocol.rounds.phases.reveal import ConfirmPlanner, RevealPlanner
+from secagg.protocol.rounds.phases.report import LimitsPlanner, ReportPlanner
+from secagg.protocol.rounds.phases.reveal import RevealPlanner
 from secagg.protocol.rounds.phases.setup import SetupPlanner
+from secagg.protocol.rounds.phases.small_sums import SumRevealPlanner
 from secagg.protocol.rounds.phases.upload import UploadPlanner
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.scheduling import Scheduler
@@ -30,7 +33,7 @@ class Leader:
         self._planned_at = now
         self.certificate_expiries: dict[int, int] = {}
         """`Report.certificate_expires_at` by roster index. It outlasts the site's connection."""
-        self.planner = self._create_planner(now, is_resumed=True)
+        self.planner = self._create_planner(now)
 
     @property
     def collection(self) -> PhaseCollection | None:
@@ -40,15 +43,21 @@ class Leader:
     def should_flush(self) -> bool:
         return self.planner is not None and self.planner.should_flush
 
-    def _create_planner(self, now: float, *, is_resumed: bool = False) -> PhasePlanner | None:
+    def _create_planner(self, now: float) -> PhasePlanner | None:
         if (run := self.view.run) is None:
             return None
         match run.state.phase:
             case Phase.KEYS | Phase.SHARES:
                 return SetupPlanner(run, self.presence, self._generator, now)
+            case Phase.REPORT:
+                return ReportPlanner(run, self.presence, self._generator, now)
+            case Phase.SIZE_REVEAL | Phase.BOUND_REVEAL:
+                return SumRevealPlanner(run, self.presence, now)
+            case Phase.LIMITS:
+                return LimitsPlanner(run, self.presence, now)
             case Phase.UPLOAD:
-                return UploadPlanner(run, self.presence, now, is_resumed=is_resumed)
-            case Phase.CONFIRM:
+                return UploadPlanner(run, self.presence, now)
+            case Phase.SIZE_CONFIRM | Phase.BOUND_CONFIRM | Phase.CONFIRM:
                 return ConfirmPlanner(run, self.presence, now)
             case Phase.REVEAL | Phase.PUBLISH:
                 return RevealPlanner(run, self.presence, now)
@@ -74,16 +83,12 @@ class Leader:
             if position is not None:
                 self.collection.add_answer(position, message)
 
-    def set_staged(
-        self, link_name: str, site_index: int, run: bytes, *, is_blocking: bool = False
-    ) -> None:
+    def set_staged(self, link_name: str, site_index: int, run: bytes) -> None:
         """The node of `link_name` holds the site's upload of `run`, or none if that is empty."""
         if (collection := self.collection) is not None:
             position = collection.view.context.position_by_index.get(site_index)
             if position is not None:
                 collection.set_staged(link_name, position, run == collection.view.state.digest)
-                if is_blocking and run == collection.view.state.digest:
-                    collection.blocking_positions.add(position)
 
     def disconnect_link(self, link_name: str, now: float) -> None:
         self.presence.disconnect_link(link_name, now)

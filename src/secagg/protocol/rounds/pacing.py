@@ -4,9 +4,10 @@ Slack is the time until a deadline minus the predicted duration of the transfers
 unmeasured rate counts as infinite, so a site is never narrowed or cut off without evidence.
 """
 
+import dataclasses
 import math
 import statistics
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Self
 
@@ -26,6 +27,10 @@ RATE_VARIATION = 2.0
 """A link's rate may differ from its measured rate by this factor, in either direction."""
 _COARSE_DELTA_BITS = 13
 """For each parameter: the coarse delta of a dense update."""
+_UPLOAD_RESERVE_FACTOR = 1.25
+"""Of the expected duration of the upload phase."""
+_MIN_NARROW_FRACTION = 0.05
+"""Of the window. Narrowing a shorter upload would spend accuracy and save almost no time."""
 
 Transfer = tuple[float, float]
 """The bytes left, and the rate in bytes a second or 0."""
@@ -76,6 +81,8 @@ class Pacing:
     """The sizes in bytes and the time limit of a round on the version `base_version`."""
 
     window_seconds: float
+    small_sum_seconds: float
+    """The time that a round allows from the last report to the first upload."""
     base_version: int
     model_size: int
     delta_size: int
@@ -85,17 +92,22 @@ class Pacing:
 
     @classmethod
     def from_manifest(cls, head: Manifest, parameter_count: int, settings: Settings) -> Self:
-        bits = settings.modulus_bits
         return cls(
             window_seconds=settings.upload_window_seconds,
+            small_sum_seconds=settings.liveness_timeout_seconds,
             base_version=head.version,
             model_size=head.model.size,
             delta_size=min(
                 (head.delta or head.model).size, parameter_count * _COARSE_DELTA_BITS // 8
             ),
-            upload_size=estimate_upload_size(parameter_count, bits, is_narrow=False),
-            narrow_upload_size=estimate_upload_size(parameter_count, bits, is_narrow=True),
+            upload_size=estimate_upload_size(parameter_count, is_narrow=False),
+            narrow_upload_size=estimate_upload_size(parameter_count, is_narrow=True),
         )
+
+    def scale_uploads(self, upload_size: int) -> Self:
+        """Replace the estimate by the size under a plan, which omits unchanged segments."""
+        narrow_size = self.narrow_upload_size * upload_size // max(self.upload_size, 1)
+        return dataclasses.replace(self, upload_size=upload_size, narrow_upload_size=narrow_size)
 
     @property
     def is_measurable(self) -> bool:
@@ -132,17 +144,37 @@ class Pacing:
         """
         return any(self.is_slow_link(item) and not item.may_have_fast_link for item in reports)
 
+    def get_report_seconds(self, reports: Collection[Report], last_upload_seconds: float) -> float:
+        """Return the time from the opening to the report deadline. `reports` are of the sample.
+
+        The rest of the window, at most half of it, is for the small sums and the uploads. It
+        follows the slowest link that the round can count, or the nodes' last throughput.
+        """
+        narrows_uploads = self.has_slow_links(reports)
+        upload_seconds = last_upload_seconds
+        for report in reports:
+            best_rates = assume_peak_rates(report, RATE_VARIATION)
+            if get_site_slack(self.window_seconds, best_rates, 0, self.narrow_upload_size) >= 0:
+                is_narrow = narrows_uploads and self.is_slow_link(report)
+                size = self.narrow_upload_size if is_narrow else self.upload_size
+                seconds = get_transfer_seconds((size, report.upload_rate))
+                upload_seconds = max(upload_seconds, seconds)
+        reserve_seconds = self.small_sum_seconds + _UPLOAD_RESERVE_FACTOR * upload_seconds
+        return self.window_seconds - min(reserve_seconds, self.window_seconds / 2)
+
     def select_narrow_positions(self, reports: Mapping[int, Report]) -> list[int]:
-        """Spend the noise budget on the slow links that may finish last. Keys are positions."""
+        """Spend the noise budget on the slow links that may finish last. Keys are positions.
+
+        All uploads start together, so downloads and training no longer matter.
+        """
         if not self.has_slow_links(reports.values()):
             return []
         seconds_by_position = {
-            position: get_transfer_seconds(
-                (get_download_bytes_left(report, self.base_version), report.download_rate),
-                (self.upload_size, report.upload_rate),
-            )
+            position: seconds
             for position, report in sorted(reports.items())
             if self.is_slow_link(report)
+            and (seconds := get_transfer_seconds((self.upload_size, report.upload_rate)))
+            > _MIN_NARROW_FRACTION * self.window_seconds
         }
         # The maximum would be one site's worst measurement, and would leave out its equals.
         typical_seconds = statistics.median_high(seconds_by_position.values() or [0.0])

@@ -216,7 +216,7 @@ class Presence:
             return max_seconds
         if departure is Departure.LOST:
             min_seconds = _PACKET_LOSS_SECONDS
-            if attempt.run.phase is Phase.UPLOAD:  # The uploads may congest the link.
+            if attempt.run.phase in (Phase.REPORT, Phase.UPLOAD):  # Transfers may congest the link.
                 max_seconds = max(max_seconds, min(min_seconds, self._settings.round_seconds / 8))
         else:
             min_seconds = (

@@ -5,37 +5,57 @@ import os
 import numpy as np
 
 from secagg.errors import ProtocolError
+from secagg.protocol.chain import get_signature_purpose
 from secagg.protocol.messages import (
     Answer,
     Confirmation,
     ConfirmRequest,
     KeysAnswer,
     KeysRequest,
+    LimitsAnswer,
+    LimitsRequest,
     MemberKeys,
+    PhaseAnswer,
+    ReportAnswer,
+    ReportRequest,
     Request,
     RevealAnswer,
     RevealRequest,
     SharesAnswer,
     SharesRequest,
+    SumAnswer,
+    SumConfirmation,
+    SumConfirmRequest,
+    SumRefusal,
+    SumRevealRequest,
     UploadRequest,
     Withdrawal,
 )
-from secagg.protocol.rounds.state import Phase
+from secagg.protocol.rounds.state import SUM_CONFIRM_PHASES, SUM_REVEAL_PHASES, Phase
 from secagg.protocol.rounds.view import RunView
 from secagg.protocol.sharing.group_key import get_links_size
 from secagg.protocol.sharing.keys import KEY_BYTES, SIGNED_KEYS_BYTES, PrivateKey
+from secagg.protocol.sharing.reports import verify_report_bundle
 from secagg.protocol.sharing.shamir import SHARE_BYTES
 from secagg.protocol.sharing.shares import COMMITMENT_BYTES, get_bundle_size
 from secagg.protocol.signatures import verify_signature
 from secagg.protocol.wire import pack_flags
 
 
-def get_answer_phase(answer: KeysAnswer | SharesAnswer | Confirmation | RevealAnswer) -> Phase:
+def get_answer_phase(answer: PhaseAnswer) -> Phase:
     match answer:
         case KeysAnswer():
             return Phase.KEYS
         case SharesAnswer():
             return Phase.SHARES
+        case ReportAnswer():
+            return Phase.REPORT
+        case SumConfirmation():
+            return SUM_CONFIRM_PHASES[answer.kind]
+        case SumAnswer() | SumRefusal():
+            return SUM_REVEAL_PHASES[answer.kind]
+        case LimitsAnswer():
+            return Phase.LIMITS
         case Confirmation():
             return Phase.CONFIRM
         case RevealAnswer():
@@ -46,10 +66,15 @@ def build_requests(
     view: RunView, position: int, now: float, *, has_member_keys: bool = False
 ) -> list[Request]:
     """`has_member_keys`: this connection already carried the run's `MemberKeys`."""
-    run, context = view.state, view.context
+    run, context, attempt = view.state, view.context, view.attempt
     if run.phase is Phase.KEYS:
-        seconds_left = max(0.0, view.attempt.upload_deadline - now)
-        return [KeysRequest(run.descriptor, view.attempt.signed_policy, seconds_left)]
+        request = KeysRequest(
+            run.descriptor,
+            attempt.signed_policy,
+            seconds_left=max(0.0, attempt.upload_deadline - now),
+            report_seconds_left=max(0.0, attempt.report_deadline - now),
+        )
+        return [request]
     if not view.key_holders[position]:
         return []
     rows = np.frombuffer(view.key_table, dtype=np.uint8).reshape(-1, SIGNED_KEYS_BYTES)
@@ -57,44 +82,50 @@ def build_requests(
         contacts = context.get_contacts(position) & view.key_holders
         return [SharesRequest(run.digest, pack_flags(contacts), rows[contacts].tobytes())]
 
-    requests: list[Request] = []
-    if run.phase is Phase.UPLOAD and view.participants[position]:
-        size = view.upload_format.get_upload_size(position)
-        is_revealed = bool(context.unpack(run.revealed_positions)[position])
-        limits = view.get_size_limits(position)
-        requests.append(
-            UploadRequest(
-                run.digest,
-                view.participant_bitmap,
-                run.encoding,
-                size,
-                limits,
-                is_revealed,
-                group_key_offset=view.get_group_key_offset(position),
-            )
-        )
-    member_index = context.topology.get_member_index(position)
-    if member_index is None:
-        return requests
-    if not has_member_keys:
-        share_keys = rows[view.participants, KEY_BYTES : 2 * KEY_BYTES].tobytes()
-        requests.append(MemberKeys(run.digest, view.participant_bitmap, share_keys))
-    if run.statement is not None and run.certificate is not None:
-        ciphertexts = view.reveal_tables.get_ciphertexts(member_index)
-        opens_vector = run.phase is Phase.PUBLISH
-        requests.append(
-            RevealRequest(
-                run.digest,
-                run.statement,
-                run.certificate,
-                ciphertexts,
-                opens_vector,
-                run.signed_waivers,
-            )
-        )
-    elif run.statement is not None:
-        requests.append(ConfirmRequest(run.digest, run.statement, run.signed_waivers))
+    requests = _build_participant_requests(view, position)
+    if (member_index := context.topology.get_member_index(position)) is not None:
+        if not has_member_keys:
+            signed_keys = rows[view.participants].tobytes()
+            requests.append(MemberKeys(run.digest, view.participant_bitmap, signed_keys))
+        requests += _build_member_requests(view, member_index)
     return requests
+
+
+def _build_participant_requests(view: RunView, position: int) -> list[Request]:
+    run = view.state
+    if run.phase is Phase.REPORT and view.participants[position]:
+        requires_same_result = view.requires_same_result(position)
+        return [ReportRequest(run.digest, view.participant_bitmap, requires_same_result)]
+    if run.phase is Phase.LIMITS and view.reporters[position]:
+        return [LimitsRequest(run.digest, view.limits)]
+    if run.phase is Phase.UPLOAD and view.uploaders[position]:
+        offset = view.get_group_key_offset(position)
+        return [UploadRequest(run.digest, pack_flags(view.uploaders), run.encoding, offset)]
+    return []
+
+
+def _build_member_requests(view: RunView, member_index: int) -> list[Request]:
+    run = view.state
+    if run.statement is not None:
+        if run.certificate is None:
+            return [ConfirmRequest(run.digest, run.statement, run.signed_waivers)]
+        request = RevealRequest(
+            run.digest,
+            run.statement,
+            run.certificate,
+            view.reveal_tables.get_ciphertexts(member_index),
+            opens_vector=run.phase is Phase.PUBLISH,
+            signed_waivers=run.signed_waivers,
+        )
+        return [request]
+    if run.phase in SUM_CONFIRM_PHASES.values():
+        return [SumConfirmRequest(run.digest, view.sum_statement)]
+    if run.sum_certificate is not None:
+        statement = view.sum_statement
+        positions = view.context.list_positions(statement.reporters)
+        ciphertexts = view.report_table.get_ciphertexts(statement.kind, member_index, positions)
+        return [SumRevealRequest(run.digest, statement, run.sum_certificate, ciphertexts)]
+    return []
 
 
 def accept_answer(view: RunView, position: int, answer: Answer) -> bool:
@@ -122,19 +153,34 @@ def accept_answer(view: RunView, position: int, answer: Answer) -> bool:
         start = position * SIGNED_KEYS_BYTES
         if answer.bundle[:COMMITMENT_BYTES] != view.key_table[start : start + KEY_BYTES]:
             raise ProtocolError(f"bundle of site {site.site_id} does not commit to its mask key")
-    elif context.topology.get_member_index(position) is None:
-        raise ProtocolError(f"site {site.site_id} is not a committee member")
-    elif isinstance(answer, RevealAnswer):
-        _validate_size("shares", answer.shares, int(view.participants.sum()) * SHARE_BYTES)
-    elif run.statement is not None:
-        verify_signature(
-            site.identity_key,
-            "statement",
-            run.statement.payload,
-            answer.signature,
-            signer=site.site_id,
-        )
+    elif isinstance(answer, ReportAnswer):
+        verify_report_bundle(view.report_layout, run.digest, position, answer.bundle)
+    elif not isinstance(answer, LimitsAnswer):
+        _validate_member_answer(view, position, answer)
     return True
+
+
+def _validate_member_answer(view: RunView, position: int, answer: PhaseAnswer) -> None:
+    context, site = view.context, view.context.sites[position]
+    if context.topology.get_member_index(position) is None:
+        raise ProtocolError(f"site {site.site_id} is not a committee member")
+    match answer:
+        case SumAnswer():
+            _validate_size("share", answer.share, view.report_layout.get_share_bytes(answer.kind))
+        case SumRefusal():
+            senders = context.unpack(answer.senders)
+            if not senders.any() or (senders & ~context.unpack(view.sum_statement.reporters)).any():
+                raise ProtocolError(
+                    f"refusal of site {site.site_id} must name senders of the {answer.kind} sum"
+                )
+        case RevealAnswer():
+            _validate_size("shares", answer.shares, int(view.uploaders.sum()) * SHARE_BYTES)
+        case Confirmation() | SumConfirmation():
+            statement = view.state.statement or view.sum_statement
+            purpose = get_signature_purpose(statement)
+            verify_signature(
+                site.identity_key, purpose, statement.payload, answer.signature, signer=site.site_id
+            )
 
 
 def _validate_size(name: str, data: bytes, expected_size: int) -> None:

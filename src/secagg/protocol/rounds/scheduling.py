@@ -3,20 +3,15 @@
 import math
 import random
 from collections import Counter
-from collections.abc import Collection, Iterable, Set
+from collections.abc import Collection, Iterable
 
-from secagg.protocol.operations import Exclusion
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.attempt_numbers import skip_used_attempts
 from secagg.protocol.rounds.presence import Presence
-from secagg.protocol.rounds.retry_rule import RetryRule
 from secagg.protocol.rounds.state import ClusterState
-from secagg.protocol.rounds.survivor_search import select_deferred_sites, select_survivors
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import StateView
 from secagg.protocol.settings import Settings
-from secagg.protocol.vector.precision import MAX_SINGLE_WORD_ATTEMPTS
-from secagg.protocol.wire import unpack_indexes
 
 _MIN_ARRIVAL_GRACE_SECONDS = 5.0
 _MAX_ARRIVAL_GRACE_COUNT = 8
@@ -50,60 +45,6 @@ def draw_sample(
             if len(sample) == policy.sample_size:
                 return sorted(sample)
     return None
-
-
-def select_permitted_sample(
-    view: StateView, generator: random.Random, connected: Collection[int], sample: list[int]
-) -> list[int]:
-    """If the retry rule permits no subset of `sample`, draw one that holds a known set instead."""
-    if not view.state.known_sums:
-        return sample
-    rule, policy = RetryRule(view, view.state.known_sums), view.policy
-
-    def is_admissible(indexes: Set[int]) -> bool:
-        return (
-            len(indexes) >= policy.min_survivors
-            and len(rule.get_organizations(indexes)) >= policy.min_organizations
-            and all(index in connected for index in indexes)
-        )
-
-    participants = {index for index in sample if index in connected}
-    deferred = select_deferred_sites(rule, participants, random.Random(0), is_admissible)
-    if select_survivors(rule, participants - deferred, deferred, is_admissible) is None:
-        for known_set in filter(is_admissible, reversed(rule.known_sets)):
-            candidate = draw_sample(view, generator, connected, known_set)
-            if candidate and known_set.issubset(candidate) and rule.is_permitted(known_set):
-                return candidate
-    return sample
-
-
-def list_repeated_sample(state: ClusterState) -> list[int]:
-    """Return the last sample if the next attempt must keep its update sizes, or else no site.
-
-    A tensor that few sites train can differ between samples by more than any step's range. After
-    dropouts a new sample is better, as the retry rule can refuse a set that lacks only a few sites.
-    """
-    record, scales = state.last_attempt, state.scales
-    if (
-        record is None
-        or scales is None
-        or scales.abort_count < MAX_SINGLE_WORD_ATTEMPTS
-        or not (transitions.follows_scale_abort(state) and state.trailer_sets)
-        or record.exclusions.keys() - {Exclusion.RETRY_RULE, Exclusion.OUTLIER}
-    ):
-        return []
-    return list(unpack_indexes(b"".join((state.trailer_sets[-1], *record.exclusions.values()))))
-
-
-def _needs_comparison(view: StateView) -> bool:
-    """Whether a retry may sample sites that no calibration has made compare the base."""
-    state = view.state
-    is_repeated = state.may_repeat_version and state.head_manifest.version > 0
-    return (
-        state.abort_count > 0
-        and (state.signed_base is not None or is_repeated)
-        and view.policy.sample_size < sum(not site.is_revoked for site in view.roster.sites)
-    )
 
 
 def get_opening_time(state: ClusterState) -> float:
@@ -173,12 +114,16 @@ class Scheduler:
             self._has_announced, self._due_since = True, None
             return transitions.announce_sample(view.state, result)
         self._has_announced = False
+        report_deadline = now + self._get_report_seconds(view, result)
         return transitions.open_attempt(
-            view.state,
-            view.policy.federation_id,
-            result,
-            now,
-            compares_base=_needs_comparison(view),
+            view.state, view.policy.federation_id, result, now, report_deadline
+        )
+
+    def _get_report_seconds(self, view: StateView, sample: list[int]) -> float:
+        connected, last_upload = self._presence.connected, view.state.last_upload
+        return view.expected_pacing.get_report_seconds(
+            [self._presence.get_report(index) for index in sample if index in connected],
+            last_upload.seconds if last_upload else 0.0,
         )
 
     def _find_waiting_reason(self, view: StateView, now: float) -> str | None:
@@ -194,11 +139,6 @@ class Scheduler:
         return None
 
     def _draw_when_ready(self, view: StateView, due_seconds: float, now: float) -> list[int] | str:
-        if view.state.needs_known_sums:
-            return (
-                "the leader reads the earlier sums on this base for the retry rule; if this lasts, "
-                "its log names the evidence to put back, and `secagg retry allow` waives the rule"
-            )
         connected, policy = self._presence.connected, view.policy
         liveness_timeout_seconds = view.state.settings.liveness_timeout_seconds
         kept: Collection[int] = view.next_sample
@@ -236,13 +176,7 @@ class Scheduler:
                 f"organizations, expected at least min_survivors={policy.min_survivors} and "
                 f"min_organizations={policy.min_organizations}"
             )
-        repeated = list_repeated_sample(view.state)
-        if repeated and all(index in connected for index in repeated):
-            # A changed policy or roster may no longer admit these sites as a sample.
-            candidate = draw_sample(view, self._generator, connected, repeated)
-            if candidate == sorted(repeated):
-                sample = candidate
-        return select_permitted_sample(view, self._generator, connected, sample)
+        return sample
 
     def _find_unprepared_sites(
         self, view: StateView, announced: list[int], due_at: float, now: float

@@ -41,6 +41,8 @@ from secagg.protocol.rounds.known_sums import BaseId, KnownSums
 from secagg.protocol.settings import Settings
 from secagg.protocol.sharing.reports import SumKind, SumStatement
 from secagg.protocol.signed_base import SignedBase
+from secagg.protocol.vector.outliers import Size
+from secagg.protocol.vector.size_report import SizeSummary
 from secagg.protocol.wire import BlobRef, Document, compute_digest, decode
 
 
@@ -91,14 +93,6 @@ class Checkpoint(Document, frozen=True, kw_only=True):
     self_mask_shares: tuple[ShareTableRef, ...]
 
 
-class TrailerSummary(Document, frozen=True, kw_only=True):
-    """What the opened trailer contributes to the `AttemptRecord`, which describes the fields."""
-
-    changed_site_count: int
-    exposed_tensors: tuple[str, ...] = ()
-    exposed_tensor_count: int = 0
-
-
 class Run(Document, frozen=True, kw_only=True):
     """The fields are in the order of the commits that set them."""
 
@@ -108,8 +102,8 @@ class Run(Document, frozen=True, kw_only=True):
     """Of every phase so far."""
     exclusions: dict[int, Exclusion] = {}  # noqa: RUF012 - msgspec copies the default
     """By position: the sites that can no longer become survivors."""
-    outlier_sizes: dict[int, str] = {}  # noqa: RUF012
-    """By position: the name of the size that an outlier exceeded."""
+    outlier_sizes: dict[int, Size] = {}  # noqa: RUF012
+    """By position: the size that an outlier exceeded."""
 
     key_holders: bytes = b""
     key_table: BlobRef | None = None
@@ -119,6 +113,8 @@ class Run(Document, frozen=True, kw_only=True):
     group_key_digest: bytes = b""
     group_key_offsets: BlobRef | None = None
     """None unless the settings name metrics."""
+    revealed_positions: bytes = b""
+    """The sites that may report only the result that they last sent in this round."""
 
     report_table: ShareTableRef | None = None
     """The shares of both small sums. Its senders are the reporters."""
@@ -126,6 +122,8 @@ class Run(Document, frozen=True, kw_only=True):
     """The set of the size sum, and from `Phase.BOUND_CONFIRM` on that of the bound sum."""
     sum_certificate: Certificate | None = None
     """Of `sum_statement`, in its reveal phase."""
+    sizes: SizeSummary | None = None
+    """What the size sum has shown: the limits, and the distribution of counts for the plan."""
 
     encoding: bytes = b""
     """The plan."""
@@ -136,7 +134,6 @@ class Run(Document, frozen=True, kw_only=True):
     signed_waivers: tuple[bytes, ...] = ()
     upload_cutoff_at: float | None = None
     certificate: Certificate | None = None
-    trailer_summary: TrailerSummary | None = None
 
     @property
     def phase_started_at(self) -> float:
@@ -176,7 +173,7 @@ class RetryState(Document, frozen=True, kw_only=True):
     missed_floor_count: int = 0
     """The plan spends further bits after such an abort."""
     failed_sum_count: int = 0
-    """The attempts whose small sum was inconsistent, without a member naming the sender."""
+    """The attempts in which a sum was corrupt, and no member named the sender."""
     accepts_changed_results: bool = False
     """Enough sites' results have changed since the last opened vector to hide each other."""
 

@@ -5,38 +5,42 @@ compare-and-swap against the state that it was derived from, and only then tells
 """
 
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from typing import TypeVar
 
 from msgspec.structs import replace
 
 from secagg.errors import ProtocolError, SecaggError
-from secagg.protocol.descriptor import Descriptor, RunKind
+from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.manifest import Certificate, Evidence, Manifest, Statement
-from secagg.protocol.messages import KeysAnswer
+from secagg.protocol.messages import KeysAnswer, SharesAnswer
 from secagg.protocol.operations import AbortReason, AttemptRecord, Exclusion
-from secagg.protocol.rounds.known_sums import KnownSums, create_known_sum
+from secagg.protocol.rounds.known_sums import KnownSums
+from secagg.protocol.rounds.retries import derive_retry_state
+from secagg.protocol.rounds.retry_rule import RetryRule
 from secagg.protocol.rounds.state import (
+    SUM_REVEAL_PHASES,
     Attempt,
     Checkpoint,
     ClusterState,
     Phase,
+    RetryState,
     Run,
     ShareTableRef,
-    create_known_sum_records,
     get_attempt_key,
     get_roster_key,
     get_version_key,
 )
 from secagg.protocol.rounds.view import RunView, StateView
-from secagg.protocol.rounds.waivers import remove_waived_sums
 from secagg.protocol.settings import Settings
+from secagg.protocol.sharing.group_key import combine_links
 from secagg.protocol.sharing.keys import SIGNED_KEYS_BYTES
+from secagg.protocol.sharing.reports import SumKind, SumStatement, encode_report_table
 from secagg.protocol.sharing.shares import encode_share_table
-from secagg.protocol.vector.error_bounds import ErrorBounds
-from secagg.protocol.vector.outliers import SIZE_NAMES, TypicalSizes, derive_typical_sizes
-from secagg.protocol.vector.precision import Scales
-from secagg.protocol.vector.trailer import Totals
+from secagg.protocol.vector.decoding import DecodedVersion
+from secagg.protocol.vector.outliers import Size
+from secagg.protocol.vector.size_report import SizeSummary
 from secagg.protocol.wire import (
     BlobRef,
     BytesLike,
@@ -51,6 +55,7 @@ from secagg.protocol.wire import (
 
 RETAINED_ATTEMPT_COUNT = 1000
 Exclusions = Mapping[int, Exclusion]
+KeyT = TypeVar("KeyT", bound=str)
 
 
 @dataclass(frozen=True)
@@ -95,34 +100,18 @@ def stamp_state(state: ClusterState, now: float) -> ClusterState:
     )
 
 
-def complete_known_sums(
-    view: StateView, stored_sums: KnownSums, recent_sets: tuple[bytes, ...] = ()
-) -> Proposal:
-    """`stored_sums` are those of the history. An upgraded or restored state may hold others."""
-    state = replace(view.state, recent_sets=recent_sets)
-    records = create_known_sum_records(state, state.known_sums.subtract_sums(stored_sums))
-    sums = remove_waived_sums(stored_sums, state.signed_waivers, view.authority_key, state.base_id)
-    return Proposal(state.replace_known_sums(state.known_sums.merge_sums(sums)), records=records)
-
-
 def announce_sample(state: ClusterState, sample: list[int]) -> Proposal:
     return Proposal(replace(state, next_sample=pack_indexes(sample)))
 
 
 def open_attempt(
-    state: ClusterState,
-    federation_id: str,
-    sample: list[int],
-    now: float,
-    *,
-    compares_base: bool = False,
+    state: ClusterState, federation_id: str, sample: list[int], now: float, report_deadline: float
 ) -> Proposal:
     descriptor = Descriptor(
         federation_id=federation_id,
         policy_digest=compute_digest(state.signed_policy),
         roster_digest=state.roster.digest,
         attempt=state.attempt_count + 1,
-        kind=RunKind.MAIN if state.scales and not compares_base else RunKind.CALIBRATION,
         base_version=state.head_manifest.version,
         base_digest=state.head_digest,
         sample=pack_indexes(sample),
@@ -131,10 +120,11 @@ def open_attempt(
     attempt = Attempt(
         number=descriptor.attempt,
         opened_at=now,
+        report_deadline=report_deadline,
         settings=state.settings,
         signed_policy=state.signed_policy,
         roster=state.roster,
-        run=Run(descriptor=encode(descriptor), phase_started_at=now),
+        run=Run(descriptor=encode(descriptor), phase_start_times={Phase.KEYS: now}),
     )
     slot_at, period = state.slot_at, state.settings.round_seconds
     if slot_at is None or state.settings.back_to_back:
@@ -151,29 +141,39 @@ def _update_run(state: ClusterState, view: RunView, **changes: object) -> Cluste
     return replace(state, attempt=replace(view.attempt, run=replace(view.state, **changes)))
 
 
+def _enter_phase(
+    state: ClusterState,
+    view: RunView,
+    phase: Phase,
+    now: float,
+    exclusions: Exclusions | None = None,
+    **changes: object,
+) -> ClusterState:
+    return _update_run(
+        state,
+        view,
+        phase=phase,
+        phase_start_times={**view.state.phase_start_times, phase: now},
+        exclusions={**view.state.exclusions, **(exclusions or {})},
+        **changes,
+    )
+
+
 def close_keys(
     state: ClusterState,
     view: RunView,
     answers: Mapping[int, KeysAnswer],
     exclusions: Exclusions,
-    next_sample: bytes | None,
     now: float,
-    possible_sets: tuple[bytes, ...] = (),
 ) -> Proposal:
     rows = [bytes(SIGNED_KEYS_BYTES)] * view.context.size
     for position, answer in answers.items():
         rows[position] = answer.mask_key + answer.share_key + answer.signature
     table = b"".join(rows)
     blob = create_blob_ref(view.attempt.number, table)
-    state = _update_run(
-        replace(state, next_sample=next_sample),
-        view,
-        phase=Phase.SHARES,
-        phase_started_at=now,
-        key_holders=pack_positions(answers, view.context.size),
-        key_table=blob,
-        possible_sets=possible_sets,
-        exclusions=dict(exclusions),
+    key_holders = pack_positions(answers, view.context.size)
+    state = _enter_phase(
+        state, view, Phase.SHARES, now, exclusions, key_holders=key_holders, key_table=blob
     )
     return Proposal(state, [(blob, table)])
 
@@ -181,35 +181,125 @@ def close_keys(
 def close_shares(
     state: ClusterState,
     view: RunView,
-    bundles: Mapping[int, bytes],
+    answers: Mapping[int, SharesAnswer],
     exclusions: Exclusions,
-    encoding: bytes,
     now: float,
-    *,
-    deferred: Sequence[int] = (),
-    revealed_positions: Sequence[int] = (),
-    group_key_offsets: bytes = b"",
 ) -> Proposal:
-    table = encode_share_table([bundles[position] for position in sorted(bundles)])
+    context = view.context
+    table = encode_share_table([answers[position].bundle for position in sorted(answers)])
     blob = create_blob_ref(view.attempt.number, table)
     blobs: list[tuple[BlobRef, BytesLike]] = [(blob, table)]
-    offsets_blob = None
-    if group_key_offsets:
-        offsets_blob = create_blob_ref(view.attempt.number, group_key_offsets)
-        blobs.append((offsets_blob, group_key_offsets))
-    state = _update_run(
+    group_key_digest, offsets_blob = b"", None
+    if view.attempt.settings.metrics:
+        links = {position: answer.group_key_links for position, answer in answers.items()}
+        group_key_digest, offsets = combine_links(context, links)
+        offsets_blob = create_blob_ref(view.attempt.number, offsets)
+        blobs.append((offsets_blob, offsets))
+    seen_sites = set() if state.retry.accepts_changed_results else _get_seen_sites(state, view)
+    state = _enter_phase(
         state,
         view,
-        phase=Phase.UPLOAD,
-        phase_started_at=now,
-        mask_key_shares=ShareTableRef(pack_positions(bundles, view.context.size), blob),
-        encoding=encoding,
+        Phase.REPORT,
+        now,
+        exclusions,
+        mask_key_shares=ShareTableRef(pack_positions(answers, context.size), blob),
+        group_key_digest=group_key_digest,
         group_key_offsets=offsets_blob,
-        deferred=pack_positions(deferred, view.context.size) if deferred else b"",
-        revealed_positions=pack_positions(revealed_positions, view.context.size),
-        exclusions={**view.state.exclusions, **exclusions},
+        revealed_positions=pack_positions(seen_sites, context.size),
     )
     return Proposal(state, blobs)
+
+
+def _get_seen_sites(state: ClusterState, view: RunView) -> set[int]:
+    """Return the positions of the sites whose updates are in an opened vector of this round."""
+    indexes = RetryRule(view.context, state.known_sums).seen_sites
+    return {position for position, index in enumerate(view.context.sample) if index in indexes}
+
+
+def close_reports(
+    state: ClusterState,
+    view: RunView,
+    bundles: Mapping[int, bytes],
+    exclusions: Exclusions,
+    outlier_sizes: Mapping[int, Size],
+    now: float,
+) -> Proposal:
+    """Commit the reporter set, together with the shares of both small sums."""
+    table = encode_report_table(view.report_layout, [bundles[item] for item in sorted(bundles)])
+    blob = create_blob_ref(view.attempt.number, table)
+    reporters = pack_positions(bundles, view.context.size)
+    state = _enter_phase(
+        state,
+        view,
+        Phase.SIZE_CONFIRM,
+        now,
+        exclusions,
+        outlier_sizes=dict(outlier_sizes),
+        report_table=ShareTableRef(reporters, blob),
+        sum_statement=SumStatement(view.state.digest, SumKind.SIZE, reporters),
+    )
+    return Proposal(state, [(blob, table)])
+
+
+def _create_certificate(view: RunView, signatures: Mapping[int, bytes]) -> Certificate:
+    """`signatures` are by member index."""
+    signers = sorted(signatures)[: view.context.parameters.threshold]
+    return Certificate(
+        pack_positions(signers, len(view.context.committee)),
+        b"".join(signatures[signer] for signer in signers),
+    )
+
+
+def certify_sum(
+    state: ClusterState, view: RunView, signatures: Mapping[int, bytes], now: float
+) -> Proposal:
+    phase = SUM_REVEAL_PHASES[view.sum_statement.kind]
+    certificate = _create_certificate(view, signatures)
+    return Proposal(_enter_phase(state, view, phase, now, sum_certificate=certificate))
+
+
+def commit_limits(state: ClusterState, view: RunView, sizes: SizeSummary, now: float) -> Proposal:
+    """If the histograms show that no reporter exceeds a limit, they are all in the bound set."""
+    if sizes.may_have_outliers:
+        state = _enter_phase(state, view, Phase.LIMITS, now, sizes=sizes, sum_certificate=None)
+        return Proposal(state)
+    return _commit_bound_set(state, view, {}, now, sizes=sizes)
+
+
+def close_limits(
+    state: ClusterState,
+    view: RunView,
+    exclusions: Exclusions,
+    outlier_sizes: Mapping[int, Size],
+    now: float,
+) -> Proposal:
+    """`exclusions` are the reporters that have not accepted the limits."""
+    outlier_sizes = {**view.state.outlier_sizes, **outlier_sizes}
+    return _commit_bound_set(state, view, exclusions, now, outlier_sizes=outlier_sizes)
+
+
+def _commit_bound_set(
+    state: ClusterState, view: RunView, exclusions: Exclusions, now: float, **changes: object
+) -> Proposal:
+    positions = (item for item in list_positions(view.reporters) if item not in exclusions)
+    bound_set = pack_positions(positions, view.context.size)
+    state = _enter_phase(
+        state,
+        view,
+        Phase.BOUND_CONFIRM,
+        now,
+        exclusions,
+        sum_statement=SumStatement(view.state.digest, SumKind.BOUND, bound_set),
+        sum_certificate=None,
+        **changes,
+    )
+    return Proposal(state)
+
+
+def commit_plan(state: ClusterState, view: RunView, encoding: bytes, now: float) -> Proposal:
+    return Proposal(
+        _enter_phase(state, view, Phase.UPLOAD, now, encoding=encoding, sum_certificate=None)
+    )
 
 
 def commit_checkpoint(view: StateView, checkpoint: Checkpoint) -> Proposal | None:
@@ -231,18 +321,9 @@ def commit_checkpoint(view: StateView, checkpoint: Checkpoint) -> Proposal | Non
             if (previous_members & ~new_members).any():
                 raise ProtocolError(f"checkpoint of source={item.source} omits a committed upload")
             new_members = new_members & ~previous_members
-    if refused_slots := list_positions(new_members & ~run_view.addable_slots):
+    if refused_slots := list_positions(new_members & ~run_view.open_slots):
         raise CheckpointRejectedError(refused_slots)
     return Proposal(_update_run(view.state, run_view, checkpoints=(*others, checkpoint)))
-
-
-def release_uploads(
-    state: ClusterState, view: RunView, left_out: Exclusions, undecided: Iterable[int] = ()
-) -> Proposal:
-    """Let nodes add the deferred uploads except `undecided`, and never those of `left_out`."""
-    exclusions = {**view.state.exclusions, **left_out}
-    deferred = pack_positions(undecided, view.context.size)
-    return Proposal(_update_run(state, view, deferred=deferred, exclusions=exclusions))
 
 
 def freeze_survivors(
@@ -250,87 +331,33 @@ def freeze_survivors(
 ) -> Proposal:
     statement = Statement(
         view.state.digest,
-        view.participant_bitmap,
+        pack_flags(view.uploaders),
         view.upload_format.encoding_digest,
         pack_flags(view.committed),
     )
-    return Proposal(
-        _update_run(
-            state,
-            view,
-            phase=Phase.CONFIRM,
-            phase_started_at=now,
-            statement=statement,
-            signed_waivers=state.signed_waivers,
-            exclusions={**view.state.exclusions, **exclusions},
-            upload_cutoff_at=cutoff_at,
-        )
+    state = _enter_phase(
+        state,
+        view,
+        Phase.CONFIRM,
+        now,
+        exclusions,
+        statement=statement,
+        signed_waivers=state.signed_waivers,
+        upload_cutoff_at=cutoff_at,
     )
+    return Proposal(state)
 
 
 def certify_survivors(
     state: ClusterState, view: RunView, signatures: Mapping[int, bytes], now: float
 ) -> Proposal:
-    """`signatures` are by member index."""
-    signers = sorted(signatures)[: view.context.parameters.threshold]
-    certificate = Certificate(
-        pack_positions(signers, len(view.context.committee)),
-        b"".join(signatures[signer] for signer in signers),
-    )
-    return Proposal(
-        _update_run(state, view, phase=Phase.REVEAL, phase_started_at=now, certificate=certificate)
-    )
+    certificate = _create_certificate(view, signatures)
+    return Proposal(_enter_phase(state, view, Phase.REVEAL, now, certificate=certificate))
 
 
 def open_vector(state: ClusterState, view: RunView, now: float) -> Proposal:
     """The trailer showed no reason to keep the vector masked."""
-    return Proposal(_update_run(state, view, phase=Phase.PUBLISH, phase_started_at=now))
-
-
-def adopt_typical_sizes(state: ClusterState, view: RunView, totals: Totals) -> ClusterState:
-    if view.context.descriptor.kind is RunKind.CALIBRATION and state.scales:
-        return state  # It only made the sites compare the base. New limits could readmit outliers.
-    sample, exclusions = view.context.sample, view.state.exclusions.items()
-    typical_sizes = derive_typical_sizes(
-        state.typical_sizes,
-        totals.sizes,
-        view.base_model,
-        survivor_indexes=(sample[item] for item in list_positions(view.committed)),
-        outlier_indexes=(
-            sample[item] for item, reason in exclusions if reason is Exclusion.OUTLIER
-        ),
-    )
-    return replace(state, typical_sizes=typical_sizes)
-
-
-def follows_scale_abort(state: ClusterState) -> bool:
-    record = state.last_attempt
-    return record is not None and record.abort_reason is AbortReason.UPDATE_SCALE_CHANGED
-
-
-def require_calibration(state: ClusterState) -> ClusterState:
-    """Only the whole sizes keep their limits, because a new base may have other tensors."""
-    limits = state.typical_sizes.limits[: len(SIZE_NAMES)]
-    return replace(state, scales=None, typical_sizes=TypicalSizes(limits=limits))
-
-
-def reset_size_limits(state: ClusterState) -> ClusterState:
-    return replace(state, scales=None, typical_sizes=TypicalSizes())
-
-
-def _pack_survivor_indexes(view: RunView) -> bytes:
-    return pack_indexes(view.context.sample[item] for item in list_positions(view.committed))
-
-
-def start_main_run(state: ClusterState, view: RunView, scales: Scales, now: float) -> Proposal:
-    """A calibration that only made the sites compare the base keeps the earlier, exact scales."""
-    descriptor = encode(replace(view.context.descriptor, kind=RunKind.MAIN))
-    attempt = replace(
-        view.attempt,
-        run=Run(descriptor=descriptor, phase_started_at=now),
-        calibration_seconds=now - view.attempt.opened_at,
-    )
-    return Proposal(replace(state, attempt=attempt, scales=state.scales or scales))
+    return Proposal(_enter_phase(state, view, Phase.PUBLISH, now))
 
 
 def encode_evidence(view: RunView) -> bytes:
@@ -347,9 +374,7 @@ def publish_version(
     view: RunView,
     blobs: tuple[BlobRef, BlobRef | None, BlobRef],
     *,
-    error_bounds: ErrorBounds,
-    metrics: dict[str, float],
-    scales: Scales,
+    version: DecodedVersion,
     now: float,
     wall_time: float | None = None,
 ) -> Proposal:
@@ -363,30 +388,29 @@ def publish_version(
         delta=blobs[1],
         evidence=blobs[2],
         survivor_count=int(view.committed.sum()),
-        error_bound=error_bounds.overall,
-        error_exponents=error_bounds.encoded_by_tensor,
-        metrics=metrics,
+        error_bound=version.error_bounds.overall,
+        error_exponents=version.error_bounds.encoded_by_tensor,
+        metrics=version.metrics,
         published_at=wall_time or now,
         trainer_config=view.context.policy.trainer_config,
         signed_base=state.signed_base,
     )
     head = encode(manifest)
-    may_be_copy = state.signed_base and view.state.possible_sets and not state.signed_waivers
-    is_repeated = bool(state.revealed_sets or may_be_copy)
     state = replace(
-        state.replace_known_sums(KnownSums(), is_complete=not is_repeated),
+        state,
         head=head,
         signed_base=None,
-        base_extends_head=False,
-        recent_sets=(),
+        revealed_sets=(),
+        retry=RetryState(),
         signed_waivers=(),
-        is_head_repeated=is_repeated,
-        # During a calibration the sites get the model, which they compare with earlier ones.
-        scales=None if is_repeated else scales,
-        typical_sizes=state.typical_sizes.clear_site_limits(),
         abort_count=0,
     )
-    record = replace(_create_record(view, {}, now), version=manifest.version)
+    record = replace(
+        _create_record(view, view.state, now),
+        version=manifest.version,
+        changed_site_count=version.changed_site_count,
+        exposed_tensors=version.rarely_changed_tensors,
+    )
     return _end_attempt(state, record, {get_version_key(manifest.version): head})
 
 
@@ -398,22 +422,26 @@ def abort_attempt(
     now: float,
     *,
     exclusions: Exclusions | None = None,
-    scales: Scales | None = None,
+    outlier_sizes: Mapping[int, Size] | None = None,
 ) -> Proposal:
-    sums = KnownSums()
-    if view.state.certificate is not None and view.context.descriptor.kind is RunKind.MAIN:
-        opens_vector = view.state.phase is Phase.PUBLISH
-        sums = create_known_sum(_pack_survivor_indexes(view), opens_vector=opens_vector)
-    records = create_known_sum_records(state, sums.subtract_sums(state.known_sums))
+    """The keyword arguments are what the current phase adds to the attempt's record."""
+    run = replace(
+        view.state,
+        exclusions={**(exclusions or {}), **view.state.exclusions},
+        outlier_sizes={**view.state.outlier_sizes, **(outlier_sizes or {})},
+    )
+    sums = state.known_sums
+    if run.phase is Phase.PUBLISH:
+        survivors = (view.context.sample[item] for item in list_positions(view.committed))
+        sums = sums.merge_sums(KnownSums((pack_indexes(survivors),)))
     state = replace(
-        state.replace_known_sums(state.known_sums.merge_sums(sums)),
-        accepted_base=None if sums.revealed_sets else state.accepted_base,
-        opened_base=state.base_id if sums.revealed_sets else state.opened_base,
-        scales=scales or state.scales,
+        state,
+        revealed_sets=sums.revealed_sets,
+        retry=derive_retry_state(state.retry, view, reason, run.exclusions),
         abort_count=state.abort_count + 1,
     )
-    record = _create_record(view, exclusions or {}, now)
-    return _end_attempt(state, replace(record, abort_reason=reason, abort_message=message), records)
+    record = replace(_create_record(view, run, now), abort_reason=reason, abort_message=message)
+    return _end_attempt(state, record, {})
 
 
 def abort_for_deadline(state: ClusterState, view: RunView, now: float) -> Proposal:
@@ -424,21 +452,37 @@ def abort_for_deadline(state: ClusterState, view: RunView, now: float) -> Propos
     return abort_attempt(state, view, AbortReason.DEADLINE_PASSED, message, now)
 
 
-def _create_record(view: RunView, exclusions: Exclusions, now: float) -> AttemptRecord:
-    indexes_by_reason: dict[Exclusion, list[int]] = {}
-    for position, reason in sorted({**view.state.exclusions, **exclusions}.items()):
-        indexes_by_reason.setdefault(reason, []).append(view.context.sample[position])
+def _group_sites(view: RunView, keys_by_position: Mapping[int, KeyT]) -> dict[KeyT, bytes]:
+    """Return the packed roster indexes for each key."""
+    indexes_by_key: dict[KeyT, list[int]] = {}
+    for position, key in sorted(keys_by_position.items()):
+        indexes_by_key.setdefault(key, []).append(view.context.sample[position])
+    return {key: pack_indexes(indexes) for key, indexes in indexes_by_key.items()}
+
+
+def _create_record(view: RunView, run: Run, now: float) -> AttemptRecord:
+    end_times = [*list(run.phase_start_times.values())[1:], now]
+    upload_sizes = view.upload_sizes if run.encoding else [0]
     return AttemptRecord(
         attempt=view.attempt.number,
         base_version=view.context.descriptor.base_version,
         opened_at=view.attempt.opened_at,
-        upload_cutoff_at=view.state.upload_cutoff_at,
+        upload_cutoff_at=run.upload_cutoff_at,
         ended_at=now,
         sampled_count=view.context.size,
         survivor_count=int(view.committed.sum()),
-        exclusions={reason: pack_indexes(items) for reason, items in indexes_by_reason.items()},
-        modulus_bits=view.attempt.settings.modulus_bits,
+        exclusions=_group_sites(view, run.exclusions),
         mask_degree=view.context.parameters.degree,
+        phase_seconds={
+            phase.value: round(end - start, 3)
+            for (phase, start), end in zip(run.phase_start_times.items(), end_times, strict=True)
+        },
+        upload_bytes=upload_sizes[-1],
+        narrow_upload_bytes=upload_sizes[0],
+        size_limits={size.value: limit for size, limit in view.limits.items()},
+        outlier_sizes=_group_sites(
+            view, {key: size.value for key, size in run.outlier_sizes.items()}
+        ),
     )
 
 

@@ -1,6 +1,6 @@
 """Reads the state record of an earlier format, whose open attempt this release cannot continue.
 
-The record is read through types of its own, so that `Attempt`, `Run` and `Scales` may change.
+The record is read through types of its own, so that `Attempt` and `Run` may change.
 """
 
 from typing import Any
@@ -36,14 +36,9 @@ class _Run(Document, frozen=True):
     statement: _Statement | None
 
 
-class _Settings(Document, frozen=True):
-    modulus_bits: int
-
-
 class _Attempt(Document, frozen=True):
     number: int
     opened_at: float
-    settings: _Settings
     run: _Run
 
 
@@ -54,14 +49,13 @@ class _State(Document, frozen=True):
 def upgrade_state(data: bytes) -> Proposal:
     """Return the state in `data` and the records to commit with it.
 
-    An earlier format loses its scales, which costs one calibration, and its open attempt is
-    aborted. A frozen survivor set counts as revealed, because `data` may be out of date.
+    An earlier format's open attempt is aborted. A frozen survivor set counts as revealed, because
+    `data` may be out of date. The fields of calibrations and of other rounds' sums are dropped.
     """
     if data[:1] == bytes([FORMAT_VERSION]):
         return Proposal(decode(data, ClusterState))
     attempt = decode(data, _State).attempt
-    fields = decode(data, dict[str, Any]) | {"attempt": None, "scales": None}
-    state = decode(encode(fields | {"needs_known_sums": True}), ClusterState)
+    state = decode(encode(decode(data, dict[str, Any]) | {"attempt": None}), ClusterState)
     if attempt is None:
         return Proposal(state)
     descriptor = decode(attempt.run.descriptor, _Descriptor)
@@ -81,7 +75,6 @@ def upgrade_state(data: bytes) -> Proposal:
         sampled_count=len(sample),
         survivor_count=len(survivors),
         exclusions={},
-        modulus_bits=attempt.settings.modulus_bits,
         mask_degree=0,
     )
     return Proposal(

@@ -10,11 +10,14 @@ from secagg.protocol.membership import Roster, verify_policy, verify_roster
 from secagg.protocol.rounds.pacing import Pacing
 from secagg.protocol.rounds.state import Attempt, ClusterState, Phase, Run, ShareTableRef
 from secagg.protocol.sharing.group_key import get_key_row
+from secagg.protocol.sharing.reports import ReportLayout, ReportTable, SumKind, SumStatement
 from secagg.protocol.sharing.shares import RevealTables, ShareKind, ShareTable
+from secagg.protocol.vector.bound_report import get_bound_report_length
 from secagg.protocol.vector.encoding import UploadFormat
 from secagg.protocol.vector.model import Model
-from secagg.protocol.vector.outliers import Sizes, TypicalSizes
-from secagg.protocol.wire import BlobRef, BytesLike, Flags, unpack_indexes
+from secagg.protocol.vector.outliers import NO_LIMITS, Limits
+from secagg.protocol.vector.size_report import SizeSummary, get_size_report_length
+from secagg.protocol.wire import BlobRef, BytesLike, Flags, list_positions, unpack_indexes
 
 Blobs = Mapping[bytes, BytesLike]
 """Verified blob contents by digest."""
@@ -23,7 +26,10 @@ _verify_policy = lru_cache(maxsize=4)(verify_policy)
 
 
 def list_share_tables(run: Run) -> list[BlobRef]:
+    """Return the tables that a node needs now or in a later phase."""
     tables = [run.mask_key_shares] if run.mask_key_shares else []
+    if run.report_table is not None and run.phase.precedes(Phase.UPLOAD):
+        tables.append(run.report_table)
     tables += (table for item in run.checkpoints for table in item.self_mask_shares)
     return [table.blob for table in tables]
 
@@ -35,25 +41,26 @@ def list_required_blobs(state: ClusterState) -> list[BlobRef]:
         blobs.append(state.attempt.roster)
         if run.key_table is not None:
             blobs.append(run.key_table)
-        if run.group_key_offsets is not None and run.phase is Phase.UPLOAD:
+        if run.group_key_offsets is not None and run.phase.precedes(Phase.CONFIRM):
             blobs.append(run.group_key_offsets)
+        # The first confirm phase does not wait for the table, which then stays loaded.
+        is_summing = Phase.SIZE_CONFIRM.precedes(run.phase) and run.phase.precedes(Phase.UPLOAD)
+        if run.report_table is not None and is_summing:
+            blobs.append(run.report_table.blob)
         if run.certificate is not None:
             blobs += list_share_tables(run)
     return blobs
 
 
 class RunView:
+    """Each set of sites is an array of flags by position, and is empty until its commit."""
+
     def __init__(
-        self,
-        attempt: Attempt,
-        context: RunContext,
-        base_model: Model,
-        blobs: Blobs,
-        typical_sizes: TypicalSizes,
+        self, attempt: Attempt, context: RunContext, base_model: Model, blobs: Blobs
     ) -> None:
         self.attempt, self.state, self.context = attempt, attempt.run, context
         self.base_model = base_model
-        self._blobs, self._typical_sizes = blobs, typical_sizes
+        self._blobs = blobs
 
     @property
     def step(self) -> tuple[bytes, Phase]:
@@ -78,6 +85,19 @@ class RunView:
         return self._unpack_optional(self.participant_bitmap)
 
     @cached_property
+    def reporters(self) -> Flags:
+        """The sites of the size sum."""
+        table = self.state.report_table
+        return self._unpack_optional(table.senders if table else b"")
+
+    @cached_property
+    def uploaders(self) -> Flags:
+        """The bound set. Only its sites upload, and they mask only with each other."""
+        statement = self.state.sum_statement
+        is_bound = statement is not None and statement.kind is SumKind.BOUND
+        return self._unpack_optional(self.sum_statement.reporters if is_bound else b"")
+
+    @cached_property
     def committed(self) -> Flags:
         """By position: whether a checkpoint holds the upload, which makes the site a survivor."""
         committed = np.zeros(self.context.size, dtype=np.bool_)
@@ -85,13 +105,44 @@ class RunView:
             committed |= self.context.unpack(checkpoint.members)
         return committed
 
-    @cached_property
-    def undecided(self) -> Flags:
-        """By position: whether the upload is deferred, and neither released nor left out yet."""
-        return self._unpack_optional(self.state.deferred)
+    def is_closed(self, position: int) -> bool:
+        """Whether the site can no longer become a survivor, unless it is one already."""
+        return position in self.state.exclusions or Phase.UPLOAD.precedes(self.state.phase)
 
-    def get_size_limits(self, position: int) -> Sizes:
-        return self._typical_sizes.get_limits(self.context.sample[position])
+    def requires_same_result(self, position: int) -> bool:
+        return bool(self._unpack_optional(self.state.revealed_positions)[position])
+
+    @cached_property
+    def report_layout(self) -> ReportLayout:
+        size = self.context.size
+        return ReportLayout(
+            self.context.parameters,
+            get_size_report_length(size),
+            get_bound_report_length(self.base_model, size),
+        )
+
+    @cached_property
+    def report_table(self) -> ReportTable:
+        if (table := self.state.report_table) is None:
+            raise LookupError(f"no report table exists in phase {self.state.phase}")
+        data = self._blobs[table.blob.digest]
+        return ReportTable(self.report_layout, data, list_positions(self.reporters))
+
+    @property
+    def sum_statement(self) -> SumStatement:
+        if self.state.sum_statement is None:
+            raise LookupError(f"no set of a small sum exists in phase {self.state.phase}")
+        return self.state.sum_statement
+
+    @property
+    def sizes(self) -> SizeSummary:
+        if self.state.sizes is None:
+            raise LookupError(f"the size sum is not open in phase {self.state.phase}")
+        return self.state.sizes
+
+    @property
+    def limits(self) -> Limits:
+        return self.state.sizes.limits if self.state.sizes else NO_LIMITS
 
     def get_group_key_offset(self, position: int) -> bytes:
         """Available in the upload phase."""
@@ -101,19 +152,18 @@ class RunView:
     @cached_property
     def open_slots(self) -> Flags:
         """By position: whether a node may receive the upload."""
-        is_open: Flags = self.participants & ~self.committed & (self.state.phase is Phase.UPLOAD)
-        is_open[list(self.state.exclusions)] = False
+        is_open: Flags = self.uploaders & ~self.committed & (self.state.phase is Phase.UPLOAD)
         return is_open
-
-    @cached_property
-    def addable_slots(self) -> Flags:
-        """By position: whether the upload may enter a running sum now."""
-        return self.open_slots & ~self.undecided
 
     @cached_property
     def upload_format(self) -> UploadFormat:
         """Available from the upload phase on."""
         return UploadFormat(self.context, self.state.encoding, self.base_model)
+
+    @cached_property
+    def upload_sizes(self) -> list[int]:
+        """The distinct sizes of the planned uploads in bytes, in ascending order."""
+        return sorted(set(map(self.upload_format.get_upload_size, list_positions(self.uploaders))))
 
     @cached_property
     def reveal_tables(self) -> RevealTables:
@@ -126,6 +176,7 @@ class RunView:
             self._load_table(self.state.mask_key_shares),
             [self._load_table(table) for table in tables],
             ShareKind.SELF_MASK if self.state.phase is Phase.PUBLISH else ShareKind.TRAILER_MASK,
+            list_positions(self.uploaders),
         )
 
     def _load_table(self, table: ShareTableRef) -> ShareTable:
@@ -169,7 +220,7 @@ class StateView:
                     _verify_policy(authority_key, attempt.signed_policy),
                     self._load_roster(attempt.roster, previous),
                 )
-            self.run = RunView(attempt, context, self.base_model, blobs, state.typical_sizes)
+            self.run = RunView(attempt, context, self.base_model, blobs)
 
     @cached_property
     def pacing(self) -> Pacing:
@@ -177,6 +228,12 @@ class StateView:
         return Pacing.from_manifest(
             state.base_manifest, self.base_model.parameter_count, state.current_settings
         )
+
+    @cached_property
+    def expected_pacing(self) -> Pacing:
+        """Expects the last plan's upload size, which a mostly frozen model keeps far smaller."""
+        last_upload = self.state.last_upload
+        return self.pacing.scale_uploads(last_upload.byte_count) if last_upload else self.pacing
 
     def _load_roster(self, blob: BlobRef, previous: "StateView | None") -> Roster:
         if blob.digest not in self._rosters:

@@ -1,16 +1,22 @@
-"""What all phases share: their answers, and the wait before an abort."""
+"""What all phases share: their answers, their timeouts, and the wait before an abort."""
 
+from collections.abc import Collection
 from dataclasses import dataclass, field
 from typing import TypeVar
 
-from secagg.protocol.operations import AbortReason
-from secagg.protocol.rounds import transitions
+from secagg.protocol.operations import AbortReason, Exclusion
+from secagg.protocol.rounds import abort_messages, transitions
 from secagg.protocol.rounds.collection import PhaseCollection
 from secagg.protocol.rounds.presence import Presence
-from secagg.protocol.rounds.transitions import Proposal
+from secagg.protocol.rounds.retry_rule import RetryRule
+from secagg.protocol.rounds.state import ClusterState
+from secagg.protocol.rounds.transitions import Exclusions, Proposal
 from secagg.protocol.rounds.view import RunView, StateView
 
 AnswerT = TypeVar("AnswerT")
+
+_BUSY_TIMEOUT_FACTOR = 2.0
+"""In units of `liveness_timeout_seconds`: how long a phase may last while answers keep arriving."""
 
 
 @dataclass(frozen=True)
@@ -31,6 +37,8 @@ class PhasePlanner:
         """Whether nodes should checkpoint at once, because no other upload is on its way."""
         self._presence = presence
         self._stalled_since: float | None = None
+        self._answer_count = 0
+        self._answered_at = now
 
     def plan_step(self, view: StateView, now: float) -> Proposal | UnmaskJob | None:
         raise NotImplementedError
@@ -45,6 +53,26 @@ class PhasePlanner:
     def _has_awaited_site(self, now: float) -> bool:
         return next(self.collection.iterate_awaited(now), None) is not None
 
+    def _has_timed_out(self, timeout_seconds: float, latest_end: float, now: float) -> bool:
+        """For a request that sites answer at once. Call it in every step that awaits a site.
+
+        Recent answers or a failover extend `timeout_seconds`, but not beyond `latest_end`.
+        """
+        collection, run = self.collection, self.collection.view
+        if len(collection.answers) > self._answer_count:
+            self._answer_count, self._answered_at = len(collection.answers), now
+        if now < collection.started_at + timeout_seconds:
+            return False
+        if now >= latest_end:
+            return True
+        max_seconds = _BUSY_TIMEOUT_FACTOR * run.attempt.settings.liveness_timeout_seconds
+        if now < min(self._answered_at + timeout_seconds, collection.started_at + max_seconds):
+            return False
+        return not any(
+            self._presence.was_failing_over(run.context.sample[position], now)
+            for position in collection.iterate_awaited(now)
+        )
+
     def _reset_stall(self) -> None:
         self._stalled_since = None
 
@@ -57,15 +85,57 @@ class PhasePlanner:
             >= self._stalled_since + self.collection.view.attempt.settings.liveness_timeout_seconds
         )
 
-    def _describe_failure(self, cause: str) -> str:
-        return (
-            f"phase {self.collection.view.state.phase} failed: {cause}; the round is retried. "
-            "`secagg status` lists the missing sites"
-        )
+    def _should_abort(self, now: float) -> bool:
+        """For a phase before the uploads whose sites are too few: whether to stop waiting."""
+        if now >= self.collection.view.attempt.upload_deadline:
+            return True
+        if self._has_awaited_site(now):
+            self._reset_stall()
+            return False
+        return self._has_stalled(now)
 
-    def _abort(self, view: StateView, reason: AbortReason, cause: str, now: float) -> Proposal:
-        run, message = self.collection.view, self._describe_failure(cause)
-        exclusions = None if run.state.statement else self.collection.list_exclusions(now)
+    def _abort(
+        self,
+        view: StateView,
+        reason: AbortReason,
+        cause: str,
+        now: float,
+        exclusions: Exclusions | None = None,
+    ) -> Proposal:
+        run = self.collection.view
+        message = abort_messages.describe_phase_failure(run.state.phase, cause)
         return transitions.abort_attempt(
             view.state, run, reason, message, now, exclusions=exclusions
+        )
+
+    def _can_publish(self, state: ClusterState, positions: Collection[int]) -> bool:
+        """Whether the committee would accept these sites as the survivor set."""
+        context = self.collection.view.context
+        indexes = {context.sample[position] for position in positions}
+        rule = RetryRule(context, state.known_sums)
+        return context.find_set_error(positions) is None and rule.is_permitted(indexes)
+
+    def _abort_without_survivors(
+        self, state: ClusterState, positions: Collection[int], now: float
+    ) -> Proposal:
+        """`positions` are all remaining sites. They are too few, or fail the retry check."""
+        run, context = self.collection.view, self.collection.view.context
+        new_exclusions = self.collection.list_exclusions(now)
+        exclusions = run.state.exclusions | new_exclusions
+        outlier_sizes = run.state.outlier_sizes | self.collection.outlier_sizes
+        outliers = {item: name for item, name in outlier_sizes.items() if item not in positions}
+        set_error = context.find_set_error(positions)
+        if set_error is None:
+            reason = AbortReason.RETRY_RULE
+            reasons = set(exclusions.values()) - {Exclusion.RETRY_RULE}
+            rule = RetryRule(context, state.known_sums)
+            message = abort_messages.describe_retry_refusal(context, rule, positions, reasons)
+        elif context.find_set_error([*positions, *outliers]) is None:
+            reason = AbortReason.OUTLIERS
+            message = abort_messages.describe_outliers(run, outliers, set_error)
+        else:
+            reason = AbortReason.TOO_FEW_SURVIVORS
+            message = abort_messages.describe_phase_failure(run.state.phase, set_error)
+        return transitions.abort_attempt(
+            state, run, reason, message, now, exclusions=new_exclusions, outlier_sizes=outliers
         )

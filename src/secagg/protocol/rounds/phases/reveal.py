@@ -1,45 +1,16 @@
-"""The committee's phases: it confirms the survivor set, opens the trailer, then the vector."""
+"""The committee's last two phases: it opens the trailer, then the vector."""
 
-from secagg.protocol.messages import Confirmation, RevealAnswer
+from secagg.protocol.messages import RevealAnswer
 from secagg.protocol.operations import AbortReason
-from secagg.protocol.rounds import transitions
-from secagg.protocol.rounds.phases.planner import AnswerT, PhasePlanner, UnmaskJob
+from secagg.protocol.rounds.phases.committee import CommitteePlanner
+from secagg.protocol.rounds.phases.planner import UnmaskJob
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import RunView, StateView
 from secagg.protocol.wire import list_positions
 
 
-class _CommitteePlanner(PhasePlanner):
-    def _select_member_answers(self, answer_type: type[AnswerT]) -> dict[int, AnswerT]:
-        answers = self._select_answers(answer_type)
-        committee = enumerate(self.collection.view.context.committee)
-        return {index: answers[position] for index, position in committee if position in answers}
-
-    def _abort_without_members(self, view: StateView, now: float) -> Proposal | None:
-        if self._has_awaited_site(now):
-            self._reset_stall()
-            return None
-        if not self._has_stalled(now):
-            return None
-        cause = (
-            f"{len(self.collection.answers)} committee members answered, expected "
-            f"threshold={self.collection.view.context.parameters.threshold} with correct shares"
-        )
-        return self._abort(view, AbortReason.TOO_FEW_MEMBERS, cause, now)
-
-
-class ConfirmPlanner(_CommitteePlanner):
-    def plan_step(self, view: StateView, now: float) -> Proposal | None:
-        run = self.collection.view
-        if len(self.collection.answers) < run.context.parameters.threshold:
-            return self._abort_without_members(view, now)
-        confirmations = self._select_member_answers(Confirmation)
-        signatures = {index: answer.signature for index, answer in confirmations.items()}
-        return transitions.certify_survivors(view.state, run, signatures, now)
-
-
-class RevealPlanner(_CommitteePlanner):
+class RevealPlanner(CommitteePlanner):
     """Issues one `UnmaskJob` at a time. A job that cannot end the phase reports why."""
 
     def __init__(self, run: RunView, presence: Presence, now: float) -> None:
@@ -56,8 +27,10 @@ class RevealPlanner(_CommitteePlanner):
         run = self.collection.view
         if self._job_reveal_count is not None:
             return None
+        if len(self.collection.answers) < run.context.parameters.threshold:
+            return self._abort_without_members(view, len(self.collection.answers), now)
         if len(self.collection.answers) < self._min_reveal_count:
-            return self._abort_without_members(view, now)
+            return self._abort_for_bad_shares(view, now)
         self._job_reveal_count = len(self.collection.answers)
         reveals = self._select_member_answers(RevealAnswer)
         # The presence also keeps the reports of sites that stopped long ago.
@@ -69,3 +42,15 @@ class RevealPlanner(_CommitteePlanner):
             {index: answer.shares for index, answer in reveals.items()},
             view.pacing.has_slow_links(map(self._presence.get_report, live_sites)),
         )
+
+    def _abort_for_bad_shares(self, view: StateView, now: float) -> Proposal | None:
+        if self._has_awaited_site(now):
+            self._reset_stall()
+            return None
+        if not self._has_stalled(now):
+            return None
+        cause = (
+            f"{len(self.collection.answers)} committee members answered, but for some site fewer "
+            f"than threshold={self.collection.view.context.parameters.threshold} shares are correct"
+        )
+        return self._abort(view, AbortReason.BAD_SHARES, cause, now)

@@ -1,0 +1,122 @@
+"""Which of the sites that have reported enter the size sum.
+
+A first attempt takes all of them. A retry leaves out the sites of `RetryState.omitted_sites`, and
+those that the retry check requires. This precedes the size sum, so no sum of the attempt holds the
+report of such a site. Sites are identified by roster index.
+"""
+
+import random
+from collections import Counter
+from collections.abc import Set
+
+from secagg.protocol.descriptor import RunContext
+from secagg.protocol.operations import Exclusion
+from secagg.protocol.rounds.retry_rule import RetryRule
+from secagg.protocol.rounds.state import ClusterState
+from secagg.protocol.wire import unpack_indexes
+
+_MAX_PREFERRED_DIFFERENCE = 60
+_LEADER_EXCLUSIONS = (Exclusion.RETRY_RULE, Exclusion.FAULT_ISOLATION)
+"""The leader chose these, so they say nothing about the site."""
+
+
+class ReporterSelection:
+    def __init__(self, context: RunContext, state: ClusterState, generator: random.Random) -> None:
+        self._context, self._generator = context, generator
+        self._rule = RetryRule(context, state.known_sums)
+        self._omitted_sites = state.retry.omitted_sites
+        record = state.last_attempt if state.abort_count else None
+        self._failed_sites = {
+            index
+            for reason, indexes in (record.exclusions if record else {}).items()
+            if reason not in _LEADER_EXCLUSIONS
+            for index in unpack_indexes(indexes)
+        }
+        """They missed the previous attempt, so a retry should not depend on them."""
+
+    def select_exclusions(self, available: Set[int]) -> dict[int, Exclusion] | None:
+        """Return the sites to leave out, or None if no subset is admissible and permitted."""
+        if not self._is_admissible(available):
+            return None
+        remaining = set(available)
+        for index in self._omitted_sites:
+            if index in remaining and self._is_admissible(remaining - {index}):
+                remaining.remove(index)
+        for candidates in (remaining, available):
+            if reporters := self._select_permitted_set(candidates):
+                return {
+                    index: self._omitted_sites.get(index, Exclusion.RETRY_RULE)
+                    for index in available - reporters
+                }
+        return None
+
+    def _is_admissible(self, indexes: Set[int]) -> bool:
+        positions = (self._context.position_by_index[index] for index in indexes)
+        return self._context.find_set_error(positions) is None
+
+    def _select_permitted_set(self, available: Set[int]) -> Set[int] | None:
+        """Choose between a new set and the repetition of an opened one."""
+        rule = self._rule
+        if not rule.revealed_sets:
+            return available
+        new_set = self._create_new_set(available)
+        options = [new_set] if rule.is_permitted(new_set) else []
+        # Every member permits the latest set. One that missed a sum may refuse an earlier set.
+        for item in reversed(rule.revealed_sets):
+            if item <= available and self._is_admissible(item):
+                options.append(item)
+                break
+
+        def rank_option(option: Set[int]) -> tuple[bool, int]:
+            # A repetition fails if any of its sites does, whereas a new set may lose more sites.
+            is_fragile = option in rule.revealed_sets and not self._failed_sites.isdisjoint(option)
+            return not is_fragile, len(option)
+
+        return max(options, key=rank_option, default=None)
+
+    def _create_new_set(self, available: Set[int]) -> Set[int]:
+        """Remove sites that were in every opened set, until the difference is large enough.
+
+        Sample counts are secret, so only many differing sites are likely to cover a large one.
+        Beyond the required difference, up to half of the spare sites therefore go too.
+        """
+        rule, policy = self._rule, self._context.policy
+        preferred_count = min(policy.sample_size // 4, _MAX_PREFERRED_DIFFERENCE)
+        preferred_survivor_count = (len(available) + policy.min_survivors + 1) // 2
+        survivors, added = set(available), available - rule.seen_sites
+        difference = {*added, *(rule.common_sites - available)}
+        candidates = self._order_candidates(available & rule.common_sites)
+
+        def remove_site(index: int) -> None:
+            covering_sites = added | (rule.common_sites & survivors) - {index}
+            if rule.is_large_enough(covering_sites) and self._is_admissible(survivors - {index}):
+                survivors.discard(index)
+                difference.add(index)
+
+        for index in candidates:
+            organizations = rule.get_organizations(difference)
+            if len(organizations) >= policy.min_organizations:
+                break
+            if not rule.get_organizations([index]) <= organizations:
+                remove_site(index)
+        for index in candidates:
+            if rule.is_large_enough(difference) and (
+                len(difference) >= preferred_count or len(survivors) <= preferred_survivor_count
+            ):
+                break
+            remove_site(index)
+        return survivors
+
+    def _order_candidates(self, indexes: Set[int]) -> list[int]:
+        """Sites whose organization has another one come first, and among them the failed ones."""
+        sites = self._context.roster.sites
+        site_counts = Counter(sites[index].organization for index in indexes)
+        candidates = sorted(indexes)
+        self._generator.shuffle(candidates)
+        return sorted(
+            candidates,
+            key=lambda index: (
+                site_counts[sites[index].organization] == 1,
+                index not in self._failed_sites,
+            ),
+        )
