@@ -29,6 +29,7 @@ from secagg.simulation.workload.scenario import DROPOUT_PHASES
 from secagg.site.processes.lifetime import exit_with_parent
 
 FAULT_PHASES = ("keys", "shares", "upload", "confirm", "reveal", "publish")
+SMALL_SUM_PHASES = ("report", "size_confirm", "size_reveal", "bound_confirm", "bound_reveal")
 ACTIONS = ("kill", "pause", "partition", "wipe", "rollback")
 OUTAGE_ACTIONS = ACTIONS[:3]
 DEGRADATIONS = {
@@ -110,6 +111,13 @@ def iterate_vector_reveal_cases(seed: int) -> Iterator[Case]:
         yield _create_case("second_reveal", seed, fault, round_seconds=120)
 
 
+def iterate_small_sum_cases(seed: int) -> Iterator[Case]:
+    """A new leader has none of the answers between the reports and the plan."""
+    for action, phase in itertools.product(ACTIONS, SMALL_SUM_PHASES):
+        fault = {"action": action, "target": "leader", "phase": phase}
+        yield _create_case("small_sums", seed, fault, round_seconds=120)
+
+
 def iterate_degraded_cases(seed: int, replica_count: int) -> Iterator[Case]:
     """The target stays degraded until the end. No site is silent, which would add time."""
     dropouts = [{"phase": "mid_upload", "fraction": 0.15, "mode": "close"}]
@@ -153,7 +161,7 @@ def iterate_outage_cases(seed: int, replica_count: int, *, is_long: bool) -> Ite
 
 def iterate_dropout_cases(seed: int) -> Iterator[Case]:
     """The leader is killed in the phase in which the sites vanish."""
-    fault_phases = ("keys", "shares", "upload", "upload", "confirm", "reveal")
+    fault_phases = ("keys", "shares", "report", "upload", "upload", "confirm", "reveal")
     for (phase, fault_phase), mode in itertools.product(
         zip(DROPOUT_PHASES, fault_phases, strict=True), DROPOUT_MODES
     ):
@@ -194,6 +202,7 @@ def list_cases(seed: int) -> list[Case]:
         ),
         *(case for replica_count in (3, 5) for case in iterate_degraded_cases(seed, replica_count)),
         *iterate_vector_reveal_cases(seed),
+        *iterate_small_sum_cases(seed),
         *iterate_dropout_cases(seed),
         *iterate_slow_link_cases(seed),
     ]

@@ -1,7 +1,5 @@
 """A subset of benchmarks/fault_matrix.py. Rounds of 8 s depend on speed, so they are left out."""
 
-import collections
-import json
 import os
 import re
 import subprocess
@@ -13,8 +11,6 @@ import pytest
 
 from benchmarks.fault_matrix import list_cases, list_report_failures, run_case
 from benchmarks.soak import MAX_GROWTH, Sample, Soak, run_soak
-from secagg.simulation.workload.population import Population
-from secagg.simulation.workload.scenario import read_scenario
 from tests.support.replica_group import has_exited, wait_until
 
 STRIDE_BY_PATTERN = {
@@ -27,6 +23,7 @@ STRIDE_BY_PATTERN = {
     "degraded_3": 13,
     "degraded_3-corrupt_upload": 2,
     "second_reveal": 5,
+    "small_sums": 6,
     "dropouts": 4,
     "slow_links": 3,
 }
@@ -42,30 +39,10 @@ def select_cases():
     ]
 
 
-def has_only_count_fall_abort(failures, report, output_directory):
-    """Whether the only failure is the abort of PROM-48. No seed controls the sample."""
-    pattern = r"attempt (\d+) aborted: updates of tensors .* are too small for the steps"
-    if len(failures) != 1 or not (match := re.match(pattern, failures[0])):
-        return False
-    (aborted, *other_aborts) = (item for item in report["attempts"] if not item["version"])
-    live_count = aborted["sampled_count"] - aborted["vanished_count"]
-    if other_aborts or aborted["survivor_count"] < live_count:
-        return False
-    counts = Population(read_scenario(output_directory / "case.toml")).sample_counts
-    totals_by_base = collections.defaultdict(list)
-    for event in map(json.loads, (output_directory / "history.jsonl").read_text().splitlines()):
-        if event["type"] == "SurvivorsProposed":
-            totals_by_base[event["base_version"]].append(counts[event["survivors"]].sum())
-    base = int(match[1]) - 1
-    return base > 0 and totals_by_base[base - 1][-1] > 4.5 * totals_by_base[base][0]
-
-
 @pytest.mark.parametrize("case", select_cases(), ids=lambda case: case.name)
 def test_fault_breaks_no_promise(tmp_path, case):
     failures, report = run_case(case, tmp_path)
 
-    if has_only_count_fall_abort(failures, report, tmp_path):
-        pytest.xfail("PROM-48: the total sample count fell more than 4.5-fold")
     if case.name == "degraded_3-throttle-leader-keys" and re.fullmatch(
         r"attempt 2 has cut_off_count=(\d), .*'not_connected': \1\b.*", "\n".join(failures)
     ):

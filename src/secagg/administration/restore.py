@@ -64,7 +64,7 @@ from secagg.identity.revocations import load_revocations, read_unsent_revocation
 from secagg.protocol import wire
 from secagg.protocol.chain import get_survivor_indexes, verify_link
 from secagg.protocol.credentials import verify_renewals
-from secagg.protocol.descriptor import Descriptor, RunKind
+from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.manifest import Evidence, Manifest, Statement
 from secagg.protocol.membership import verify_roster
 from secagg.protocol.operations import AttemptRecord, AuditRecord, ChangeSettings
@@ -79,7 +79,6 @@ from secagg.protocol.rounds.state import (
     get_version_key,
     parse_known_sum_records,
 )
-from secagg.protocol.rounds.transitions import require_calibration
 from secagg.protocol.settings import Settings
 from secagg.protocol.signed_base import SignedBase
 from secagg.storage.blobs import BlobStore
@@ -140,8 +139,8 @@ def advance_counters(state: ClusterState, created_at: float, now: float) -> Clus
         attempt_count += state.attempt_count
     sums = state.known_sums.merge_sums(KnownSums(tuple(_list_frozen_sets(state))))
     return replace(
-        # During the calibration the sites compare the base with those of lost sums.
-        require_calibration(state).replace_known_sums(sums, is_complete=False),
+        state,
+        revealed_sets=sums.revealed_sets,
         epoch=max(state.epoch, attempt_count),
         leader="",
         sequence_number=max(state.sequence_number + 1, attempt_count * _MAX_COMMITS_PER_ATTEMPT),
@@ -166,7 +165,7 @@ def _list_frozen_sets(state: ClusterState) -> list[bytes]:
 def _list_survivor_sets(encoded_descriptor: bytes, statement: Statement) -> list[bytes]:
     descriptor = wire.decode(encoded_descriptor, Descriptor)
     survivors = wire.pack_indexes(get_survivor_indexes(descriptor, statement).tolist())
-    return [survivors] if descriptor.kind is RunKind.MAIN else []
+    return [survivors]
 
 
 def _create_state(

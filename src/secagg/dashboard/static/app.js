@@ -20,7 +20,7 @@ const MIN_CURVE_WIDTH = 300;
 const PHASES = ["keys", "shares", "report", "plan", "upload", "confirm", "reveal", "publish"];
 // The steps between the reports and the upload last a few seconds, so they share one label.
 const getPhaseIndex = (phase) => PHASES.indexOf(PHASES.includes(phase) ? phase : "plan");
-const ACTIVE_STATES = ["committed", "uploading", "training", "downloading", "connected"];
+const ACTIVE_STATES = ["committed", "uploading", "reported", "training", "downloading", "connected"];
 const VERDICT_BADGES = { healthy: ["good", "Healthy"], warning: ["warning", "Warning"], stalled: ["bad", "Stalled"] };
 
 const getElement = (id) => document.getElementById(id);
