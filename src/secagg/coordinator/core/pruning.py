@@ -15,7 +15,7 @@ from typing import NoReturn
 from secagg.cluster.data_replacement import list_archives
 from secagg.concurrency import repeat_forever, retry_until_available, run_until_first_raises
 from secagg.coordinator.services import NodeServices
-from secagg.protocol.descriptor import RunKind, get_sequence_number
+from secagg.protocol.descriptor import get_sequence_number
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.wire import BlobRef
 from secagg.storage.abandoned import prune_abandoned_attempt
@@ -100,7 +100,7 @@ class BlobPruner:
             for attempt in attempts:
                 if first_attempt <= attempt <= ended_attempt:
                     self._local.prune_attempt(attempt, kept.get(attempt, ()))
-            last_sequence_number = get_sequence_number(ended_attempt, RunKind.MAIN)
+            last_sequence_number = get_sequence_number(ended_attempt)
             self._services.staging.delete_runs_before(last_sequence_number + 1)
 
         await asyncio.to_thread(prune)

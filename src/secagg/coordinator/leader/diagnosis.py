@@ -13,7 +13,7 @@ from secagg.coordinator.leader.failing_organizations import (
 from secagg.identity.renewal import RENEWAL_REMEDY, list_certificate_problems
 from secagg.protocol.health import NodeSample
 from secagg.protocol.membership import Policy, Roster
-from secagg.protocol.operations import AbortReason, Exclusion, NodeStatus
+from secagg.protocol.operations import AbortReason, AttemptRecord, Exclusion, NodeStatus
 from secagg.protocol.rounds.scheduling import get_idle_seconds
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.verdict import (
@@ -26,16 +26,10 @@ from secagg.protocol.verdict import (
 from secagg.protocol.wire import unpack_indexes
 
 STALLED_ABORT_COUNT = 3
-"""An outlier and a change of scale can abort two consecutive attempts of a sound federation."""
+"""Dropouts can abort two consecutive attempts of a sound federation, by two different rules."""
 _MAX_NAMED_ORGANIZATION_COUNT = 5
 _MAX_COMMIT_SECONDS = 40.0
-_SELF_CORRECTING_ABORTS = (
-    AbortReason.UPDATE_SCALE_CHANGED,
-    AbortReason.POSSIBLE_OUTLIER,
-    AbortReason.EXTENSION_MISSING,
-    AbortReason.UPGRADED,
-    AbortReason.BASE_CHANGED,
-)
+_SELF_CORRECTING_ABORTS = (AbortReason.MISSED_FLOOR, AbortReason.UPGRADED, AbortReason.BASE_CHANGED)
 _MISSING_SITE_ABORTS = (
     AbortReason.TOO_FEW_KEYS,
     AbortReason.TOO_FEW_PARTICIPANTS,
@@ -60,12 +54,20 @@ REMEDY_BY_EXCLUSION = {
     Exclusion.TRAINING_TIMED_OUT: _TIME_REMEDY,
     Exclusion.TRAINING_FAILED: _TRAINER_REMEDY,
     Exclusion.TRAINER_CRASHED: _TRAINER_REMEDY,
-    Exclusion.OUTLIER: "check the data of these sites, and max_sample_count and max_update_norm",
+    Exclusion.OUTLIER: (
+        "read the size and its limit in the logs of these sites, and check their data; to count "
+        "them anyway, raise admitted_sample_count or admitted_update_norm, or the max_ setting "
+        "that the log names"
+    ),
     Exclusion.DUPLICATE_IDENTITY: "stop the second process that uses each site's directory",
     Exclusion.RETRY_RULE: "reconnect the survivors of the last sum, or run `secagg retry allow`",
     Exclusion.RESULT_CHANGED: "if the retry aborts too, run `secagg retry allow`",
     Exclusion.RESTARTED: "read in the logs of these sites why they restart",
     Exclusion.REFUSED_REQUEST: "read in the logs of these sites which request they refused",
+    Exclusion.BAD_SHARES: "check the memory and the software of these sites",
+    Exclusion.MISSED_FLOOR: "read in the logs of these sites why their uploads did not arrive",
+    Exclusion.FAULT_ISOLATION: "check the memory and the software of the sites whose absence "
+    "lets an attempt publish",
 }
 
 
@@ -203,6 +205,8 @@ def _find_aborts(state: ClusterState, policy: Policy, roster: Roster) -> Problem
         record.abort_message or "read the leader's log",
         Verdict.STALLED if is_stalled else Verdict.WARNING,
     )
+    if record.abort_reason is AbortReason.OUTLIERS:
+        return _describe_outliers(problem, record, roster)
     if record.abort_reason not in _MISSING_SITE_ABORTS or not record.exclusions:
         return problem
     reason, packed_indexes = max(record.exclusions.items(), key=lambda item: len(item[1]))
@@ -213,6 +217,46 @@ def _find_aborts(state: ClusterState, policy: Policy, roster: Roster) -> Problem
         remedies += _list_undo_remedies(state, policy)
     problem = replace(problem, cause=cause, remedy="; or ".join(remedies))
     return _name_sites(problem, roster, indexes)
+
+
+def _describe_outliers(problem: Problem, record: AttemptRecord, roster: Roster) -> Problem:
+    """The federation has too few other sites, so it waits until these are fixed or admitted."""
+    indexes = unpack_indexes(record.exclusions.get(Exclusion.OUTLIER, b""))
+    limits = [
+        f"{name} above {record.size_limits[name]:.3g}" if name in record.size_limits else name
+        for name in record.outlier_sizes
+    ]
+    cause = (
+        f"{problem.cause}. Too few other sites remain, so training waits for {len(indexes)} "
+        f"outlier(s) ({', '.join(limits)})"
+    )
+    remedy = REMEDY_BY_EXCLUSION[Exclusion.OUTLIER]
+    return _name_sites(replace(problem, cause=cause, remedy=remedy), roster, indexes)
+
+
+def list_change_problems(record: AttemptRecord | None) -> Iterator[Problem]:
+    """Warn about the version that `record` published, also after training has ended."""
+    if record is None or record.version is None:
+        return
+    if record.changed_site_count == 0:
+        yield Problem(
+            ProblemCode.MODEL_UNCHANGED,
+            f"none of the {record.survivor_count} sites of version {record.version} changed the "
+            "model",
+            "check that the trainer returns the trained values, and that its learning rate is "
+            "above 0",
+        )
+    if record.exposed_tensor_count:
+        names = ", ".join(record.exposed_tensors)
+        if unnamed_count := record.exposed_tensor_count - len(record.exposed_tensors):
+            names += f" and {unnamed_count} more"
+        yield Problem(
+            ProblemCode.TENSORS_EXPOSED,
+            f"version {record.version} discloses the updates of {record.exposed_tensor_count} "
+            f"tensor(s) that only one or two sites changed: {names}",
+            "if these updates are confidential, make those sites return the tensors unchanged, or "
+            "make more sites train them",
+        )
 
 
 def list_duplicate_problems(roster: Roster, indexes: Sequence[int]) -> Iterator[Problem]:

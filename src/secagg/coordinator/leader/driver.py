@@ -27,7 +27,7 @@ from secagg.protocol.rounds.commands import apply_command, change_base, require_
 from secagg.protocol.rounds.leader import Leader
 from secagg.protocol.rounds.phases.planner import UnmaskJob
 from secagg.protocol.rounds.scheduling import get_idle_seconds
-from secagg.protocol.rounds.state import Checkpoint, ClusterState, Phase
+from secagg.protocol.rounds.state import SUM_REVEAL_PHASES, Checkpoint, ClusterState, Phase
 from secagg.protocol.rounds.state_size import describe_oversized_change, describe_oversized_opening
 from secagg.protocol.rounds.transitions import CheckpointRejectedError, Proposal, commit_checkpoint
 from secagg.protocol.rounds.view import StateView
@@ -39,6 +39,7 @@ _COMMAND_TOKEN_BYTES = 16
 _PLAN_INTERVAL_SECONDS = 0.05
 _SUSPECT_TICK_COUNT = 2
 _MIN_THREADED_SAMPLE_SIZE = 1000
+_MIN_THREADED_TABLE_BYTES = 4 * 2**20
 Change = Callable[[StateView], Proposal | None]
 
 
@@ -71,9 +72,8 @@ class Driver:
     async def execute_command(
         self, command: OperatorCommand, operator: str, key_fingerprint: str
     ) -> None:
-        extends_head = False
         if isinstance(command, ChangeBase):
-            extends_head = await prepare_base(
+            await prepare_base(
                 self._services, self._store, self.leader.view.state, command.signed_base
             )
 
@@ -84,7 +84,7 @@ class Driver:
             self.command_token = secrets.token_bytes(_COMMAND_TOKEN_BYTES)
             now = self._get_time()
             proposal = (
-                change_base(view, command.signed_base, now, extends_head=extends_head)
+                change_base(view, command.signed_base, now)
                 if isinstance(command, ChangeBase)
                 else apply_command(view, command)
             )
@@ -219,16 +219,26 @@ class Driver:
         return seconds_left if seconds_left > 0 else None
 
     async def _run_planner(self) -> Proposal | UnmaskJob | None:
-        """Building a large share table on the event loop would stop the leader's heartbeats."""
-        run = self.leader.view.run
-        if (
-            run
-            and run.state.phase is Phase.SHARES
-            and run.context.size >= _MIN_THREADED_SAMPLE_SIZE
-        ):
+        if self._may_compute_long():
             # Only this task modifies the leader, and it waits for the thread.
             return await asyncio.to_thread(self.leader.plan_step, self._get_time())
         return self.leader.plan_step(self._get_time())
+
+    def _may_compute_long(self) -> bool:
+        """Whether the next step may build a large table, or open a small sum and plan from it.
+
+        On the event loop, that would delay the leader's heartbeats.
+        """
+        if (collection := self.leader.collection) is None:
+            return False
+        run = collection.view
+        if run.state.phase is Phase.SHARES:
+            return run.context.size >= _MIN_THREADED_SAMPLE_SIZE
+        if run.state.phase is Phase.REPORT:
+            table_bytes = len(collection.answers) * run.report_layout.bundle_bytes
+            return table_bytes >= _MIN_THREADED_TABLE_BYTES
+        has_quorum = len(collection.answers) >= run.context.parameters.threshold
+        return run.state.phase in SUM_REVEAL_PHASES.values() and has_quorum
 
     def _get_publication(self) -> Publication | None:
         """A publication lasts from the freeze of the survivor set to the end of its run."""
@@ -285,13 +295,9 @@ class Driver:
 def _log_transition(previous: ClusterState, view: StateView) -> None:
     record = view.state.last_attempt
     if view.run is not None:
-        descriptor = view.run.context.descriptor
+        attempt, phase = view.run.attempt.number, view.run.state.phase
         logger.info(
-            "attempt %d: %s run is in phase %s",
-            descriptor.attempt,
-            descriptor.kind,
-            view.run.state.phase,
-            extra={"attempt": descriptor.attempt, "phase": view.run.state.phase},
+            "attempt %d is in phase %s", attempt, phase, extra={"attempt": attempt, "phase": phase}
         )
     elif record is not None and record != previous.last_attempt:
         extra = {"attempt": record.attempt, "version": record.version}

@@ -12,6 +12,7 @@ _IGNORED_EXCLUSIONS = (
     Exclusion.NOT_CONNECTED,
     Exclusion.DISCONNECTED,
     Exclusion.RETRY_RULE,
+    Exclusion.MISSED_FLOOR,
     Exclusion.DUPLICATE_IDENTITY,
 )
 """Dropouts and retries are routine, and a duplicate identity is a problem of its own."""

@@ -34,7 +34,7 @@ async def load_view_or_abort(
         view = await blobs.load_view(record.state, previous, with_tables=False)
         if view.run and (now := get_time()) >= min(timeout_at, view.run.attempt.deadline):
             message = (
-                "no reachable replica has an intact copy of the attempt's keys or shares; "
+                "no reachable replica has an intact copy of the attempt's keys, shares or reports; "
                 "check the replicas' disks"
             )
             proposal = abort_attempt(view.state, view.run, AbortReason.TABLE_LOST, message, now)

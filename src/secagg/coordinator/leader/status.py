@@ -19,9 +19,9 @@ def build_status(
         run = leader.collection.view
         attempt_status = AttemptStatus(
             attempt=run.attempt.number,
-            run_kind=run.context.descriptor.kind,
             phase=run.state.phase,
             opened_at=run.attempt.opened_at,
+            report_deadline=run.attempt.report_deadline,
             upload_deadline=run.attempt.upload_deadline,
             deadline=run.attempt.deadline,
             site_counts=leader.collection.count_site_states(now),
@@ -94,6 +94,7 @@ def build_status(
         problems=(
             *diagnosis.list_blocked_leader_problems(state, leader.get_seconds_since_planning(now)),
             *training_problems,
+            *diagnosis.list_change_problems(state.last_attempt),
             *diagnosis.list_duplicate_problems(
                 leader.view.roster, leader.processes.list_duplicated_sites()
             ),

@@ -323,7 +323,7 @@ class SessionHub:
         if run.committed[position]:
             return UploadState.COMMITTED
         is_cut_off = hints.run == run.state.digest and position in hints.cut_off
-        is_excluded = is_cut_off or position in run.state.exclusions
+        is_excluded = is_cut_off or run.is_closed(position)
         return UploadState.CLOSED if is_excluded else UploadState.PENDING
 
     async def push_changes_forever(self) -> NoReturn:
