@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.manifest import Evidence, Manifest
-from secagg.protocol.messages import KeysAnswer
+from secagg.protocol.messages import KeysAnswer, SumAnswer
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.rounds.state import (
     STATE_KEY,
@@ -24,6 +24,8 @@ from secagg.protocol.sharing.shamir import SHARE_BYTES
 from secagg.protocol.wire import decode
 
 _MIN_ORGANIZATIONS = 3
+_MIN_CHANGED_SITES = 3
+_FIELD_PRIME = 2**31 - 1
 
 
 class ViolationError(AssertionError):
@@ -80,22 +82,70 @@ class ShareChecker:
             )
 
 
+class SumChecker:
+    """A run opens one size sum and one bound sum, each over a committed, admissible set.
+
+    It records the plaintext shares of every report, and recognizes a member's answer by its value.
+    """
+
+    def __init__(self, min_survivors):
+        self.opened_sums = set()
+        """Pairs of a run's digest and a kind."""
+        self._min_survivors = min_survivors
+        self._shares_by_report, self._sites_by_sum, self._answers_by_sum = {}, {}, {}
+
+    def record_shares(self, site_index, run, shares):
+        """`shares` has one row for each member. A site shares its size report first."""
+        kind = "bound" if (run, "size", site_index) in self._shares_by_report else "size"
+        is_repeated = (run, kind, site_index) in self._shares_by_report
+        require(not is_repeated, f"small sums: site {site_index} shared its reports twice")
+        self._shares_by_report[run, kind, site_index] = shares
+
+    def check_commit(self, run, kind, site_indexes):
+        require(
+            self._sites_by_sum.setdefault((run, kind), site_indexes) == site_indexes,
+            f"small sums: the committed set of the {kind} sum changed",
+        )
+        require(
+            len(site_indexes) >= self._min_survivors,
+            f"small sums: the {kind} sum holds only {len(site_indexes)} sites",
+        )
+
+    def get_sites(self, run, kind):
+        return self._sites_by_sum[run, kind]
+
+    def check_message(self, site, message):
+        if not isinstance(message, SumAnswer):
+            return
+        key = (message.run, message.kind.value)
+        require(key in self._sites_by_sum, f"small sums: {site} opened an uncommitted sum")
+        if key not in self._answers_by_sum:
+            total = sum(self._shares_by_report[*key, index] for index in self._sites_by_sum[key])
+            self._answers_by_sum[key] = {
+                row.tobytes() for row in (total % _FIELD_PRIME).astype("<u4")
+            }
+        require(
+            message.share in self._answers_by_sum[key],
+            f"small sums: {site} opened a second {message.kind} sum in one run",
+        )
+        self.opened_sums.add(key)
+
+
 class Checker:
     def __init__(self, replicas, workload, min_survivors):
         self.state, self.manifests, self.attempts, self.survivor_sets = None, [], [], []
-        self.shares = ShareChecker()
+        self.shares, self.sums = ShareChecker(), SumChecker(min_survivors)
         self.is_abort_allowed, self.is_exclusion_allowed = False, False
         self.faulty_sites = set()
         """Roster indexes of the sites that may be left out even so."""
         self.max_error = 2e-5
         """At the workload's usual magnitude of 2, beyond one unit in the last place."""
-        self._magnitude = 0.0
+        self.opened_vector_attempts = set()
         self._replicas, self._workload, self._min_survivors = replicas, workload, min_survivors
         self._started_at_by_run, self._committed_by_run, self._survivors_by_run = {}, {}, {}
+        self._plans_by_run = {}
         self._versions_by_reader, self._versions_by_digest = {}, {}
-        self._stored_blobs, self._revealed_sets_by_model, self._values = set(), {}, None
-        self._origins_by_model, self._next_origin = {}, None
-        """Averages of the same survivors on bases of one origin have one origin too."""
+        self._stored_blobs, self._revealed_sets_by_round, self._values = set(), {}, None
 
     @property
     def head_version(self):
@@ -124,15 +174,20 @@ class Checker:
             require(is_recorded, "P4: an attempt ended without a record")
             self._check_outcome(state.last_attempt)
         if state.attempt and state.attempt.run.phase is Phase.PUBLISH:
+            self.opened_vector_attempts.add(state.attempt.number)
             self._check_retry_rule(state.attempt.run)
         if state.attempt:
             self._started_at_by_run.setdefault(state.attempt.run.descriptor, state.updated_at)
             self._check_run(state.attempt.run)
+            self._check_plan(state.attempt.run)
 
     def _check_outcome(self, record):
         self.attempts.append(record)
         reason = record.abort_reason
         require(reason is not AbortReason.CHECKSUM_MISMATCH, "P2: the unmasked sum is wrong")
+        if reason in (AbortReason.MISSED_FLOOR, AbortReason.TOO_FEW_CHANGED):
+            is_opened = record.attempt in self.opened_vector_attempts
+            require(not is_opened, f"privacy: the vector was opened before the abort {reason}")
         require(
             reason is None or self.is_abort_allowed,
             f"P6: a minority fault aborted attempt {record.attempt}: {record.abort_message}",
@@ -147,7 +202,7 @@ class Checker:
 
     def _check_run(self, run):
         blobs = [run.key_table, run.mask_key_shares and run.mask_key_shares.blob]
-        blobs.append(run.group_key_offsets)
+        blobs += [run.group_key_offsets, run.report_table and run.report_table.blob]
         for item in run.checkpoints:
             blobs += [item.partial_sum, *(table.blob for table in item.self_mask_shares)]
         for blob in filter(None, blobs):
@@ -165,15 +220,34 @@ class Checker:
             frozen = self._survivors_by_run.setdefault(run.descriptor, survivors)
             require(frozen == survivors, "P2: a frozen survivor set changed")
 
+    def _check_plan(self, run):
+        """The sets only shrink from the size sum to the survivors, and the plan never changes."""
+        sample = parse_indexes(decode(run.descriptor, Descriptor).sample)
+        digest = blake3(run.descriptor).digest()
+        if (statement := run.sum_statement) is not None:
+            site_indexes = {sample[item] for item in parse_bitmap(statement.reporters)}
+            self.sums.check_commit(digest, statement.kind.value, site_indexes)
+        if run.encoding or digest in self._plans_by_run:
+            plan = self._plans_by_run.setdefault(digest, run.encoding)
+            require(plan == run.encoding, "small sums: a committed plan changed")
+            is_measured = {(digest, "size"), (digest, "bound")} <= self.sums.opened_sums
+            require(is_measured, "small sums: a plan was committed before both sums were opened")
+            uploaders = {sample[item] for item in self._committed_by_run[run.descriptor]}
+            require(
+                uploaders
+                <= self.sums.get_sites(digest, "bound")
+                <= self.sums.get_sites(digest, "size"),
+                "small sums: a site is in a later sum, but not in an earlier one",
+            )
+
     def _check_retry_rule(self, run):
-        """Every site is its own organization."""
+        """It covers the attempts of one round. Every site is its own organization."""
         descriptor = decode(run.descriptor, Descriptor)
         sample = parse_indexes(descriptor.sample)
         survivors = frozenset(sample[item] for item in parse_bitmap(run.statement.survivors))
         base = self.state.signed_base or decode(self.manifests[descriptor.base_version], Manifest)
-        origin = self._origins_by_model.get(base.model.digest, base.model.digest)
-        revealed_sets = self._revealed_sets_by_model.setdefault(origin, set())
-        self._next_origin = hash((origin, survivors))
+        round_key = (descriptor.base_digest, base.model.digest)
+        revealed_sets = self._revealed_sets_by_round.setdefault(round_key, set())
         for revealed in revealed_sets:
             require(
                 not 0 < len(revealed ^ survivors) < _MIN_ORGANIZATIONS,
@@ -206,17 +280,20 @@ class Checker:
             self._workload.create_result(index, manifest.version - 1, self._values)
             for index in survivors
         ]
-        magnitude = np.average(
-            [np.abs(result.model["weight"] - self._values).max() for result in results],
-            weights=[result.sample_count for result in results],
+        changes = [np.abs(result.model["weight"] - self._values).max() for result in results]
+        changed_count = np.count_nonzero(changes)
+        require(
+            not 0 < changed_count < _MIN_CHANGED_SITES,
+            f"privacy: a version holds the updates of only {changed_count} site(s)",
         )
-        floor, self._magnitude = self.max_error / 2 * max(magnitude, self._magnitude), magnitude
+        # M of the accuracy floor is over the survivors, whatever other sites have reported.
+        magnitude = np.average(changes, weights=[result.sample_count for result in results])
+        floor = self.max_error / 2 * magnitude
         self._append_version(state.head)
         max_errors = np.minimum(manifest.error_bound, floor + np.spacing(np.abs(self._values)))
         errors = np.abs(self._values - expected)
         require(np.all(errors <= max_errors), f"P2: the mean is wrong by {errors.max()}")
         self.survivor_sets.append(set(survivors))
-        self._origins_by_model.setdefault(manifest.model.digest, self._next_origin)
 
     def _append_version(self, head):
         self._versions_by_digest[blake3(head).digest()] = len(self.manifests)

@@ -4,6 +4,7 @@ import functools
 import random
 
 from secagg.errors import SecaggError
+from secagg.protocol.operations import AbortReason, Exclusion
 from tests.deterministic import faults
 from tests.deterministic.checker import parse_indexes, require
 from tests.deterministic.federation import Layout
@@ -49,6 +50,8 @@ DEGRADATIONS = (
 _DESTRUCTIVE_FAULTS = (faults.replace_disk, faults.flip_bits)
 _FAULT_SECONDS = 12.0
 _RESTART_SECONDS = 1.0
+_MAX_VERSION = 100
+"""No schedule publishes as many versions."""
 FOREVER_SECONDS = 1e6
 _LARGE_PARAMETER_COUNT = 2**18
 """Large enough to be paced, and to exceed a socket's buffer."""
@@ -230,9 +233,8 @@ def run_slow_uploads(world):
 
 
 def run_faulty_site(world):
-    """P7: one site's trainer is broken for good. Training goes on, and the records name it."""
+    """P7: one site's trainer is broken for good. It costs no attempt, and the records name it."""
     generator, checker = world.generator, world.checker
-    checker.is_abort_allowed = True
     if generator.random() < 0.7:
         world.wait_for_version(1, world.layout.round_seconds)
     index, bug = generator.randrange(len(world.sites)), generator.choice(faults.TRAINER_BUGS)
@@ -257,17 +259,92 @@ def run_too_few_trainers(world):
 
 
 def run_changed_scale(world):
-    """The updates' scale jumps while one site restarts. Training must go on."""
+    """The updates' scale jumps while one site restarts. That costs no attempt."""
     generator, checker = world.generator, world.checker
-    checker.is_abort_allowed = checker.is_exclusion_allowed = True
     world.workload.scales_by_version[1] = generator.choice([1e-4, 1e4])
     world.wait_for_version(1, world.layout.round_seconds)
     world.run_for(0.3 * generator.random())
     site = generator.choice(world.sites)
+    checker.faulty_sites.add(world.sites.index(site))
     site.crash()
     world.run_for(world.layout.round_seconds, lambda: len(checker.attempts) >= 2)
     site.boot()
     world.wait_for_version(2, 2 * world.layout.round_seconds)
+
+
+def set_cold_start(world):
+    """The first updates have any scale, and nothing has been measured before them."""
+    scale = 10 ** world.generator.uniform(-12, 12)
+    world.workload.scales_by_version.update(dict.fromkeys(range(_MAX_VERSION), scale))
+
+
+def set_jumps_and_falls(world):
+    """The updates' scale alternates between two values that differ 1,000-fold."""
+    first_version = world.generator.randrange(2)
+    world.workload.scales_by_version.update(
+        dict.fromkeys(range(first_version, _MAX_VERSION, 2), 1000.0)
+    )
+
+
+def set_pareto_counts(world):
+    """No count is an outlier, but the total differs widely between samples."""
+    for index in range(len(world.sites)):
+        ratio = min(world.generator.paretovariate(0.5), 5000)
+        world.workload.sample_counts_by_site[index] = int(100 * ratio)
+
+
+def set_diverging_third(world):
+    """From the first round on, so that exactly `min_survivors` sites remain."""
+    for index in world.generator.sample(range(len(world.sites)), len(world.sites) // 3):
+        world.workload.scales_by_site[index] = 10 ** world.generator.uniform(5, 30)
+        world.checker.faulty_sites.add(index)
+
+
+def require_named_outliers(world):
+    outliers = world.workload.scales_by_site.keys()
+    for record in world.checker.attempts:
+        named_indexes = parse_indexes(record.exclusions.get(Exclusion.OUTLIER, b""))
+        require(
+            set(named_indexes) == outliers,
+            f"P7: attempt {record.attempt} names the outliers {named_indexes}, "
+            f"expected {sorted(outliers)}",
+        )
+
+
+def run_uneven_sizes(world, set_sizes, node_faults=NODE_FAULTS):
+    """Sizes that no earlier round predicts cost no attempt and no healthy site, under faults."""
+    set_sizes(world)
+    run_minority_faults(world, node_faults)
+    world.wait_for_version(3, 2 * world.layout.round_seconds)
+    require_named_outliers(world)
+
+
+def run_dominant_dropout(world):
+    """The site that determines the plan vanishes after it. That costs at most one attempt."""
+    generator, checker, round_seconds = world.generator, world.checker, world.layout.round_seconds
+    index = generator.randrange(len(world.sites))
+    world.workload.scales_by_site[index] = generator.choice([200, 1000])
+    world.workload.sample_counts_by_site[index] = generator.choice([10_000, 50_000])
+    checker.is_abort_allowed, checker.faulty_sites = True, {index}
+    require(world.run_for(round_seconds, lambda: world.phase == "upload"), "liveness: no plan")
+    inject_fault(world, faults.crash, world.sites[index], generator.choice([1.0, FOREVER_SECONDS]))
+    world.wait_for_version(1, 2 * round_seconds)
+    reasons = [record.abort_reason for record in checker.attempts]
+    require(reasons in ([None], [AbortReason.MISSED_FLOOR, None]), f"liveness: {reasons=}")
+
+
+def run_idle_sites(world):
+    """While only one or two sites change the model, attempts abort and say so."""
+    generator, checker, round_seconds = world.generator, world.checker, world.layout.round_seconds
+    checker.is_abort_allowed = True
+    idle_count = len(world.sites) - generator.choice([1, 2])
+    idle_indexes = generator.sample(range(len(world.sites)), idle_count)
+    world.workload.scales_by_site.update(dict.fromkeys(idle_indexes, 0.0))
+    require(world.run_for(round_seconds, lambda: checker.attempts), "P4: the attempt did not end")
+    reason = checker.attempts[0].abort_reason
+    require(reason is AbortReason.TOO_FEW_CHANGED, f"privacy: the first attempt has {reason=}")
+    world.workload.scales_by_site.clear()
+    world.wait_for_version(1, 2 * round_seconds)
 
 
 def run_revealed_abort(world):
@@ -319,6 +396,8 @@ def _create_long_round_layout(site_count):
 
 _LARGE_MODEL = {"parameter_count": _LARGE_PARAMETER_COUNT}
 _EVERY_SITE_SAMPLED = {"site_count": 8, "sample_size": 8, "min_survivors": 5}
+_VARYING_SAMPLE = {"site_count": 12, "sample_size": 6, "min_survivors": 4}
+_SPARE_THIRD = {"site_count": 6, "sample_size": 6, "min_survivors": 4}
 _OVERLOAD_LAYOUT = {**_LARGE_MODEL, **_create_long_round_layout(24), "worker_count": 2}
 KINDS = {
     "minority": (run_minority_faults, {}),
@@ -342,6 +421,18 @@ KINDS = {
     "faulty_site": (run_faulty_site, {**_EVERY_SITE_SAMPLED, "round_seconds": 16.0}),
     "too_few_trainers": (run_too_few_trainers, {}),
     "changed_scale": (run_changed_scale, _EVERY_SITE_SAMPLED),
+    "cold_start": (functools.partial(run_uneven_sizes, set_sizes=set_cold_start), {}),
+    "jumps_and_falls": (functools.partial(run_uneven_sizes, set_sizes=set_jumps_and_falls), {}),
+    "pareto_counts": (
+        functools.partial(run_uneven_sizes, set_sizes=set_pareto_counts),
+        _VARYING_SAMPLE,
+    ),
+    "diverging_third": (
+        functools.partial(run_uneven_sizes, set_sizes=set_diverging_third),
+        _SPARE_THIRD,
+    ),
+    "dominant_dropout": (run_dominant_dropout, _EVERY_SITE_SAMPLED),
+    "idle_sites": (run_idle_sites, _EVERY_SITE_SAMPLED),
     "revealed_abort": (run_revealed_abort, _EVERY_SITE_SAMPLED),
     "long_round": (run_long_round, _create_long_round_layout(21)),
     "600_sites": (run_long_round, _create_long_round_layout(600)),

@@ -30,6 +30,12 @@ SEED_COUNTS = {
     "faulty_site": 20,
     "too_few_trainers": 10,
     "changed_scale": 10,
+    "cold_start": 10,
+    "jumps_and_falls": 10,
+    "pareto_counts": 10,
+    "diverging_third": 20,
+    "dominant_dropout": 10,
+    "idle_sites": 4,
     "revealed_abort": 10,
     "drift": 2,
     "long_round": 1,
@@ -86,10 +92,11 @@ def test_one_hung_worker_of_two_costs_no_site(seed):
     ids=lambda fault: fault.__name__,
 )
 def test_faults_reach_every_phase(fault):
+    """Only a run with an outlier has the phase `limits`."""
     counts = Counter()
 
     for seed in range(200):
-        counts += run_schedule("minority", seed, node_faults=[fault]).event_counts
+        counts += run_schedule("diverging_third", seed, node_faults=[fault]).event_counts
         if all(counts[fault.__name__, phase.value] for phase in Phase):
             return
     pytest.fail(f"some phase had no fault: {counts}")

@@ -13,6 +13,8 @@ class Workload:
         self.max_training_seconds = 0.05
         self.scales_by_version = {}
         """Multiplies every site's change from that base version."""
+        self.scales_by_site, self.sample_counts_by_site = {}, {}
+        """By roster index: a further factor of the site's change, and its sample count."""
         self.bugs_by_site = {}
         """By roster index: a coroutine function that replaces the site's correct result."""
 
@@ -22,9 +24,11 @@ class Workload:
     def create_result(self, site_index, version, base_values):
         """Every site and version has its own change."""
         angles = np.arange(1, len(base_values) + 1) * (1 + site_index + 0.37 * version)
-        change = self.get_scale(version) * (np.sin(angles) + 1)
+        scale = self.get_scale(version) * self.scales_by_site.get(site_index, 1.0)
+        change = scale * (np.sin(angles) + 1)
         values = (base_values + change).astype(np.float32)
-        return TrainResult({"weight": values}, 100 + 7 * (site_index % 16))
+        sample_count = self.sample_counts_by_site.get(site_index, 100 + 7 * (site_index % 16))
+        return TrainResult({"weight": values}, sample_count)
 
     def compute_mean(self, site_indexes, version, base_values):
         results = [self.create_result(index, version, base_values) for index in site_indexes]

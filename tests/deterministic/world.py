@@ -19,7 +19,7 @@ from secagg.coordinator.services import NodeServices
 from secagg.coordinator.worker.main import run_worker
 from secagg.errors import UnavailableError
 from secagg.protocol.messages import Report, Status, Withdrawal, WithdrawalReason
-from secagg.protocol.sharing import shares
+from secagg.protocol.sharing import reports, shares
 from secagg.site.agent import SiteAgent
 from secagg.site.observer import SiteObserver
 from secagg.site.verification import VerificationCache
@@ -56,6 +56,7 @@ class _SiteMonitor(SiteObserver):
     async def before_send(self, message):
         if not isinstance(message, Report):
             self._world.run_check(self._checker.shares.check_message, self._machine, message)
+            self._world.run_check(self._checker.sums.check_message, self._machine, message)
         if isinstance(message, Withdrawal) and not self._world.is_refusal_allowed:
             self._world.run_check(
                 require,
@@ -110,6 +111,7 @@ class World:
             self._add_client(federation.get_site_directory(site_id), self._run_site, index)
             for index, site_id in enumerate(site_ids)
         ]
+        self.site_indexes = {site_id: index for index, site_id in enumerate(site_ids)}
         self.reader = self._add_client(federation.operator_directory, self._read_heads)
 
     @property
@@ -265,7 +267,14 @@ def open_world(seed, layout, *, log_level=None):
             world.checker.shares.record_shares(get_process_loop().machine, secret, values)
             return values
 
-        split_secret = shares.split_secret
+        def record_report_shares(elements, parameters, run):
+            rows = split_elements(elements, parameters, run)
+            site_index = world.site_indexes[get_process_loop().machine.name]
+            world.run_check(world.checker.sums.record_shares, site_index, run, rows)
+            return rows
+
+        split_secret, split_elements = shares.split_secret, reports.split_elements
+        patch.setattr(reports, "split_elements", record_report_shares)
         patch.setattr(shares, "split_secret", record_shares)
         try:
             yield world
