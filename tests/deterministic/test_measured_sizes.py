@@ -95,7 +95,7 @@ def test_small_federation_names_the_outlier_that_it_waits_for():
 
         assert list_abort_reasons(world) == [AbortReason.OUTLIERS]
         assert problem.site_ids == (world.sites[2].name,)
-        assert "waits for 1 outlier(s) (sample_count above" in problem.cause
+        assert "training waits for 1 outlier(s)" in problem.cause
         assert "admitted_sample_count" in problem.remedy
         world.workload.sample_counts_by_site.clear()
         world.wait_for_version(1, 120)

@@ -220,18 +220,16 @@ def _find_aborts(state: ClusterState, policy: Policy, roster: Roster) -> Problem
 
 
 def _describe_outliers(problem: Problem, record: AttemptRecord, roster: Roster) -> Problem:
-    """The federation has too few other sites, so it waits until these are fixed or admitted."""
+    """The federation has too few other sites, so it waits until these are fixed or admitted.
+
+    The abort message is the remedy: it names each size, its limit and the signed setting.
+    """
     indexes = unpack_indexes(record.exclusions.get(Exclusion.OUTLIER, b""))
-    limits = [
-        f"{name} above {record.size_limits[name]:.3g}" if name in record.size_limits else name
-        for name in record.outlier_sizes
-    ]
     cause = (
         f"{problem.cause}. Too few other sites remain, so training waits for {len(indexes)} "
-        f"outlier(s) ({', '.join(limits)})"
+        "outlier(s)"
     )
-    remedy = REMEDY_BY_EXCLUSION[Exclusion.OUTLIER]
-    return _name_sites(replace(problem, cause=cause, remedy=remedy), roster, indexes)
+    return _name_sites(replace(problem, cause=cause), roster, indexes)
 
 
 def list_change_problems(record: AttemptRecord | None) -> Iterator[Problem]:
@@ -246,14 +244,11 @@ def list_change_problems(record: AttemptRecord | None) -> Iterator[Problem]:
             "check that the trainer returns the trained values, and that its learning rate is "
             "above 0",
         )
-    if record.exposed_tensor_count:
-        names = ", ".join(record.exposed_tensors)
-        if unnamed_count := record.exposed_tensor_count - len(record.exposed_tensors):
-            names += f" and {unnamed_count} more"
+    if record.exposed_tensors:
         yield Problem(
             ProblemCode.TENSORS_EXPOSED,
-            f"version {record.version} discloses the updates of {record.exposed_tensor_count} "
-            f"tensor(s) that only one or two sites changed: {names}",
+            f"version {record.version} discloses the updates of tensors that only one or two "
+            f"sites changed, such as {', '.join(record.exposed_tensors)}",
             "if these updates are confidential, make those sites return the tensors unchanged, or "
             "make more sites train them",
         )

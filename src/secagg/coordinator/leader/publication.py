@@ -12,7 +12,6 @@ from secagg.coordinator.blob_stream import BlobStream
 from secagg.coordinator.leader.masked_sum import MaskedSum
 from secagg.coordinator.services import NodeServices
 from secagg.protocol.manifest import Statement
-from secagg.protocol.operations import AbortReason
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.leader import Leader
 from secagg.protocol.rounds.phases.planner import UnmaskJob
@@ -20,21 +19,13 @@ from secagg.protocol.rounds.phases.reveal import RevealPlanner
 from secagg.protocol.rounds.state import Phase
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import RunView
-from secagg.protocol.sharing.recovery import (
-    derive_trailer_secrets,
-    restore_secrets,
-)
+from secagg.protocol.sharing.recovery import derive_trailer_secrets, restore_secrets
 from secagg.protocol.vector.decoding import (
-    CHECKSUM_FAILURE,
     DecodedBlock,
     DecodingFailure,
     VersionDecoder,
-    decode_calibration,
     plan_decoding,
 )
-from secagg.protocol.vector.outliers import find_possible_outlier
-from secagg.protocol.vector.precision import Scales
-from secagg.protocol.vector.trailer import Totals
 from secagg.protocol.wire import list_positions
 
 logger = logging.getLogger(__name__)
@@ -43,16 +34,10 @@ Outcome = Callable[[Leader, float], Proposal | None]
 """Takes the leader and the time, because a command may change the state while unmasking runs."""
 
 
-def _create_abort(run: RunView, failure: DecodingFailure, totals: Totals | None) -> Outcome:
-    def abort(leader: Leader, now: float) -> Proposal:
-        state = leader.view.state
-        if totals is not None:
-            state = transitions.adopt_typical_sizes(state, run, totals)
-        return transitions.abort_attempt(
-            state, run, failure.reason, failure.message, now, scales=failure.scales
-        )
-
-    return abort
+def _create_abort(run: RunView, failure: DecodingFailure) -> Outcome:
+    return lambda leader, now: transitions.abort_attempt(
+        leader.view.state, run, failure.reason, failure.message, now
+    )
 
 
 def _wait_for_more_reveals(leader: Leader, now: float) -> None:
@@ -60,7 +45,12 @@ def _wait_for_more_reveals(leader: Leader, now: float) -> None:
 
 
 class Publication:
-    """Serves the reveal phase, which opens the trailer, and the publish phase."""
+    """Serves the reveal phase, which opens the trailer, and the publish phase.
+
+    The trailer shows whether the plan meets the survivors' accuracy floor, and whether enough of
+    them changed the model. If not, the attempt aborts while the vector is still masked. A leader
+    that takes over in the publish phase derives the trailer again from the vector's secrets.
+    """
 
     def __init__(
         self,
@@ -113,56 +103,26 @@ class Publication:
             trailer = await self._sum.unmask_trailer(
                 derive_trailer_secrets(run.committed, secrets) if opens_vector else secrets
             )
-        trailer_format = run.upload_format.trailer
-        if (totals := trailer_format.decode_totals(trailer_format.to_bytes(trailer))) is None:
-            return _create_abort(run, CHECKSUM_FAILURE, None)
-        plan = self._decoder or await self._plan_decoding(job, trailer, totals)
-        if isinstance(plan, DecodingFailure):
-            return _create_abort(run, plan, totals)
-        if isinstance(plan, Scales):
-            return lambda leader, now: transitions.start_main_run(
-                transitions.adopt_typical_sizes(leader.view.state, run, totals), run, plan, now
-            )
-        if not opens_vector:
-            self._decoder = plan
-            self._sum.start_pairwise_removal()
-            return lambda leader, now: transitions.open_vector(leader.view.state, self.run, now)
-        await self._enter_step(run, "decode")
-        return await self._build_version(job, plan, totals, secrets)
-
-    async def _plan_decoding(
-        self, job: UnmaskJob, trailer: int, totals: Totals
-    ) -> Scales | VersionDecoder | DecodingFailure:
-        run, scales = job.run, job.view.state.scales
-        survivor_positions = list_positions(run.committed)
-        if run.upload_format.is_calibration or scales is None:
-            return decode_calibration(
-                run.upload_format,
-                trailer,
-                len(survivor_positions),
-                follows_scale_abort=transitions.follows_scale_abort(job.view.state),
-            )
-        sizes = job.view.state.typical_sizes
-        if size_name := find_possible_outlier(
-            totals.sizes, sizes.limits, run.base_model, sizes.trimmed_limits
-        ):
-            return DecodingFailure(
-                AbortReason.POSSIBLE_OUTLIER,
-                f"the {size_name} of one site may be 10,000 times the typical one, so the sum "
-                "stays masked; no action is needed, the retry leaves such a site out and names it",
-            )
-        return await asyncio.to_thread(
+        decoder = self._decoder or await asyncio.to_thread(
             plan_decoding,
             run.upload_format,
             trailer,
             run.base_model,
-            previous_scales=scales,
-            survivor_positions=survivor_positions,
+            run.context.policy,
+            survivor_positions=list_positions(run.committed),
             has_slow_downloads=job.has_slow_downloads,
         )
+        if isinstance(decoder, DecodingFailure):
+            return _create_abort(run, decoder)
+        if not opens_vector:
+            self._decoder = decoder
+            self._sum.start_pairwise_removal()
+            return lambda leader, now: transitions.open_vector(leader.view.state, self.run, now)
+        await self._enter_step(run, "decode")
+        return await self._build_version(job, decoder, secrets)
 
     async def _build_version(
-        self, job: UnmaskJob, decoder: VersionDecoder, totals: Totals, secrets: dict[int, bytes]
+        self, job: UnmaskJob, decoder: VersionDecoder, secrets: dict[int, bytes]
     ) -> Outcome:
         """Unmask, decode, hash and replicate as one pipeline of blocks."""
         run, replicator = job.run, self._services.blobs
@@ -196,7 +156,7 @@ class Publication:
             await self._sum.unmask_vector(secrets, decode_block)
             version = decoder.verify_blocks(blocks)
             if isinstance(version, DecodingFailure):
-                return _create_abort(run, version, totals)
+                return _create_abort(run, version)
             await self._enter_step(run, "replicate")
             model.mark_complete()
             delta.mark_complete()
@@ -207,12 +167,10 @@ class Publication:
         await self._enter_step(run, "commit")
         self._log_step_durations(attempt)
         return lambda leader, now: transitions.publish_version(
-            transitions.adopt_typical_sizes(leader.view.state, run, totals),
+            leader.view.state,
             run,
             (model_blob, delta_blobs[0] if delta_blobs else None, evidence_blob),
-            error_bounds=version.error_bounds,
-            metrics=version.metrics,
-            scales=version.scales,
+            version=version,
             now=now,
             wall_time=time.time(),
         )

@@ -283,6 +283,7 @@ class SessionHub:
             run=run.state.digest if run and position is not None else None,
             ended_attempt=state.ended_attempt,
             upload_state=self._get_upload_state(view, position),
+            exclusion=run.state.exclusions.get(position) if run and position is not None else None,
             is_in_next_sample=is_in_next_sample,
             is_node_ready=self._is_ready,
             model_bytes=view.pacing.model_size,
@@ -323,8 +324,7 @@ class SessionHub:
         if run.committed[position]:
             return UploadState.COMMITTED
         is_cut_off = hints.run == run.state.digest and position in hints.cut_off
-        is_excluded = is_cut_off or run.is_closed(position)
-        return UploadState.CLOSED if is_excluded else UploadState.PENDING
+        return UploadState.CLOSED if is_cut_off or run.is_closed(position) else UploadState.PENDING
 
     async def push_changes_forever(self) -> NoReturn:
         follower, view, hints = self._follower, None, Hints()

@@ -56,8 +56,8 @@ class UploadHandlers:
         index = self._admission.get_site_index(request)
         run = await wait_for_open_run(self._follower, parse_digest(request, "run"))
         position = run.context.position_by_index.get(index)
-        if position is None or not run.participants[position]:
-            raise RequestError(ErrorCode.FORBIDDEN, "this site is not a participant of the run")
+        if position is None or not run.uploaders[position]:
+            raise RequestError(ErrorCode.FORBIDDEN, "this site is not in the run's bound set")
         upload = UploadId(run.state.digest, position)
         self._validate_open_slot(upload)
         return run, upload
