@@ -1,5 +1,6 @@
 """Every participant derives one key, which no message to or from the coordinator holds."""
 
+import contextlib
 import functools
 import random
 import struct
@@ -43,6 +44,25 @@ def test_participants_derive_one_key_that_no_message_holds(sample_size, particip
         for item in positions
     }
     assert key not in b"".join([digest, offsets, *links.values()])
+
+
+def test_incorrect_links_of_one_site_do_not_stop_every_attempt():
+    valid_counts = []
+    for attempt in range(1, 9):
+        context = get_membership(10, 7).create_context(attempt=attempt)
+        links = {position: create_links(context, position) for position in range(10)}
+        links[0] = bytes(len(links[0]))
+        digest, offsets = group_key.combine_links(context, links)
+        with contextlib.suppress(ProtocolError):
+            keys = [
+                group_key.derive_group_key(
+                    get_private_key(item), group_key.get_key_row(offsets, item), digest
+                )
+                for item in range(1, 10)
+            ]
+            valid_counts.append(len(set(keys)))
+
+    assert len(valid_counts) >= 4 and set(valid_counts) == {1}
 
 
 @pytest.mark.parametrize("offset", [b"", bytes(16), b"\xff" * 17])

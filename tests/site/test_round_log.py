@@ -4,51 +4,77 @@ from unittest import mock
 
 import pytest
 
-from secagg.protocol.descriptor import Descriptor, RunKind
-from secagg.protocol.messages import KeysRequest, Status, UploadState, Withdrawal, WithdrawalReason
+from secagg.protocol.descriptor import Descriptor
+from secagg.protocol.messages import (
+    KeysRequest,
+    Status,
+    UploadRequest,
+    UploadState,
+    Withdrawal,
+    WithdrawalReason,
+)
+from secagg.protocol.operations import Exclusion
 from secagg.protocol.wire import compute_digest, encode
 from secagg.site.round_log import RoundLog
 
+DIGEST = bytes(32)
+DESCRIPTOR = encode(
+    Descriptor(
+        federation_id="",
+        attempt=7,
+        base_version=2,
+        sample=b"",
+        **dict.fromkeys(("policy_digest", "roster_digest", "base_digest"), DIGEST),
+    )
+)
+RUN = compute_digest(DESCRIPTOR)
+LATE_REASONS = (None, Exclusion.MISSED_DEADLINE, Exclusion.LINK_TOO_SLOW)
+
 
 @pytest.mark.parametrize(
-    ("state", "reason", "expected_line"),
+    ("last_step", "exclusion", "expected_line"),
     [
-        (UploadState.COMMITTED, None, "upload committed"),
-        (UploadState.CLOSED, None, "cut off without"),
-        (UploadState.CLOSED, WithdrawalReason.OUTLIER, "withdrew with reason=outlier"),
+        ("commit", None, "upload committed"),
+        ("keys", None, "cut off without"),
+        ("training", Exclusion.MISSED_DEADLINE, "cut off before the upload"),
+        ("withdrawal", Exclusion.OUTLIER, "withdrew with reason=outlier"),
+        *(("plan", reason, "cut off during the upload") for reason in LATE_REASONS),
+        *(
+            (step, reason, f"left out with reason={reason.value}")
+            for step in ("training", "plan")
+            for reason in Exclusion
+            if reason not in LATE_REASONS
+        ),
     ],
 )
-def test_round_log_states_outcome_of_main_run_once(state, reason, expected_line, caplog):
-    caplog.set_level(logging.INFO)
-    log, digest = RoundLog(mock.AsyncMock()), bytes(32)
-    asyncio.run(log.produce_update(None, mock.Mock(version=1, deadline=0.0)))  # An earlier round.
+def test_round_log_states_outcome_of_run_once(last_step, exclusion, expected_line, caplog):
+    log = RoundLog(mock.AsyncMock())
+    trained_version = 1 if last_step == "keys" else 2
+    asyncio.run(log.produce_update(None, mock.Mock(version=trained_version, deadline=0.0)))
     caplog.clear()
-    log.on_received(KeysRequest(b"malformed", b"", 1.0))
-    for kind in RunKind:
-        digests = dict.fromkeys(("policy_digest", "roster_digest", "base_digest"), digest)
-        descriptor = encode(
-            Descriptor(
-                federation_id="", attempt=7, kind=kind, base_version=2, sample=b"", **digests
-            )
-        )
-        status = Status(
-            head_version=2,
-            head_digest=digest,
-            round_seconds=600,
-            heartbeat_seconds=3,
-            run=compute_digest(descriptor),
-            upload_state=state,
-        )
-        log.on_received(KeysRequest(descriptor, b"", 570.0))
-        if reason is not None:
-            log.on_sent(Withdrawal(status.run, reason))
-        log.on_received(status)
-        log.on_received(status)
-        log.on_version_verified(mock.Mock(version=2), digest)
-    sampled, outcome, version = sorted(
-        caplog.messages, key=lambda line: ("sampled" not in line, line)
+    caplog.set_level(logging.INFO)
+    status = Status(
+        head_version=2,
+        head_digest=DIGEST,
+        round_seconds=600,
+        heartbeat_seconds=3,
+        run=RUN,
+        upload_state=UploadState.COMMITTED if last_step == "commit" else UploadState.CLOSED,
+        exclusion=exclusion,
     )
-    assert sampled == "attempt 7: sampled on version 2, upload due in 570 s"
+
+    log.on_received(KeysRequest(b"malformed", b"", 1.0, 1.0))
+    log.on_received(KeysRequest(DESCRIPTOR, b"", 570.0, 300.0))
+    if last_step == "withdrawal":
+        log.on_sent(Withdrawal(RUN, WithdrawalReason.OUTLIER))
+    elif last_step == "plan":
+        log.on_received(UploadRequest(RUN, b"", b""))
+    for _ in range(2):
+        log.on_received(status)
+        log.on_version_verified(mock.Mock(version=2), DIGEST)
+
+    sampled, outcome, version = caplog.messages
+    assert sampled == "attempt 7: sampled on version 2, report due in 300 s, upload in 570 s"
     assert version == "the newest version is 2"
     assert outcome.startswith(f"attempt 7: {expected_line}")
 

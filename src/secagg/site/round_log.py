@@ -13,9 +13,11 @@ from secagg.protocol.messages import (
     NodeMessage,
     SiteMessage,
     Status,
+    UploadRequest,
     UploadState,
     Withdrawal,
 )
+from secagg.protocol.operations import Exclusion
 from secagg.protocol.settings import Settings
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.update import Update
@@ -39,6 +41,8 @@ class RoundLog(SiteObserver):
         self._attempt = -1
         self._run: bytes | None = None
         """The run whose outcome is not logged yet."""
+        self._has_plan = False
+        """Whether the site has received the upload request of `_run`."""
         self._base_version = -1
         self._trained_version: int | None = None
 
@@ -63,6 +67,8 @@ class RoundLog(SiteObserver):
     def on_received(self, message: NodeMessage) -> None:
         if isinstance(message, Status):
             self._log_status(message)
+        elif isinstance(message, UploadRequest) and message.run == self._run:
+            self._has_plan = True
         elif isinstance(message, KeysRequest):
             with contextlib.suppress(ProtocolError):  # The run handler reports it.
                 self._log_sampling(message, decode(message.descriptor, Descriptor))
@@ -81,6 +87,7 @@ class RoundLog(SiteObserver):
     def _log_sampling(self, request: KeysRequest, descriptor: Descriptor) -> None:
         if descriptor.attempt != self._attempt:
             self._attempt, self._base_version = descriptor.attempt, descriptor.base_version
+            self._has_plan = False
             logger.info(
                 "attempt %d: sampled on version %d, report due in %.0f s, upload in %.0f s",
                 descriptor.attempt,
@@ -97,14 +104,23 @@ class RoundLog(SiteObserver):
             logger.info("attempt %d: upload committed", self._attempt)
             self._run = None
         elif is_current and status.upload_state is UploadState.CLOSED:
-            logger.warning(
-                "attempt %d: cut off %s; `secagg site check` shows the cause",
-                self._attempt,
-                "during the upload"
-                if self._trained_version == self._base_version
-                else "without a trained update",
-            )
+            self._log_exclusion(status.exclusion)
             self._run = None
+
+    def _log_exclusion(self, exclusion: Exclusion | None) -> None:
+        """Without a committed reason, the leader has predicted that the site will be late."""
+        if exclusion not in (None, Exclusion.MISSED_DEADLINE, Exclusion.LINK_TOO_SLOW):
+            logger.warning("attempt %d: left out with reason=%s", self._attempt, exclusion)
+            return
+        if self._has_plan:
+            stage = "during the upload"
+        elif self._trained_version == self._base_version:
+            stage = "before the upload"
+        else:
+            stage = "without a trained update"
+        logger.warning(
+            "attempt %d: cut off %s; `secagg site check` shows the cause", self._attempt, stage
+        )
 
     def on_version_verified(self, manifest: Manifest, manifest_digest: bytes) -> None:
         """The guard now holds this version, so the site never reports an earlier one."""

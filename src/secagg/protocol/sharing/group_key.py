@@ -68,7 +68,8 @@ def combine_links(context: RunContext, links: Mapping[int, bytes]) -> tuple[byte
     def get_link(sender: int, other: int) -> bytes:
         return get_key_row(links[sender], 1 + linked_positions[sender].index(other))
 
-    root = min(links)
+    # Incorrect links of the root make every site refuse, so each attempt has another root.
+    root = sorted(links)[int.from_bytes(context.digest) % len(links)]
     offsets, queue = {root: bytes(GROUP_KEY_BYTES)}, deque([root])
     while queue:
         position = queue.popleft()
