@@ -9,7 +9,7 @@ import safetensors.numpy
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from secagg.protocol.descriptor import Descriptor, RunContext, RunKind
+from secagg.protocol.descriptor import Descriptor, RunContext
 from secagg.protocol.manifest import create_genesis_manifest
 from secagg.protocol.membership import Policy, Roster, RosterEntry, sign_document
 from secagg.protocol.vector.model import Model
@@ -66,7 +66,6 @@ class Membership:
             policy_digest=compute_digest(self.signed_policy),
             roster_digest=compute_digest(self.signed_roster),
             attempt=1,
-            kind=RunKind.MAIN,
             base_version=0,
             base_digest=self.policy.genesis_digest,
             sample=pack_indexes(range(self.policy.sample_size)),

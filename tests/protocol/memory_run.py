@@ -1,20 +1,32 @@
 """An honest coordinator and real participants, connected by function calls."""
 
 import io
+import random
 
 import numpy as np
+from msgspec.structs import replace
 
 from secagg.protocol.kernel import add_masks
 from secagg.protocol.messages import (
     ConfirmRequest,
     KeysRequest,
+    LimitsAnswer,
+    LimitsRequest,
     MemberKeys,
+    ReportRequest,
     RevealRequest,
     SharesRequest,
+    SumConfirmRequest,
+    SumRefusal,
+    SumRevealRequest,
     UploadRequest,
+    Withdrawal,
+    WithdrawalReason,
 )
+from secagg.protocol.operations import Exclusion
 from secagg.protocol.participant import Participant
 from secagg.protocol.rounds import transitions
+from secagg.protocol.rounds.leader import Leader
 from secagg.protocol.rounds.requests import accept_answer, build_requests
 from secagg.protocol.rounds.state import Checkpoint, Phase, ShareTableRef
 from secagg.protocol.rounds.view import StateView
@@ -27,15 +39,14 @@ from secagg.protocol.sharing.recovery import (
     list_dropped_sites,
     restore_secrets,
 )
+from secagg.protocol.sharing.reports import SumKind, UndecryptableShareError
 from secagg.protocol.sharing.shares import encode_share_table
-from secagg.protocol.vector.decoding import DecodedVersion, decode_calibration
-from secagg.protocol.vector.encoding import Encoding
-from secagg.protocol.vector.precision import Scales
+from secagg.protocol.vector.decoding import DecodedVersion
+from secagg.protocol.vector.outliers import OutlierError
 from secagg.protocol.vector.summation import PartialSum
 from secagg.protocol.wire import (
     compute_digest,
     create_blob_ref,
-    encode,
     list_positions,
     pack_positions,
 )
@@ -61,29 +72,56 @@ def compute_mean(site_indexes, version, base_values):
 
 
 def create_initial_state(membership, settings):
-    """Return the state and its blobs. It has scales, so that no calibration runs."""
+    """Return the state and its blobs."""
     state = transitions.create_initial_state(
         membership.manifest, membership.signed_policy, membership.signed_roster, settings
     ).state
-    size = membership.policy.sample_size
-    scales = Scales(
-        site_count=size, sample_count=110.0 * size, magnitudes=(2.0,), is_published=False
-    )
-    state = transitions.replace(state, scales=scales)
     blobs = (membership.signed_roster, bytes(membership.model.data))
     return state, {compute_digest(data): data for data in blobs}
 
 
-def answer_request(participant, request):
-    handlers = {
-        KeysRequest: lambda _: participant.answer_keys(),
-        SharesRequest: participant.answer_shares,
-        UploadRequest: participant.accept_upload_request,
-        MemberKeys: participant.accept_member_keys,
-        ConfirmRequest: participant.answer_confirm,
-        RevealRequest: participant.answer_reveal,
-    }
-    return handlers[type(request)](request)
+class MemorySite:
+    """Answers the requests of one run as a site's agent does, and repeats its report."""
+
+    def __init__(self, participant, base_model, update):
+        self.participant = participant
+        self.base_model = base_model
+        self.update = update
+        self.report = None
+
+    def answer_request(self, request):
+        """Return None for a request that has no answer on the control connection."""
+        try:
+            return self._dispatch_request(request)
+        except OutlierError as error:
+            return Withdrawal(request.run, WithdrawalReason.OUTLIER, error.size)
+        except UndecryptableShareError as error:
+            return SumRefusal(request.run, error.kind, error.senders)
+
+    def _dispatch_request(self, request):
+        participant = self.participant
+        match request:
+            case KeysRequest():
+                return participant.answer_keys()
+            case SharesRequest():
+                return participant.answer_shares(request)
+            case ReportRequest():
+                participant.accept_report_request(request)
+                self.report = self.report or participant.create_report(self.base_model, self.update)
+                return self.report
+            case LimitsRequest():
+                return participant.answer_limits(request)
+            case UploadRequest():
+                return participant.accept_upload_request(request)
+        member = participant.get_member()
+        handlers = {
+            MemberKeys: member.accept_keys,
+            SumConfirmRequest: member.answer_sum_confirm,
+            SumRevealRequest: member.answer_sum_reveal,
+            ConfirmRequest: member.answer_confirm,
+            RevealRequest: member.answer_reveal,
+        }
+        return handlers[type(request)](request)
 
 
 def store_blob(blobs, attempt, data):
@@ -129,26 +167,31 @@ def unmask_sum(view, reveals):
     )
     add_masks(total.words, 0, seeds.added, seeds.subtracted)
     trailer = run.upload_format.trailer.apply_masks(total.trailer, trailer_seeds)
-    if run.upload_format.is_calibration:
-        return decode_calibration(run.upload_format, trailer, int(survivors.sum()))
     return decode_version(
         run.upload_format,
         total.words,
         trailer,
         run.base_model,
-        previous_scales=view.state.scales,
+        run.context.policy,
         survivor_positions=list_positions(survivors),
         has_slow_downloads=False,
     )
 
 
+def propose_publication(view, blobs, version, now):
+    run = view.run
+    parts = (version.model.data, version.delta, transitions.encode_evidence(run))
+    references = tuple(store_blob(blobs, run.attempt.number, data) for data in parts)
+    return transitions.publish_version(view.state, run, references, version=version, now=now)
+
+
 class MemoryCoordinator:
     """Each `close_*` method ends one phase with the answers of `positions` (default: all)."""
 
-    def __init__(self, membership):
+    def __init__(self, membership, settings=None):
         self.membership, self.view = membership, None
         self.manifests = [membership.manifest]
-        state, self.blobs = create_initial_state(membership, Settings())
+        state, self.blobs = create_initial_state(membership, settings or Settings())
         self.commit(transitions.Proposal(state))
         self.open_attempt()
 
@@ -167,9 +210,17 @@ class MemoryCoordinator:
     def open_attempt(self):
         policy = self.membership.policy
         sample = list(range(policy.sample_size))
-        self.commit(transitions.open_attempt(self.state, policy.federation_id, sample, 0.0))
+        report_deadline = self.state.settings.upload_window_seconds / 2
+        self.commit(
+            transitions.open_attempt(self.state, policy.federation_id, sample, 0.0, report_deadline)
+        )
         keys = self.membership.identity_keys
         self.participants = [Participant(self.run.context, item, keys[item]) for item in sample]
+        base, version = self.run.base_model, self.state.head_manifest.version
+        self.sites = [
+            MemorySite(participant, base, create_update(index, version, base))
+            for index, participant in enumerate(self.participants)
+        ]
 
     def get_request(self, position, request_type):
         requests = build_requests(self.run, position, 0.0)
@@ -179,7 +230,7 @@ class MemoryCoordinator:
         answers = {}
         for position in range(len(self.participants)) if positions is None else positions:
             for request in build_requests(self.run, position, 0.0):
-                if answer := answer_request(self.participants[position], request):
+                if answer := self.sites[position].answer_request(request):
                     assert accept_answer(self.run, position, answer)
                     answers[position] = answer
         return answers
@@ -191,30 +242,60 @@ class MemoryCoordinator:
 
     def close_keys(self, positions=None, *, extra_answers=()):
         answers = {**self.collect_answers(positions), **dict(extra_answers)}
-        self.commit(transitions.close_keys(self.state, self.run, answers, {}, None, 0.0))
+        self.commit(transitions.close_keys(self.state, self.run, answers, {}, 0.0))
 
-    def close_shares(self, positions=None, *, extra_answers=(), deferred=()):
+    def close_shares(self, positions=None, *, extra_answers=()):
+        answers = {**self.collect_answers(positions), **dict(extra_answers)}
+        self.commit(transitions.close_shares(self.state, self.run, answers, {}, 0.0))
+
+    def close_reports(self, positions=None, *, extra_answers=()):
         answers = {**self.collect_answers(positions), **dict(extra_answers)}
         bundles = {position: answer.bundle for position, answer in answers.items()}
-        size = self.run.context.size
-        steps = (2.0**-14,) if self.state.scales else ()
-        encoding = Encoding(modulus_bits=32, steps=steps, dropped_bits=bytes(size), metric_names=())
-        self.commit(
-            transitions.close_shares(
-                self.state, self.run, bundles, {}, encode(encoding), 0.0, deferred=deferred
-            )
-        )
+        self.commit(transitions.close_reports(self.state, self.run, bundles, {}, {}, 0.0))
+
+    def close_committee_phase(self, positions=None, *, extra_answers=()):
+        """For a confirm phase, or the reveal phase of a small sum. The real planner decides."""
+        leader = Leader(self.view, random.Random(0), 0.0)
+        for position, answer in {**self.collect_answers(positions), **dict(extra_answers)}.items():
+            leader.receive_message(self.run.context.sample[position], answer)
+        self.commit(leader.plan_step(0.0))
+
+    def close_limits(self, positions=None, *, extra_answers=()):
+        answers = {**self.collect_answers(positions), **dict(extra_answers)}
+        exclusions = {
+            position: Exclusion.OUTLIER if position in answers else Exclusion.MISSED_DEADLINE
+            for position in list_positions(self.run.reporters)
+            if not isinstance(answers.get(position), LimitsAnswer)
+        }
+        self.commit(transitions.close_limits(self.state, self.run, exclusions, {}, 0.0))
+
+    def require_limits(self):
+        """Enter the limits phase, which the size sum of healthy sites has skipped."""
+        reporters = replace(self.run.sum_statement, kind=SumKind.SIZE)
+        run = replace(self.run.state, phase=Phase.LIMITS, sum_statement=reporters)
+        run = replace(run, phase_start_times={**run.phase_start_times, Phase.LIMITS: 0.0})
+        attempt = replace(self.run.attempt, run=run)
+        self.commit(transitions.Proposal(replace(self.state, attempt=attempt)))
+
+    def close_phase(self, positions=None, **options):
+        """End the current phase, which must precede `Phase.REVEAL`."""
+        closers = {
+            Phase.KEYS: self.close_keys,
+            Phase.SHARES: self.close_shares,
+            Phase.REPORT: self.close_reports,
+            Phase.LIMITS: self.close_limits,
+            Phase.UPLOAD: self.close_upload,
+        }
+        closers.get(self.run.state.phase, self.close_committee_phase)(positions, **options)
+
+    def advance_to_phase(self, phase, positions=None):
+        while self.run.state.phase.precedes(phase):
+            self.close_phase(positions)
 
     def create_uploads(self, positions=None):
-        positions = list_positions(self.run.participants) if positions is None else positions
+        positions = list_positions(self.run.uploaders) if positions is None else positions
         self.collect_answers(positions)
-        base, version = self.run.base_model, self.state.head_manifest.version
-        return {
-            item: read_upload(
-                self.participants[item].create_upload(base, create_update(item, version, base))
-            )
-            for item in positions
-        }
+        return {item: read_upload(self.participants[item].create_upload()) for item in positions}
 
     def close_upload(self, positions=None, *, extra_uploads=()):
         uploads = {**self.create_uploads(positions), **dict(extra_uploads)}
@@ -237,22 +318,11 @@ class MemoryCoordinator:
     def publish_version(self, reveals):
         outcome = unmask_sum(self.view, reveals)
         assert isinstance(outcome, DecodedVersion), outcome
-        parts = (outcome.model.data, outcome.delta, transitions.encode_evidence(self.run))
-        proposal = transitions.publish_version(
-            self.state,
-            self.run,
-            tuple(store_blob(self.blobs, self.run.attempt.number, data) for data in parts),
-            error_bounds=outcome.error_bounds,
-            metrics=outcome.metrics,
-            scales=outcome.scales,
-            now=0.0,
-        )
-        self.commit(proposal)
+        self.commit(propose_publication(self.view, self.blobs, outcome, 0.0))
         self.manifests.append(self.state.head)
 
     def advance_to_reveal(self, survivors=None):
-        self.close_keys()
-        self.close_shares()
+        self.advance_to_phase(Phase.UPLOAD)
         self.close_upload(survivors)
         self.close_confirm()
 

@@ -48,7 +48,7 @@ class ReportPlanner(PhasePlanner):
         return None
 
     def _get_deadline(self) -> float:
-        """Trainers that all overrun finish at about the same time, so a late minimum has a grace."""
+        """Trainers that all overrun finish at about the same time, so the last get a grace."""
         attempt = self.collection.view.attempt
         if self._sufficient_since is None:
             return attempt.upload_deadline

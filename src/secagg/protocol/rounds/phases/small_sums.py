@@ -84,7 +84,7 @@ class SumRevealPlanner(CommitteePlanner):
         return transitions.commit_limits(view.state, run, sizes, now)
 
     def _plan_uploads(self, view: StateView, total: Elements) -> bytes:
-        """Plan at full width first, because the size of that upload decides which links are slow."""
+        """Plan at full width first, because that upload's size decides which links are slow."""
         run, context = self.collection.view, self.collection.view.context
         bounds = decode_bounds(total, run.base_model, context.size)
         positions = list_positions(run.uploaders)
