@@ -6,13 +6,13 @@ A setup phase has 0.96 s, and the upload deadline is at 4.8 s.
 import random
 
 import pytest
-from msgspec.structs import replace
 
 from secagg.protocol.messages import Report
 from secagg.protocol.operations import AbortReason, Exclusion
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.leader import Leader
 from secagg.protocol.rounds.presence import Departure
+from secagg.protocol.rounds.state import Phase
 from secagg.protocol.settings import Settings
 from tests.protocol.membership_fixtures import get_membership
 from tests.protocol.memory_run import MemoryCoordinator, create_checkpoint
@@ -26,10 +26,8 @@ class Round:
     """Site `LATE_SITE` is connected through the link "other", and never answers."""
 
     def __init__(self, round_seconds=8):
-        self.coordinator = coordinator = MemoryCoordinator(get_membership(5, 3))
-        settings, state = Settings(round_seconds=round_seconds), coordinator.state
-        state = replace(state, settings=settings, attempt=replace(state.attempt, settings=settings))
-        coordinator.commit(transitions.Proposal(state))
+        settings = Settings(round_seconds=round_seconds)
+        self.coordinator = coordinator = MemoryCoordinator(get_membership(5, 3), settings)
         self.now = -10.0  # Long before the attempt opens, so that it is not a takeover.
         self.leader = Leader(coordinator.view, random.Random(1), self.now)
         for index in range(5):
@@ -49,9 +47,13 @@ class Round:
         for index, answer in self.coordinator.collect_answers(positions).items():
             self.leader.receive_message(index, answer)
 
+    def start_reports(self, positions):
+        self.coordinator.advance_to_phase(Phase.REPORT)
+        self.leader.adopt_view(self.coordinator.view, self.now)
+        self.send_answers(positions)
+
     def start_upload(self, committed_positions):
-        self.coordinator.close_keys()
-        self.coordinator.close_shares()
+        self.coordinator.advance_to_phase(Phase.UPLOAD)
         self.commit_uploads(committed_positions)
 
     def commit_uploads(self, positions):
@@ -215,16 +217,3 @@ def test_upload_phase_waits_out_congestion_in_a_longer_round(departure, expected
     round_.leader.presence.disconnect_site("other", LATE_SITE, departure, round_.now, 2.0)
 
     assert round_.find_closing_time() == expected_time
-
-
-def test_held_upload_counts_while_a_failover_extends_the_phase():
-    current = Round(60)
-    coordinator, leader = current.coordinator, current.leader
-    coordinator.close_keys()
-    coordinator.close_shares(deferred=[3])
-    current.commit_uploads([0, 1, 2])
-    leader.set_staged("own", 3, coordinator.run.state.digest)
-
-    state = current.run_uploads({}, failover_at=10.0)
-
-    assert list(state.attempt.run.exclusions) == [LATE_SITE]

@@ -6,10 +6,12 @@ from secagg.protocol.manifest import Manifest
 from secagg.protocol.messages import Report
 from secagg.protocol.rounds.pacing import Pacing, assume_peak_rates, get_slack_seconds, is_slow
 from secagg.protocol.settings import Settings
+from secagg.protocol.vector.encoding import estimate_upload_size
 from secagg.protocol.wire import create_blob_ref
 
 PACING = Pacing(
     window_seconds=570,
+    small_sum_seconds=15,
     base_version=1,
     model_size=80_000_000,
     delta_size=31_000_000,
@@ -53,7 +55,8 @@ def test_upload_size_does_not_depend_on_the_dtype(itemsize):
 
     pacing = Pacing.from_manifest(head, 1000, Settings())
 
-    assert (pacing.model_size, pacing.upload_size) == (1000 * itemsize, 4000)
+    assert pacing.model_size == 1000 * itemsize
+    assert pacing.upload_size == estimate_upload_size(1000, is_narrow=False)
 
 
 def test_only_the_slow_class_of_the_alliance_is_narrowed():
@@ -113,3 +116,31 @@ def test_round_waits_only_for_a_prefetch_that_helps(
     )
 
     assert PACING.get_opening_delay(report) == pytest.approx(expected_seconds)
+
+
+@pytest.mark.parametrize(
+    ("upload_mbps", "last_upload_seconds", "expected_seconds"),
+    [
+        pytest.param([2, 5, 1000], 0, 570 - 15 - 1.25 * 200, id="alliance"),
+        pytest.param([1000] * 3, 0, 570 - 15 - 1.25 * 0.64, id="only_fast_links"),
+        pytest.param([0.2, 20], 0, 570 - 15 - 1.25 * 32, id="unusable_link"),
+        pytest.param([0, 0], 0, 570 - 15, id="unmeasured"),
+        pytest.param([1000] * 3, 100, 570 - 15 - 1.25 * 100, id="busy_nodes"),
+        pytest.param([1], 0, 570 / 2, id="half_of_the_window"),
+    ],
+)
+def test_report_deadline_leaves_time_for_the_links_of_the_sample(
+    upload_mbps, last_upload_seconds, expected_seconds
+):
+    reports = [create_report(0, mbps) for mbps in upload_mbps]
+
+    seconds = PACING.get_report_seconds(reports, last_upload_seconds)
+
+    assert seconds == pytest.approx(expected_seconds)
+
+
+def test_small_plan_narrows_no_upload_and_leaves_the_window_to_training():
+    pacing, report = PACING.scale_uploads(25_000), create_report(2, 2)
+
+    assert pacing.select_narrow_positions({0: report}) == []
+    assert pacing.get_report_seconds([report], 0) > 554

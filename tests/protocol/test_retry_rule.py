@@ -1,316 +1,195 @@
-"""The leader's choice of a permitted survivor set, against a search of all subsets."""
+"""The retry check against linear algebra, and the leader's choice against all subsets."""
 
 import itertools
 import random
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from secagg.protocol.membership import RosterEntry
+from secagg.protocol.operations import Exclusion
 from secagg.protocol.rounds.known_sums import KnownSums
+from secagg.protocol.rounds.reporter_selection import ReporterSelection
 from secagg.protocol.rounds.retry_rule import RetryRule
-from secagg.protocol.rounds.survivor_search import select_deferred_sites, select_survivors
+from secagg.protocol.rounds.state import RetryState
 from secagg.protocol.wire import pack_indexes
-from secagg.simulation.records.retry_search import find_permitted_set
-
-MIN_ORGANIZATIONS = 3
 
 
-def create_rule(organizations, revealed_sets, trailer_sets=(), possible_sets=(), **policy_changes):
+def create_context(organizations, min_survivors=3, min_organizations=3):
+    """The sample is the whole roster."""
     sites = [RosterEntry(f"site-{index}", name, b"") for index, name in enumerate(organizations)]
-    policy = {"min_organizations": MIN_ORGANIZATIONS, "sample_size": len(sites), **policy_changes}
-    context = SimpleNamespace(roster=SimpleNamespace(sites=sites), policy=SimpleNamespace(**policy))
-    sums = KnownSums(
-        *(
-            tuple(pack_indexes(sorted(item)) for item in items)
-            for items in (revealed_sets, trailer_sets)
-        )
+
+    def find_set_error(positions):
+        names = [organizations[position] for position in positions]
+        is_admissible = len(names) >= min_survivors and len(set(names)) >= min_organizations
+        return None if is_admissible else "too few"
+
+    return SimpleNamespace(
+        roster=SimpleNamespace(sites=sites),
+        policy=SimpleNamespace(
+            sample_size=len(sites), min_survivors=min_survivors, min_organizations=min_organizations
+        ),
+        position_by_index=range(len(sites)),
+        find_set_error=find_set_error,
     )
-    packed_sets = [pack_indexes(sorted(item)) for item in possible_sets]
-    return RetryRule(context, KnownSums().merge_sums(sums), packed_sets)
 
 
-def choose_survivors(rule, generator, participants, live, min_survivors):
-    def is_admissible(sites):
-        organization_count = len(rule.get_organizations(sites))
-        return len(sites) >= min_survivors and organization_count >= rule.min_organizations
-
-    deferred = select_deferred_sites(rule, participants, generator, is_admissible)
-    return select_survivors(rule, live - deferred, live & deferred, is_admissible)
+def create_sums(revealed_sets):
+    packed_sets = tuple(pack_indexes(sorted(item)) for item in revealed_sets)
+    return KnownSums().merge_sums(KnownSums(packed_sets))
 
 
-def is_permitted(organizations, revealed_sets, survivors):
-    differences = ({organizations[index] for index in item ^ survivors} for item in revealed_sets)
-    return all(not names or len(names) >= MIN_ORGANIZATIONS for names in differences)
+def create_rule(organizations, revealed_sets, **options):
+    return RetryRule(create_context(organizations, **options), create_sums(revealed_sets))
 
 
-def run_retry(generator, organizations, revealed_sets, min_survivors):
-    """Sites are absent from the start or drop out later. Return the live and the chosen ones."""
-    participants = {index for index in range(len(organizations)) if generator.random() < 0.93}
-    live = {index for index in sorted(participants) if generator.random() < 0.93}
-    rule = create_rule(organizations, revealed_sets)
-    deferred = select_deferred_sites(
-        rule, participants, generator, lambda sites: len(sites) >= min_survivors
+def select_reporters(context, revealed_sets, available, seed=0, omitted_sites=()):
+    state = SimpleNamespace(
+        known_sums=create_sums(revealed_sets),
+        retry=RetryState(omitted_sites=dict.fromkeys(omitted_sites, Exclusion.BAD_SHARES)),
+        abort_count=0,
     )
-    survivors = select_survivors(
-        rule, live - deferred, live & deferred, lambda sites: len(sites) >= min_survivors
-    )
-    assert survivors is None or live - deferred <= survivors <= live
-    return live, survivors
+    exclusions = ReporterSelection(context, state, random.Random(seed)).select_exclusions(available)
+    return None if exclusions is None else available - exclusions.keys()
 
 
-@pytest.mark.parametrize("seed", range(20))
-def test_retry_counts_as_many_sites_as_the_rule_permits(seed):
-    generator = random.Random(seed)
-    for _ in range(30):
-        size = generator.randint(3, 10)
-        min_survivors = max(3, -(-2 * size // 3))
-        organizations = [str(generator.randrange(2 * size)) for _ in range(size)]
-        revealed = set(generator.sample(range(size), generator.randint(min_survivors, size)))
-
-        live, survivors = run_retry(generator, organizations, [revealed], min_survivors)
-
-        permitted_sizes = [
-            count
-            for count in range(min_survivors, len(live) + 1)
-            for subset in itertools.combinations(live, count)
-            if is_permitted(organizations, [revealed], set(subset))
-        ]
-        assert (survivors and len(survivors)) == max(permitted_sizes, default=None)
-        assert survivors is None or is_permitted(organizations, [revealed], survivors)
+def can_isolate(site_sets, site_count, isolated_sites):
+    """Whether a nonzero combination of the sums holds only `isolated_sites`."""
+    matrix = np.array([[index in item for index in range(site_count)] for item in site_sets], float)
+    others = [index for index in range(site_count) if index not in isolated_sites]
+    return np.linalg.matrix_rank(matrix[:, others]) < np.linalg.matrix_rank(matrix)
 
 
-@pytest.mark.parametrize("seed", range(20))
-def test_each_of_many_retries_has_a_permitted_set(seed):
-    generator, organizations = random.Random(seed), [str(index) for index in range(40)]
-    revealed_sets = [set(range(40))]
-    for _ in range(8):
-        _, survivors = run_retry(generator, organizations, revealed_sets, 21)
+@pytest.mark.parametrize("seed", range(10))
+def test_no_combination_of_permitted_sums_isolates_two_organizations(seed):
+    generator, set_counts = random.Random(seed), []
+    for _ in range(10):
+        organizations, revealed_sets = generator.choices("abcdefgh", k=14), []
+        context = create_context(organizations)
+        for _ in range(30):
+            survivors = set(generator.sample(range(14), generator.randint(8, 14)))
+            rule = RetryRule(context, create_sums(revealed_sets))
+            if not context.find_set_error(survivors) and rule.is_permitted(survivors):
+                revealed_sets.append(survivors)
 
-        assert is_permitted(organizations, revealed_sets, survivors)
-        revealed_sets.append(set(survivors))
+        for pair in itertools.combinations("abcdefgh", 2):
+            sites = {index for index, name in enumerate(organizations) if name in pair}
+            assert not can_isolate(revealed_sets, 14, sites)
+        set_counts.append(len(revealed_sets))
+    assert max(set_counts) >= 3
 
 
-def test_another_sample_defers_nobody():
-    rule = create_rule([str(index) for index in range(20)], [range(10)], sample_size=10)
-
-    assert select_deferred_sites(rule, set(range(3, 13)), random.Random(0), bool) == set()
-
-
-def test_sums_that_combine_to_one_site_are_refused_although_each_pair_is_permitted():
-    organizations, sites = [str(index) for index in range(20)], set(range(20))
+@pytest.mark.parametrize(
+    "isolated_sites", [{6}, {6, 7}, {17, 18, 19}], ids=["site", "pair", "organization"]
+)
+def test_sums_that_combine_to_few_sites_are_refused_although_each_pair_differs(isolated_sites):
+    sites = set(range(20))
     revealed_sets = [sites, sites - {0, 1, 2}, sites - {3, 4, 5}]
-    survivors = sites - set(range(7))
-    assert is_permitted(organizations, revealed_sets, survivors)
+    survivors = sites - set(range(6)) - isolated_sites
+    rule = create_rule("abcdefghijklmnopzzzz", revealed_sets)
 
-    assert create_rule(organizations, revealed_sets).list_exposed_sites(survivors) == ["site-6"]
+    assert can_isolate([*revealed_sets, survivors], 20, isolated_sites)
+    assert not rule.is_permitted(survivors)
+    assert rule.list_exposed_sites(survivors) == [f"site-{item}" for item in sorted(isolated_sites)]
 
 
 @pytest.mark.parametrize("min_organizations", [1, 2])
 def test_sums_differ_by_three_sites_under_any_policy(min_organizations):
-    sites = set(range(9))
-    rule = create_rule("aaabbbccc", [sites], min_organizations=min_organizations)
+    sites, context = set(range(9)), create_context("aaabbbccc", 6, min_organizations)
+    rule = RetryRule(context, create_sums([sites]))
 
     assert rule.list_exposed_sites(sites - {4}) == ["site-4"]
     assert rule.list_exposed_sites(sites - {0, 4}) == ["site-0", "site-4"]
-    assert len(choose_survivors(rule, random.Random(0), sites, sites - {4}, 6)) == 6
+    assert len(select_reporters(context, [sites], sites - {4})) == 6
 
 
-def test_sums_of_one_organization_do_not_combine_to_one_site():
-    sites = set(range(20))
-    rule = create_rule("a" * 20, [sites, sites - {0, 1, 2}, sites - {3, 4, 5}], min_organizations=1)
+def test_site_beyond_the_roster_adds_no_organization():
+    rule = create_rule("abcdef", [{0, 1, 2, 3, 4, 5, 99}])
 
-    assert rule.list_exposed_sites(sites - set(range(7))) == ["site-6"]
-
-
-@pytest.mark.parametrize("seed", range(20))
-def test_search_avoids_a_second_revealed_set(seed):
-    sites = set(range(10))
-    rule = create_rule("abcdefghij", [sites - {0, 1, 2}, sites])
-
-    assert len(choose_survivors(rule, random.Random(seed), sites - {5}, sites - {5}, 7)) == 7
-
-
-@pytest.mark.parametrize("seed", range(4))
-def test_retries_find_a_permitted_set_among_several_revealed_ones(seed):
-    generator, feasible_count = random.Random(seed), 0
-    for _ in range(50):
-        size = generator.randint(8, 13)
-        min_survivors, sites = -(-2 * size // 3), range(size)
-        revealed_sets = [
-            set(generator.sample(sites, generator.randint(min_survivors, size)))
-            for _ in range(generator.randint(2, 3))
-        ]
-        live = {index for index in sites if generator.random() < 0.9}
-        rule = create_rule(list(map(str, sites)), revealed_sets)
-        is_feasible = any(
-            rule.is_permitted(set(subset))
-            for count in range(min_survivors, len(live) + 1)
-            for subset in itertools.combinations(live, count)
-        )
-
-        survivors = choose_survivors(rule, generator, live, live, min_survivors)
-
-        assert (survivors is not None) == is_feasible
-        feasible_count += is_feasible
-    assert feasible_count > 20
-
-
-@pytest.mark.parametrize("seed", range(10))
-def test_only_site_of_an_organization_stays_after_a_trailer(seed):
-    organizations, sites = "a" * 10 + "b" * 10 + "c", set(range(21))
-    arguments = (random.Random(seed), sites - {0}, sites - {0}, 14)
-
-    survivors = choose_survivors(create_rule(organizations, [], [sites]), *arguments)
-
-    assert len(survivors) == 18
-    assert {organizations[index] for index in sites - survivors} == {"a", "b"}
-    # Either organization could subtract its own sites from the difference of two vectors.
-    assert choose_survivors(create_rule(organizations, [sites]), *arguments) is None
-
-
-@pytest.mark.parametrize(
-    ("site_count", "min_survivors", "expected_difference"),
-    [(40, 27, 10), (40, 34, 6), (40, 37, 3), (600, 400, 60), (600, 580, 20)],
-)
-def test_vectors_differ_by_as_many_sites_as_can_be_spared(
-    site_count, min_survivors, expected_difference
-):
-    sites = set(range(site_count))
-    rule = create_rule(list(map(str, sites)), [sites])
-
-    survivors = choose_survivors(rule, random.Random(0), sites, sites - {7}, min_survivors)
-
-    assert len(sites - survivors) == expected_difference
+    assert not rule.is_permitted({2, 3, 4, 5})
+    assert rule.list_exposed_sites({2, 3, 4, 5}) == ["site-0", "site-1", "(not in the roster)"]
 
 
 def test_no_set_is_forgotten_when_the_state_is_full():
     generator, sites = random.Random(0), range(2400)
     site_sets = [set(generator.sample(sites, 500)) for _ in range(201)]
     organizations = list(map(str, sites))
-    rule, full_rule = (create_rule(organizations, site_sets[:count]) for count in (20, 200))
+    rule, full_rule = (create_rule(organizations, site_sets[:count]) for count in (5, 200))
 
     assert rule.is_permitted(site_sets[200]) and not full_rule.is_permitted(site_sets[200])
     assert not rule.is_permitted(site_sets[0] - {min(site_sets[0])})
     assert not full_rule.is_permitted(site_sets[199] - {min(site_sets[199])})
-    assert full_rule.is_permitted(site_sets[0]) and len(full_rule.known_sets) < 140
+    assert full_rule.is_permitted(site_sets[0]) and len(full_rule.revealed_sets) < 140
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_rule_agrees_with_the_independent_check_of_the_simulator(seed):
-    generator, outcomes = random.Random(seed), []
-    while len(outcomes) < 120:
-        organizations, revealed_sets = generator.choices(range(6), k=16), []
-        for _ in range(6):
-            survivors = frozenset(generator.sample(range(16), generator.randint(12, 16)))
-            rule = create_rule(organizations, revealed_sets)
-            expected = find_permitted_set(
-                survivors, revealed_sets, organizations, 3, survivors.__eq__
+@pytest.mark.parametrize("seed", range(20))
+def test_leader_finds_a_set_whenever_the_rule_permits_one(seed):
+    generator, feasible_count = random.Random(seed), 0
+    for _ in range(60):
+        size = generator.randint(3, 11)
+        min_survivors = generator.randint(max(3, size // 2 + 1), size)
+        organizations = [str(generator.randrange(2 * size)) for _ in range(size)]
+        context, revealed_sets = create_context(organizations, min_survivors), []
+        for _ in range(3):
+            live = {index for index in range(size) if generator.random() < 0.9}
+            rule = RetryRule(context, create_sums(revealed_sets))
+            is_feasible = any(
+                rule.is_permitted(set(subset)) and not context.find_set_error(subset)
+                for count in range(min_survivors, len(live) + 1)
+                for subset in itertools.combinations(live, count)
             )
 
-            outcomes.append(rule.is_permitted(survivors))
+            reporters = select_reporters(context, revealed_sets, live, seed)
 
-            assert outcomes[-1] == (expected is not None)
-            revealed_sets += [survivors] * outcomes[-1]
-    assert 20 < sum(outcomes) < 100
+            assert (reporters is not None) == is_feasible, (organizations, revealed_sets, live)
+            if reporters is not None:
+                assert rule.is_permitted(reporters) and not context.find_set_error(reporters)
+                feasible_count += bool(revealed_sets)
+                revealed_sets.append(reporters)
+    assert feasible_count > 20
 
 
-@pytest.mark.parametrize("isolated_sites", [{6, 7}, {17, 18, 19}], ids=["pair", "organization"])
-def test_sums_do_not_combine_to_a_pair_or_an_organization(isolated_sites):
-    sites = set(range(20))
-    rule = create_rule("abcdefghijklmnopzzzz", [sites, sites - {0, 1, 2}, sites - {3, 4, 5}])
+def test_another_sample_leaves_out_nobody():
+    context = create_context(list(map(str, range(20))), 7)
+    context.policy.sample_size = 10
 
-    assert not rule.is_permitted(sites - set(range(6)) - isolated_sites)
+    assert select_reporters(context, [range(10)], set(range(3, 13))) == set(range(3, 13))
+
+
+@pytest.mark.parametrize(
+    ("site_count", "min_survivors", "expected_difference"),
+    [(40, 21, 10), (40, 27, 7), (40, 37, 3), (600, 400, 60), (600, 580, 10)],
+)
+def test_vectors_differ_by_a_quarter_of_the_sample_or_half_of_the_spare_sites(
+    site_count, min_survivors, expected_difference
+):
+    sites = set(range(site_count))
+    context = create_context(list(map(str, sites)), min_survivors)
+
+    assert len(sites - select_reporters(context, [sites], sites - {7})) == expected_difference
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_difference_cannot_take_the_only_site_of_a_required_organization(seed):
+    sites, context = set(range(21)), create_context("a" * 10 + "b" * 10 + "c", 14)
+
+    # Either organization could subtract its own sites from a difference of only "a" and "b".
+    assert select_reporters(context, [sites], sites - {0}, seed) is None
+    assert select_reporters(context, [sites], sites, seed) == sites
+
+
+def test_omitted_site_is_counted_if_no_version_is_possible_without_it():
+    sites, context = set(range(5)), create_context("abcde", 4)
+
+    assert select_reporters(context, [], sites, omitted_sites=[3, 1]) == sites - {3}
+    assert select_reporters(context, [sites], sites, omitted_sites=[3]) == sites
 
 
 @pytest.mark.xfail(strict=True, reason="SEC-9: the leader picks the cover without the weights")
 def test_large_site_always_has_a_large_cover():
     sites, large_sites = set(range(40)), set(range(4, 40, 5))
-    rule, live = create_rule(list(map(str, sites)), [sites]), sites - {19}
+    context = create_context(list(map(str, sites)), 27)
 
     for seed in range(40):
-        assert len(large_sites - choose_survivors(rule, random.Random(seed), live, live, 27)) > 1
-
-
-def test_equal_set_is_refused_if_another_revealed_set_differs_by_one_site():
-    survivors = set(range(5))
-
-    assert create_rule("abcde", [survivors]).is_permitted(survivors)
-    rule = create_rule("abcde", [survivors, survivors - {1}])
-    assert rule.list_exposed_sites(survivors) == ["site-1"]
-
-
-@pytest.mark.parametrize(
-    ("organizations", "min_organizations", "expected_count"),
-    [
-        ("abcdefghijkl", 5, 5),
-        ("aabbcc", 3, 3),
-        ("aabbccde", 5, 3),
-        ("aabbcde", 4, 3),
-        ("aabc", 3, 2),
-    ],
-)
-def test_trailers_differ_by_every_organization_that_can_lose_a_site(
-    organizations, min_organizations, expected_count
-):
-    sites = set(range(len(organizations)))
-    rule = create_rule(organizations, [], [sites], min_organizations=min_organizations)
-
-    for absent in itertools.combinations(sites, max(3, expected_count)):
-        is_covered = len({organizations[index] for index in absent}) >= expected_count
-        assert rule.is_permitted(sites - set(absent)) == is_covered
-    for absent in itertools.combinations(sites, expected_count - 1):
-        assert not rule.is_permitted(sites - set(absent))
-
-
-@pytest.mark.parametrize("seed", range(10))
-@pytest.mark.parametrize(
-    ("organizations", "absent_sets", "min_survivors"),
-    [
-        ("aaaabbbccd", [set(), {0, 4, 7}, {4, 8}], 7),
-        ("abcdefghijklmno", [{4}, {0, 1}, {2, 3}, {0, 1, 2, 3, 5}], 9),
-    ],
-    ids=["only_site", "combination"],
-)
-def test_search_extends_beyond_the_covering_sites(organizations, absent_sets, min_survivors, seed):
-    *revealed_sets, live = (set(range(len(organizations))) - item for item in absent_sets)
-    rule = create_rule(organizations, revealed_sets)
-
-    assert choose_survivors(rule, random.Random(seed), live, live, min_survivors)
-
-
-def test_possible_sets_defer_few_uploads_of_a_large_sample():
-    generator, sites = random.Random(0), set(range(600))
-    possible_sets = [set(generator.sample(range(600), 540)) for _ in range(15)]
-    rule = create_rule([str(index % 380) for index in sites], [], possible_sets=possible_sets)
-
-    assert len(select_deferred_sites(rule, sites, generator, lambda item: len(item) >= 400)) < 100
-    for item in possible_sets:
-        for live in (item | {min(sites - item)}, item - {min(item)}):
-            survivors = choose_survivors(rule, generator, sites, live, 400)
-            assert len(survivors ^ item) not in (1, 2)
-
-
-def test_possible_set_without_spare_sites_can_be_repeated():
-    sites, possible_set = set(range(600)), set(range(400))
-    rule = create_rule(list(map(str, sites)), [], possible_sets=[possible_set])
-
-    assert choose_survivors(rule, random.Random(0), sites, set(range(401)), 400) == possible_set
-
-
-@pytest.mark.parametrize("site_count", range(6, 10))
-def test_deferred_sites_leave_no_avoidable_small_difference(site_count):
-    def is_admissible(survivors):
-        return len(survivors) >= min_survivors
-
-    generator, sites = random.Random(site_count), set(range(site_count))
-    min_survivors = round(2 * site_count / 3)
-    for _ in range(150):
-        absent_sets = [generator.sample(sorted(sites), generator.randint(0, 2)) for _ in range(5)]
-        possible_sets = [sites - set(item) for item in absent_sets]
-        rule = create_rule(list(map(str, sites)), [], possible_sets=possible_sets)
-
-        survivors = choose_survivors(rule, generator, sites, sites, min_survivors)
-
-        best = select_survivors(rule, set(), sites, is_admissible)
-        assert rule.list_close_flags(survivors) == rule.list_close_flags(best)
+        assert len(large_sites - select_reporters(context, [sites], sites - {19}, seed)) > 1

@@ -11,6 +11,7 @@ from secagg.protocol.operations import AbortReason, Exclusion
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.leader import Leader
 from secagg.protocol.rounds.presence import Departure
+from secagg.protocol.rounds.state import Phase
 from secagg.protocol.wire import pack_indexes
 from tests.faults.test_leader_deadlines import LATE_SITE, Round
 from tests.protocol.membership_fixtures import get_membership
@@ -98,8 +99,7 @@ def test_round_on_the_cadence_waits_for_no_prefetch():
 def test_only_a_live_slow_site_makes_the_delta_coarse(is_live):
     coordinator = MemoryCoordinator(get_membership(SITE_COUNT, 3))
     positions = list(range(SITE_COUNT if is_live else SLOW_SITE))
-    for close_phase in ("close_keys", "close_shares", "close_upload", "close_confirm"):
-        getattr(coordinator, close_phase)(positions)
+    coordinator.advance_to_phase(Phase.REVEAL, positions)
     coordinator.view.pacing = COLD_PACING
     leader = Leader(coordinator.view, random.Random(1), -1000.0)
     leader.presence.connect_site("link", SLOW_SITE, -1000.0)
@@ -167,3 +167,45 @@ def test_expected_end_is_that_of_the_last_site_that_can_finish():
     round_.advance_to(TAKEOVER_END_SECONDS + 3)
 
     assert round_.leader.collection.expected_upload_end == pytest.approx(round_.now + 300, abs=3)
+
+
+def run_barrier(download_seconds, upload_rate):
+    """Return the exclusions and the time of the close. The report deadline is at 285 s."""
+    round_ = Round(round_seconds=600)
+    round_.start_reports(range(LATE_SITE))
+    round_.coordinator.view.pacing = COLD_PACING
+    leader, run = round_.leader, round_.coordinator.run.state.digest
+    while (proposal := leader.plan_step(round_.now)) is None:
+        round_.now += 1
+        report = Report(
+            run=run,
+            target_version=0,
+            download_bytes_left=max(0, int((download_seconds - round_.now) * SLOW_RATE)),
+            download_rate=SLOW_RATE,
+            upload_rate=upload_rate,
+        )
+        leader.receive_message(LATE_SITE, report)
+        if round_.now >= download_seconds + 60:
+            round_.send_answers([LATE_SITE])
+    return proposal.state.attempt.run.exclusions, round_.now
+
+
+def test_barrier_waits_for_a_slow_site_to_download_and_train():
+    assert run_barrier(120, SLOW_RATE) == ({}, pytest.approx(180, abs=1))
+
+
+def test_trainer_beyond_the_report_deadline_has_timed_out():
+    expected = {LATE_SITE: Exclusion.TRAINING_TIMED_OUT}
+
+    assert run_barrier(250, SLOW_RATE) == (expected, pytest.approx(285, abs=1))
+
+
+@pytest.mark.parametrize(
+    ("download_seconds", "upload_rate"),
+    [pytest.param(330, FAST_RATE, id="download"), pytest.param(120, SLOW_RATE // 3, id="upload")],
+)
+def test_site_that_cannot_finish_does_not_hold_the_barrier(download_seconds, upload_rate):
+    exclusions, ended_at = run_barrier(download_seconds, upload_rate)
+
+    assert exclusions == {LATE_SITE: Exclusion.LINK_TOO_SLOW}
+    assert ended_at < TAKEOVER_END_SECONDS + 15

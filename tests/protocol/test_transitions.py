@@ -7,10 +7,10 @@ from msgspec.structs import replace
 
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.protocol.membership import sign_document
-from secagg.protocol.messages import Confirmation, RevealAnswer
-from secagg.protocol.operations import AbortReason, AllowRetry, ChangeMembership, Exclusion
+from secagg.protocol.messages import Confirmation, RevealAnswer, SumRefusal
+from secagg.protocol.operations import AbortReason, AllowRetry, ChangeMembership
 from secagg.protocol.rounds import transitions
-from secagg.protocol.rounds.commands import apply_command
+from secagg.protocol.rounds.commands import apply_command, change_base
 from secagg.protocol.rounds.leader import Leader
 from secagg.protocol.rounds.requests import accept_answer
 from secagg.protocol.rounds.retry_rule import RetryRule
@@ -19,8 +19,9 @@ from secagg.protocol.rounds.transitions import CheckpointRejectedError
 from secagg.protocol.rounds.waivers import create_waiver, sign_waiver
 from secagg.protocol.signatures import sign_payload
 from secagg.protocol.signed_base import sign_base
-from secagg.protocol.vector.error_bounds import ErrorBounds
-from secagg.protocol.wire import create_blob_ref, encode, pack_indexes
+from secagg.protocol.rounds.state import Phase
+from secagg.protocol.sharing.reports import SumKind
+from secagg.protocol.wire import create_blob_ref, encode, pack_indexes, pack_positions
 from tests.protocol.membership_fixtures import derive_signing_key, get_membership
 from tests.protocol.memory_run import MemoryCoordinator, create_checkpoint
 
@@ -31,8 +32,7 @@ def coordinator():
 
 
 def test_checkpoints_are_disjoint_idempotent_and_only_grow(coordinator):
-    coordinator.close_keys()
-    coordinator.close_shares()
+    coordinator.advance_to_phase(Phase.UPLOAD)
     uploads = coordinator.create_uploads()
 
     def propose_checkpoint(source, sequence_number, positions):
@@ -64,34 +64,37 @@ def create_waiver_command(coordinator, signing_key=None):
 
 def test_waiver_needs_the_authority_and_clears_only_its_own_sets_and_base(coordinator):
     coordinator.advance_to_reveal([0, 1, 2])
+    coordinator.open_vector()
     coordinator.commit(transitions.abort_for_deadline(coordinator.state, coordinator.run, 1.0))
     command = create_waiver_command(coordinator)
     with pytest.raises(ProtocolError, match="invalid waiver signature"):
         apply_command(coordinator.view, create_waiver_command(coordinator, derive_signing_key("x")))
     coordinator.open_attempt()
     coordinator.advance_to_reveal([2, 3, 4])
+    coordinator.open_vector()
     coordinator.commit(transitions.abort_for_deadline(coordinator.state, coordinator.run, 1.0))
 
     coordinator.commit(apply_command(coordinator.view, command))
 
-    assert coordinator.state.trailer_sets == (pack_indexes([2, 3, 4]),)
+    assert coordinator.state.revealed_sets == (pack_indexes([2, 3, 4]),)
     coordinator.open_attempt()
     coordinator.complete_round()
     with pytest.raises(ProtocolError, match="signed for another base"):
         apply_command(coordinator.view, command)
 
 
-def test_abort_after_certificate_restricts_later_survivor_sets(coordinator):
+def test_abort_after_an_opened_vector_restricts_later_survivor_sets(coordinator):
     coordinator.advance_to_reveal([0, 1, 2])
+    coordinator.open_vector()
     coordinator.commit(transitions.abort_for_deadline(coordinator.state, coordinator.run, 1.0))
 
     context = coordinator.membership.create_context()
     rule = RetryRule(context, coordinator.state.known_sums)
-    assert rule.list_exposed_sites({0, 1, 2}) == []
+    assert rule.is_permitted({0, 1, 2})
     assert rule.list_exposed_sites({0, 1, 2, 4}) == ["site-4"]
-    assert rule.list_exposed_sites({0, 1, 3, 4}) == []
+    assert rule.is_permitted({0, 1, 3, 4})
     coordinator.commit(apply_command(coordinator.view, create_waiver_command(coordinator)))
-    assert RetryRule(context, coordinator.state.known_sums).list_exposed_sites({0, 1, 2, 4}) == []
+    assert RetryRule(context, coordinator.state.known_sums).is_permitted({0, 1, 2, 4})
 
 
 @pytest.mark.parametrize("opens_vector", [False, True])
@@ -104,8 +107,6 @@ def test_abort_records_what_was_opened(coordinator, opens_vector):
 
     survivors = pack_indexes([0, 1, 2])
     assert proposal.state.revealed_sets == (survivors,) * opens_vector
-    assert proposal.state.trailer_sets == (survivors,) * (not opens_vector)
-    assert survivors in proposal.records.values()
 
 
 def test_open_attempt_keeps_its_retry_rule_after_a_policy_change():
@@ -114,7 +115,7 @@ def test_open_attempt_keeps_its_retry_rule_after_a_policy_change():
     state = replace(coordinator.state, revealed_sets=(pack_indexes(range(9)),))
     coordinator.commit(transitions.Proposal(state))
     coordinator.close_keys()
-    coordinator.close_shares(range(6))
+    coordinator.advance_to_phase(Phase.UPLOAD, range(6))
     policy = replace(membership.policy, serial=1, min_organizations=3)
     command = ChangeMembership(signed_policy=sign_document(membership.signing_key, policy))
     coordinator.commit(apply_command(coordinator.view, command))
@@ -153,25 +154,35 @@ def test_waiver_after_a_publication_keeps_the_cadence(coordinator):
     assert get_opening_time(coordinator.state) == coordinator.state.settings.round_seconds
 
 
-def test_deferred_upload_is_refused_until_it_is_released(coordinator):
-    coordinator.close_keys()
-    coordinator.close_shares(deferred=[3, 4])
-    uploads = coordinator.create_uploads()
-
-    def propose_checkpoint(*positions):
-        members = {position: uploads[position] for position in positions}
-        checkpoint = create_checkpoint(coordinator.run, coordinator.blobs, members)
-        return transitions.commit_checkpoint(coordinator.view, checkpoint)
+def test_upload_from_outside_the_bound_set_is_refused(coordinator):
+    coordinator.advance_to_phase(Phase.REPORT)
+    coordinator.close_reports(range(4))
+    coordinator.advance_to_phase(Phase.UPLOAD)
+    checkpoint = create_checkpoint(coordinator.run, coordinator.blobs, coordinator.create_uploads())
 
     with pytest.raises(CheckpointRejectedError) as rejection:
-        propose_checkpoint(0, 3, 4)
-    assert rejection.value.duplicates == [3, 4]
-    left_out = {1: Exclusion.DISCONNECTED, 4: Exclusion.RETRY_RULE}
-    coordinator.commit(transitions.release_uploads(coordinator.state, coordinator.run, left_out))
-    with pytest.raises(CheckpointRejectedError) as rejection:
-        propose_checkpoint(0, 1, 3, 4)
-    assert rejection.value.duplicates == [1, 4]
-    assert propose_checkpoint(0, 2, 3) is not None
+        forged = replace(checkpoint, members=pack_positions(range(5), 5))
+        transitions.commit_checkpoint(coordinator.view, forged)
+    assert rejection.value.duplicates == [4]
+    assert transitions.commit_checkpoint(coordinator.view, checkpoint) is not None
+
+
+@pytest.mark.parametrize("source_version", [None, 0], ids=["replacement", "revert"])
+def test_new_base_needs_accepted_disclosure_and_starts_a_new_round(coordinator, source_version):
+    coordinator.advance_to_reveal()
+    coordinator.open_vector()
+
+    def propose_base(**options):
+        key, state = coordinator.membership.signing_key, coordinator.state
+        model = state.head_manifest.model
+        base = sign_base(key, state.head_digest, model, source_version, **options)
+        return change_base(coordinator.view, base, 1.0)
+
+    with pytest.raises(ConfigurationError, match="--accept-disclosure"):
+        propose_base()
+    state = propose_base(accepts_disclosure=True).state
+    assert state.last_attempt.abort_reason is AbortReason.BASE_CHANGED
+    assert not state.known_sums
 
 
 def test_publication_after_deadline_becomes_abort(coordinator):
@@ -182,9 +193,7 @@ def test_publication_after_deadline_becomes_abort(coordinator):
         state,
         run,
         (state.head_manifest.model,) * 3,
-        error_bounds=ErrorBounds(0.0, ()),
-        metrics={},
-        scales=state.scales,
+        version=None,
         now=run.attempt.deadline,
     )
 
@@ -223,7 +232,21 @@ def test_node_refuses_invalid_answers_and_ignores_late_ones(coordinator):
     assert_refused(1, shares, "does not commit to its mask key")
     assert_refused(0, replace(shares, bundle=shares.bundle[:-1]), "bundle has")
     coordinator.close_shares()
-    coordinator.close_upload()
+    report = coordinator.collect_answers([0])[0]
+    assert_refused(1, report, "does not match its digest")
+    assert_refused(0, replace(report, bundle=report.bundle[:-1]), "report bundle has")
+    coordinator.close_reports([0, 1, 2])
+    size_confirmation = coordinator.collect_answers([0])[0]
+    assert_refused(1, size_confirmation, "invalid sum signature")
+    assert not accept_answer(coordinator.run, 0, replace(size_confirmation, kind=SumKind.BOUND))
+    coordinator.close_phase()
+    assert_refused(0, replace(coordinator.collect_answers([0])[0], share=b""), "share has 0 bytes")
+    for senders in ([], [3]):
+        refusal = SumRefusal(keys.run, SumKind.SIZE, pack_positions(senders, 5))
+        assert_refused(0, refusal, "must name senders of the size sum")
+    coordinator.close_phase()
+    assert_refused(0, replace(size_confirmation, kind=SumKind.BOUND), "invalid sum signature")
+    coordinator.advance_to_phase(Phase.CONFIRM)
     assert_refused(0, Confirmation(keys.run, bytes(64)), "invalid statement signature")
     coordinator.close_confirm()
     assert_refused(0, RevealAnswer(keys.run, b""), "shares has 0 bytes")
