@@ -74,10 +74,8 @@ from secagg.protocol.rounds.state import (
     ClusterState,
     get_attempt_key,
     get_audit_key,
-    get_revealed_set_range,
     get_roster_key,
     get_version_key,
-    parse_known_sum_records,
 )
 from secagg.protocol.settings import Settings
 from secagg.protocol.signed_base import SignedBase
@@ -359,13 +357,8 @@ async def _rewrite_state(
         earlier_state = _create_state(
             items, version, lambda blob: read_intact_blob(blobs, blob), membership, state.settings
         )
-        # The leader reads this range again, and waits for a waiver if a record is corrupt.
-        aborted = await _list_readable_records(
-            store, *get_revealed_set_range(items[version].manifest.model.digest)
-        )
-        sums = parse_known_sum_records((item.key, item.value) for item in aborted)
         state = replace(
-            earlier_state.replace_known_sums(sums.merge_sums(earlier_state.known_sums)),
+            earlier_state,
             signed_revocations=state.signed_revocations,
             renewals=state.renewals,
             attempt_count=state.attempt_count,
