@@ -37,6 +37,7 @@ __all__ = [
     "decode_zigzag",
     "get_backend_name",
     "get_packed_size",
+    "measure_changes",
     "pack_words",
     "round_values",
     "subtract_values",
@@ -183,6 +184,20 @@ def subtract_values(
     backend = _backend if minuends.dtype == subtrahends.dtype == np.float32 else library
     backend.subtract_values(
         differences, np.ascontiguousarray(minuends), np.ascontiguousarray(subtrahends)
+    )
+
+
+def measure_changes(
+    minuends: NDArray[Any], subtrahends: NDArray[Any]
+) -> tuple[float, float, float, float]:
+    """Return the differences' largest absolute value and norm, and the extremes of `minuends`.
+
+    All four are NaN if a difference is not finite. Only float32 has C code. The norm is the one
+    result whose last bits depend on the backend.
+    """
+    backend = _backend if minuends.dtype == subtrahends.dtype == np.float32 else library
+    return backend.measure_changes(
+        np.ascontiguousarray(minuends), np.ascontiguousarray(subtrahends)
     )
 
 

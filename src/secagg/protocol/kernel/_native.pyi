@@ -53,6 +53,9 @@ def subtract_values(
     subtrahends: NDArray[np.float32],
     /,
 ) -> None: ...
+def measure_changes(
+    variant: str, minuends: NDArray[np.float32], subtrahends: NDArray[np.float32], /
+) -> tuple[float, float, float, float]: ...
 def round_values(
     variant: str,
     integers: NDArray[np.int64],

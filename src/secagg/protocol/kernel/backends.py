@@ -27,6 +27,7 @@ class Backend:
     compute_grid_values: Callable[[NDArray[Any], NDArray[Any], float, int], None]
     apply_grid_codes: Callable[[NDArray[Any], NDArray[Any], float, int], None]
     subtract_values: Callable[[NDArray[np.float64], NDArray[Any], NDArray[Any]], None]
+    measure_changes: Callable[[NDArray[Any], NDArray[Any]], tuple[float, float, float, float]]
     round_values: Callable[[NDArray[np.int64], NDArray[np.float64], NDArray[np.int16]], None]
 
 
@@ -47,6 +48,7 @@ def list_backends() -> dict[str, Backend]:
                 partial(_native.compute_grid_values, name),
                 partial(_native.apply_grid_codes, name),
                 partial(_native.subtract_values, name),
+                partial(_native.measure_changes, name),
                 partial(_native.round_values, name),
             )
     backends["library"] = Backend(
@@ -59,6 +61,7 @@ def list_backends() -> dict[str, Backend]:
         library.compute_grid_values,
         library.apply_grid_codes,
         library.subtract_values,
+        library.measure_changes,
         library.round_values,
     )
     return backends

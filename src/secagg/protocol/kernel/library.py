@@ -4,6 +4,8 @@ This is the reference for the C extension, and the backend where the extension i
 Arguments are validated by the package's public functions.
 """
 
+import math
+import sys
 from typing import Any, Final
 
 import numpy as np
@@ -156,7 +158,36 @@ def apply_grid_codes(
 def subtract_values(
     differences: NDArray[np.float64], minuends: NDArray[Any], subtrahends: NDArray[Any], /
 ) -> None:
-    np.subtract(minuends, subtrahends, out=differences, dtype=np.float64)
+    if minuends.dtype.kind in "iu" and minuends.itemsize == 8:
+        # float64 cannot hold every 64-bit integer, so the difference is taken first.
+        distances = np.maximum(minuends, subtrahends) - np.minimum(minuends, subtrahends)
+        signs = np.where(minuends < subtrahends, -1.0, 1.0)
+        np.multiply(distances.view(np.uint64), signs, out=differences)
+    else:
+        np.subtract(minuends, subtrahends, out=differences, dtype=np.float64)
+
+
+def measure_changes(
+    minuends: NDArray[Any], subtrahends: NDArray[Any], /
+) -> tuple[float, float, float, float]:
+    magnitude = norm = 0.0
+    smallest, largest = math.inf, -math.inf
+    buffer = np.empty(min(len(minuends), _TILE_LENGTH), dtype=np.float64)
+    for start in range(0, len(minuends), _TILE_LENGTH):
+        tile = minuends[start : start + _TILE_LENGTH]
+        values = buffer[: len(tile)]
+        with np.errstate(over="ignore", invalid="ignore"):
+            subtract_values(values, tile, subtrahends[start : start + _TILE_LENGTH])
+        if not math.isfinite(tile_magnitude := max(float(values.max()), -float(values.min()))):
+            return math.nan, math.nan, math.nan, math.nan
+        if tile_magnitude:
+            magnitude = max(magnitude, tile_magnitude)
+            values /= tile_magnitude  # The squares could otherwise overflow or underflow.
+            norm = math.hypot(norm, tile_magnitude * math.sqrt(np.einsum("i,i", values, values)))
+        if tile.itemsize == 2:
+            tile = tile.astype(np.float32)  # NumPy compares 16-bit floats one at a time.
+        smallest, largest = min(smallest, float(tile.min())), max(largest, float(tile.max()))
+    return magnitude, min(norm, sys.float_info.max), smallest, largest
 
 
 def round_values(

@@ -1,5 +1,6 @@
 """From the unmasked sum to the next version, or to the reason why there is none."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -8,28 +9,32 @@ import numpy as np
 from numpy.typing import NDArray
 
 from secagg.protocol.kernel import CHECKSUM_PRIME, add_masks, compute_checksum
+from secagg.protocol.membership import Policy
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.sharing.keys import derive_key
 from secagg.protocol.vector.delta import encode_block, encode_delta_header
-from secagg.protocol.vector.encoding import UploadFormat
+from secagg.protocol.vector.encoding import PHASE_COUNT, WORD_BITS, UploadFormat
 from secagg.protocol.vector.error_bounds import ErrorBounds
 from secagg.protocol.vector.grid import Grid
-from secagg.protocol.vector.model import BLOCK_VALUES, Model, Segment, split_range
-from secagg.protocol.vector.noise import get_dither_width, get_narrowing_bias, get_worst_noise
-from secagg.protocol.vector.precision import Scales, derive_calibrated_scales, derive_scales
+from secagg.protocol.vector.model import BLOCK_VALUES, Model, Segment
 from secagg.protocol.vector.rounding import Rounding, plan_rounding
 from secagg.protocol.vector.signs import restrict_signs
 from secagg.protocol.vector.trailer import Totals
 
 _METRIC_DIGITS = 7
 """A mean at full precision would give its denominator, the total sample count."""
+_MAX_RARE_SITE_COUNT = 2
+_MAX_LISTED_NAME_COUNT = 8
 
 
 @dataclass(frozen=True)
 class DecodedVersion:
     error_bounds: ErrorBounds
     metrics: dict[str, float]
-    scales: Scales
+    changed_site_count: int
+    """The survivors that changed any value of the model."""
+    rarely_changed_tensors: tuple[str, ...]
+    """The first few names of tensors that only one or two survivors changed."""
 
 
 @dataclass(frozen=True, repr=False)
@@ -43,8 +48,6 @@ class DecodedBlock:
 class DecodingFailure:
     reason: AbortReason
     message: str
-    scales: Scales | None = None
-    """Set if the trailer was intact, so that the retry gets suitable steps."""
 
 
 CHECKSUM_FAILURE = DecodingFailure(
@@ -54,58 +57,43 @@ CHECKSUM_FAILURE = DecodingFailure(
 )
 
 
-def decode_calibration(
-    upload_format: UploadFormat,
-    trailer: int,
-    survivor_count: int,
-    *,
-    follows_scale_abort: bool = False,
-) -> Scales | DecodingFailure:
-    totals = upload_format.trailer.decode_totals(upload_format.trailer.to_bytes(trailer))
-    if totals is None:
-        return CHECKSUM_FAILURE
-    return derive_calibrated_scales(totals, survivor_count, follows_scale_abort=follows_scale_abort)
-
-
 def plan_decoding(
     upload_format: UploadFormat,
     trailer: int,
     base: Model,
+    policy: Policy,
     *,
-    previous_scales: Scales,
     survivor_positions: Sequence[int],
     has_slow_downloads: bool,
 ) -> "VersionDecoder | DecodingFailure":
-    """This needs only the unmasked trailer, so decoding can overlap the vector's unmasking.
-
-    A sum that may have wrapped is refused here, so that its vector is never opened.
-    """
+    """This needs only the unmasked trailer. After a failure, the vector must stay masked."""
     totals = upload_format.trailer.decode_totals(upload_format.trailer.to_bytes(trailer))
-    if totals is None:
+    if totals is None or _exceeds_plan(upload_format, totals):
         return CHECKSUM_FAILURE
-    retry_scales = derive_scales(
-        totals, len(survivor_positions), previous_scales, is_published=False
-    )
-    if names := _list_overflowing_tensors(base, upload_format, totals):
-        return _create_scale_failure("large", names, retry_scales)
+    if 0 < totals.changed_site_count < policy.min_changed_sites:
+        return DecodingFailure(
+            AbortReason.TOO_FEW_CHANGED,
+            f"only {totals.changed_site_count} of {len(survivor_positions)} survivors changed the "
+            f"model, expected at least min_changed_sites={policy.min_changed_sites}, so a version "
+            "would disclose their updates; check that the other sites' trainers return the trained "
+            "model, or sign a lower min_changed_sites",
+        )
     rounding = plan_rounding(
         base,
         upload_format,
         totals,
-        previous_scales,
+        policy,
         survivor_positions=survivor_positions,
         has_slow_downloads=has_slow_downloads,
     )
-    if rounding.coarse_tensor_names:
-        return _create_scale_failure("small", rounding.coarse_tensor_names, retry_scales)
-    return VersionDecoder(
-        upload_format,
-        base,
-        totals,
-        rounding,
-        previous_scales,
-        survivor_positions=survivor_positions,
-    )
+    if names := rounding.coarse_tensor_names:
+        return DecodingFailure(
+            AbortReason.MISSED_FLOOR,
+            f"tensors {list(names[:_MAX_LISTED_NAME_COUNT])} would miss the accuracy floor, "
+            "because sites with much of the weighted update dropped out after the plan; "
+            "no action is needed, the retry plans more bits",
+        )
+    return VersionDecoder(upload_format, base, totals, rounding)
 
 
 class VersionDecoder:
@@ -116,27 +104,15 @@ class VersionDecoder:
     """
 
     def __init__(
-        self,
-        upload_format: UploadFormat,
-        base: Model,
-        totals: Totals,
-        rounding: Rounding,
-        previous_scales: Scales,
-        *,
-        survivor_positions: Sequence[int],
+        self, upload_format: UploadFormat, base: Model, totals: Totals, rounding: Rounding
     ) -> None:
         self._format, self._base = upload_format, base
         self._totals, self._rounding = totals, rounding
-        dropped_bits = upload_format.encoding.dropped_bits
-        self._dropped_bits = [dropped_bits[position] for position in survivor_positions]
-        self._bias = get_narrowing_bias(self._dropped_bits)
-        self._dither_width = get_dither_width(self._dropped_bits)
-        self._previous_scales = previous_scales
         # No site knows the summed checksum, and every leader derives the same seed from it.
         secret = totals.vector_checksum.to_bytes(32, "little")
         self._dither_seed = derive_key(secret, upload_format.run, "dither")
         self._result = base.allocate_successor()
-        self.block_ranges = split_range(base.parameter_count, BLOCK_VALUES)
+        self.block_ranges = base.block_ranges
         self.model_header = self._result.data[: base.header_bytes]
         self._grids = tuple(
             (item.delta_step,) if item.delta_step and not tensor.is_integer else ()
@@ -152,24 +128,27 @@ class VersionDecoder:
         base, (start, stop) = self._base, self.block_ranges[block_index]
         checksum = 0
         for segment in base.iterate_segments(start, stop):
+            index, values = segment.tensor_index, self._result.get_segment(segment)
+            if segment not in self._format.uploaded_segments:
+                values[:] = base.get_segment(segment)
+                continue
             integers = self._unwrap_words(segment, words)
             checksum += compute_checksum(
                 integers, segment.vector_offset, self._format.checksum_seed
             )
-            index, values = segment.tensor_index, self._result.get_segment(segment)
             values[:] = self._decode_segment(segment, integers)
             restrict_signs(values, self._totals.signs[index], self._get_min_magnitude(index))
         delta_bytes = encode_block(base, self._result, self._grids, start, stop)
         return DecodedBlock(checksum, self._result.get_bytes(start, stop), delta_bytes)
 
     def _unwrap_words(self, segment: Segment, words: NDArray[np.uint32]) -> NDArray[np.int64]:
-        bits, low_words = self._format.encoding.modulus_bits, words[segment.get_slice(0)]
-        if (offset := self._format.high_word_offsets.get(segment)) is None:
-            return _extend_sign(low_words, bits)
-        # The sum is the integer with these low bits that is nearest to the high words' estimate.
-        integers = _extend_sign(words[offset : offset + segment.size], bits)
-        integers <<= self._format.encoding.wide_shift
-        integers += _extend_sign(low_words - integers.astype(np.uint32), bits)
+        offsets = (segment.vector_offset, *self._format.high_word_offsets[segment])
+        *lower_runs, highest_run = (words[offset : offset + segment.size] for offset in offsets)
+        integers = _extend_sign(highest_run, self._format.word_widths[segment.tensor_index][-1])
+        for run in reversed(lower_runs):
+            # The sum is the integer with these low bits that is nearest to the higher estimate.
+            integers <<= self._format.high_word_shift
+            integers += _extend_sign(run - integers.astype(np.uint32), WORD_BITS)
         return integers
 
     def _get_min_magnitude(self, tensor_index: int) -> float:
@@ -189,51 +168,51 @@ class VersionDecoder:
         if tensor.is_integer:
             changes = _round_integer_means(integers * step / sample_count, base_values)
             return (base_values.astype(np.int64) + changes).astype(tensor.dtype)
-        is_narrow = self._format.allows_dropped_bits(index)
-        bias, dither_width = (self._bias, self._dither_width) if is_narrow else (0.0, 1)
-        means = _add_dither(integers, segment.vector_offset, self._dither_seed, dither_width)
-        means -= bias
+        noise = self._rounding.full_noise
+        if self._format.narrow_flags[index]:
+            block_index = segment.vector_offset // BLOCK_VALUES
+            noise = self._rounding.narrow_noises[block_index % PHASE_COUNT]
+        means = _add_dither(integers, segment.vector_offset, self._dither_seed, noise.dither_width)
+        means -= noise.bias
         means *= 1 / sample_count
         means *= step  # The quotient of the two can underflow.
         return Grid(tensor, rounding.delta_step).add_changes(base_values, means, rounding.dead_zone)
 
     def verify_blocks(self, blocks: Sequence[DecodedBlock]) -> DecodedVersion | DecodingFailure:
-        totals, survivor_count = self._totals, len(self._dropped_bits)
+        totals = self._totals
         if sum(block.checksum for block in blocks) % CHECKSUM_PRIME != totals.vector_checksum:
             return CHECKSUM_FAILURE
+        rare_names = tuple(
+            tensor.name
+            for tensor, count in zip(self._base.tensors, totals.changed_site_counts, strict=True)
+            if 0 < count <= _MAX_RARE_SITE_COUNT
+        )
         return DecodedVersion(
             error_bounds=self._rounding.error_bounds,
             metrics={name: _round_metric(mean) for name, mean in totals.metrics.items()},
-            scales=derive_scales(totals, survivor_count, self._previous_scales, is_published=True),
+            changed_site_count=totals.changed_site_count,
+            rarely_changed_tensors=rare_names[:_MAX_LISTED_NAME_COUNT],
         )
 
 
-def _list_overflowing_tensors(
-    base: Model, upload_format: UploadFormat, totals: Totals
-) -> list[str]:
-    """Return the names of the tensors whose sum may exceed its range."""
-    noise = get_worst_noise(upload_format.encoding.dropped_bits)
-    sizes = zip(totals.magnitudes, upload_format.encoding.steps, strict=True)
-    return [
-        base.tensors[index].name
-        for index, (magnitude, step) in enumerate(sizes)
-        if magnitude
-        and magnitude / step * float(totals.sample_count) + noise
-        >= 2.0 ** (upload_format.get_sum_bits(index) - 1)
-    ]
-
-
-def _create_scale_failure(direction: str, names: Sequence[str], scales: Scales) -> DecodingFailure:
-    return DecodingFailure(
-        AbortReason.UPDATE_SCALE_CHANGED,
-        f"updates of tensors {list(names[:5])} are too {direction} for the steps of this "
-        "attempt; no action is needed, the retry uses the measured size",
-        scales,
+def _exceeds_plan(upload_format: UploadFormat, totals: Totals) -> bool:
+    """Whether the survivors exceed the bound, which takes a corrupt bound report or trailer."""
+    encoding = upload_format.encoding
+    return any(
+        magnitude > 0 and (width == 0 or _get_max_sum(magnitude, step, totals) > 2.0 ** (width - 1))
+        for magnitude, step, width in zip(
+            totals.magnitudes, encoding.steps, encoding.widths, strict=True
+        )
     )
 
 
-def _extend_sign(words: NDArray[np.uint32], modulus_bits: int) -> NDArray[np.int64]:
-    unused_bits = 32 - modulus_bits
+def _get_max_sum(magnitude: float, step: float, totals: Totals) -> float:
+    """A subnormal magnitude may have been rounded upward by one unit."""
+    return math.nextafter(magnitude, 0) / step * totals.sample_count
+
+
+def _extend_sign(words: NDArray[np.uint32], width: int) -> NDArray[np.int64]:
+    unused_bits = WORD_BITS - width
     signed = words.view(np.int32)
     return (signed << unused_bits >> unused_bits if unused_bits else signed).astype(np.int64)
 

@@ -5,18 +5,18 @@ their difference, so a block whose source values changed is refused instead of s
 """
 
 import bisect
+import itertools
 import threading
 from collections.abc import Callable
 
 import numpy as np
-from numpy.typing import NDArray
 
 from secagg.protocol.kernel import CHECKSUM_PRIME, pack_words
 from secagg.protocol.sharing.keys import MaskSeeds
-from secagg.protocol.vector.encoding import PackedRange, UploadFormat
-from secagg.protocol.vector.model import BLOCK_VALUES, Model, split_range
-from secagg.protocol.vector.quantization import Quantizer, UpdateChangedError
-from secagg.protocol.vector.update import Update
+from secagg.protocol.vector.encoding import UploadFormat
+from secagg.protocol.vector.model import BLOCK_VALUES, Model
+from secagg.protocol.vector.quantization import Quantizer, Words
+from secagg.protocol.vector.update import Update, UpdateChangedError
 from secagg.protocol.wire import BytesLike
 
 
@@ -43,10 +43,13 @@ class MaskedUpload:
         self.size = upload_format.get_upload_size(position)
         self._lock = threading.Lock()
         self._hasher, self._create_ending = upload_format.create_hasher(position), create_ending
-        self._blocks = split_range(upload_format.value_count, BLOCK_VALUES)
+        self._value_count = upload_format.value_count
         self._ranges_by_block = upload_format.list_ranges_by_block(position)
-        self._block_offsets = [ranges[0].byte_offset for ranges in self._ranges_by_block]
-        self._block_offsets.append(upload_format.get_vector_size(position))
+        block_sizes = (
+            ranges[-1].end_offset - ranges[0].byte_offset if ranges else 0
+            for ranges in self._ranges_by_block
+        )
+        self._block_offsets = list(itertools.accumulate(block_sizes, initial=0))
         self._checksums: list[int] = []
         self._ending = b""
 
@@ -66,14 +69,14 @@ class MaskedUpload:
         """The block after the vector's last is the ending."""
         for skipped_index in range(len(self._checksums), block_index):
             self._produce_block(skipped_index)
-        if block_index < len(self._blocks):
+        if block_index < len(self._ranges_by_block):
             return self._produce_block(block_index)
         self._ending = self._ending or self._produce_ending()
         return self._ending
 
     def _produce_block(self, block_index: int) -> BytesLike:
-        words, checksum = self._quantizer.mask_block(*self._blocks[block_index])
-        packed = _pack_ranges(words, self._ranges_by_block[block_index])
+        words, high_words, checksum = self._quantizer.mask_block(block_index)
+        packed = self._pack_block(block_index, words, high_words)
         if block_index == len(self._checksums):
             self._checksums.append(checksum)
             self._hasher.update(packed)
@@ -82,19 +85,20 @@ class MaskedUpload:
         return packed
 
     def _produce_ending(self) -> bytes:
-        self._quantizer.verify_magnitudes()
-        checksum = (sum(self._checksums) + self._quantizer.checksum_offset) % CHECKSUM_PRIME
+        checksum = self._quantizer.finish_checksum(sum(self._checksums)) % CHECKSUM_PRIME
         ending = self._create_ending(checksum)
         self._hasher.update(ending)
         return ending + self._hasher.digest()
 
-
-def _pack_ranges(words: NDArray[np.uint32], ranges: list[PackedRange]) -> BytesLike:
-    """`words` is the concatenation of `ranges`."""
-    pieces, offset = [], 0
-    for item in ranges:
-        values = words[offset : offset + item.stop - item.start]
-        offset += len(values)
-        values = np.right_shift(values, item.shift) if item.shift else values
-        pieces.append(pack_words(values, item.width))
-    return pieces[0] if len(pieces) == 1 else b"".join(pieces)
+    def _pack_block(self, block_index: int, words: Words, high_words: Words) -> BytesLike:
+        pieces, high_offset = [], 0
+        for item in self._ranges_by_block[block_index]:
+            size = item.stop - item.start
+            if item.start < self._value_count:
+                values = words[item.start - block_index * BLOCK_VALUES :][:size]
+            else:
+                values = high_words[high_offset:][:size]
+                high_offset += size
+            values = np.right_shift(values, item.shift) if item.shift else values
+            pieces.append(pack_words(values, item.width))
+        return pieces[0] if len(pieces) == 1 else b"".join(pieces)

@@ -87,6 +87,12 @@ class Segment:
     def size(self) -> int:
         return self.stop - self.start
 
+    def get_part(self, start: int, stop: int) -> "Segment":
+        """Return the values `start:stop` of this segment."""
+        return Segment(
+            self.tensor_index, self.start + start, self.start + stop, self.vector_offset + start
+        )
+
     def get_slice(self, array_offset: int) -> slice:
         """Return the segment's range in an array that holds the flat vector from `array_offset`."""
         start = self.vector_offset - array_offset
@@ -111,6 +117,15 @@ class Model:
 
     def get_segment(self, segment: Segment) -> NDArray[Any]:
         return self.get_values(segment.tensor_index)[segment.start : segment.stop]
+
+    @cached_property
+    def block_ranges(self) -> list[tuple[int, int]]:
+        return split_range(self.parameter_count, BLOCK_VALUES)
+
+    @cached_property
+    def segments(self) -> list[Segment]:
+        """The flat vector, split at every boundary of a tensor or a block."""
+        return [item for block in self.block_ranges for item in self.iterate_segments(*block)]
 
     @cached_property
     def magnitude_ranges(self) -> list[tuple[float, float]]:

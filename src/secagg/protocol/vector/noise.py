@@ -1,50 +1,42 @@
-"""The rounding error of a sum, in steps. `dropped_bits` has one entry for each site in it."""
+"""The rounding error of a sum, in steps. docs/encoding.md derives the formulas."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping
+from dataclasses import dataclass
 
 _NOISE_DEVIATIONS = 6.0
 _DEAD_ZONE_DEVIATIONS = 8.0
 
 
-def get_worst_noise(dropped_bits: Sequence[int]) -> float:
-    """Return the bound, in steps, of the summed rounding errors of sites with `dropped_bits`."""
-    return len(dropped_bits) + sum(2.0 ** (bits - 1) for bits in dropped_bits if bits)
-
-
-def get_narrowing_bias(dropped_bits: Sequence[int]) -> float:
-    """Return the mean, in steps, of the summed errors: each narrow site rounds its ties upward."""
-    return sum(bits > 0 for bits in dropped_bits) / 2
-
-
-def get_dither_width(dropped_bits: Sequence[int]) -> int:
-    """Return the period, in steps, of the sum's possible values, which the dither must span."""
-    return 1 << min(dropped_bits)
-
-
-def _get_noise_variance(dropped_bits: Sequence[int]) -> float:
-    return (2 * len(dropped_bits) + sum(4.0**bits for bits in dropped_bits if bits)) / 12
-
-
-def get_expected_noise(dropped_bits: Sequence[int]) -> float:
-    """Return the error, in steps, that about one value in 500 million exceeds."""
-    deviation = math.sqrt(_get_noise_variance(dropped_bits))
-    return min(get_worst_noise(dropped_bits), _NOISE_DEVIATIONS * deviation)
-
-
-def get_decoded_noise(dropped_bits: Sequence[int], deviations: float = _NOISE_DEVIATIONS) -> float:
-    """The same with the dither."""
-    variance = _get_noise_variance(dropped_bits) + get_dither_width(dropped_bits) ** 2 / 12
-    return min(deviations * math.sqrt(variance), get_noise_bound(dropped_bits))
-
-
-def get_noise_bound(dropped_bits: Sequence[int]) -> float:
-    return get_worst_noise(dropped_bits) + get_dither_width(dropped_bits) / 2
-
-
-def get_dead_zone(dropped_bits: Sequence[int]) -> float:
-    """Return the decoded size that a value which no site changed exceeds once in 10^15.
+@dataclass(frozen=True)
+class Noise:
+    expected: float
+    """The error, with the decoder's dither, that about one value in 500 million exceeds."""
+    bound: float
+    """The error that no value exceeds."""
+    dead_zone: float
+    """The decoded size that a value which no site changed exceeds once in 10^15.
 
     A narrow site rounds after masking, so only narrow uploads put noise on such a value.
     """
-    return get_decoded_noise(dropped_bits, _DEAD_ZONE_DEVIATIONS) if any(dropped_bits) else 0.0
+    bias: float
+    """The mean error: each narrow site rounds its ties upward."""
+    dither_width: int
+    """The period of the sum's possible values, which the dither must span."""
+
+
+def compute_noise(site_counts_by_dropped_bits: Mapping[int, int]) -> Noise:
+    counts = {bits: count for bits, count in site_counts_by_dropped_bits.items() if count}
+    narrow_counts = {bits: count for bits, count in counts.items() if bits}
+    site_count, dither_width = sum(counts.values()), 1 << min(counts)
+    narrow_variance = sum(count * 4**bits for bits, count in narrow_counts.items())
+    deviation = math.sqrt((2 * site_count + narrow_variance + dither_width**2) / 12)
+    narrow_bound = sum(count * 2**bits for bits, count in narrow_counts.items()) / 2
+    bound = site_count + narrow_bound + dither_width / 2
+    return Noise(
+        expected=min(_NOISE_DEVIATIONS * deviation, bound),
+        bound=bound,
+        dead_zone=min(_DEAD_ZONE_DEVIATIONS * deviation, bound) if narrow_counts else 0.0,
+        bias=sum(narrow_counts.values()) / 2,
+        dither_width=dither_width,
+    )

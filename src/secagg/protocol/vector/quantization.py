@@ -8,32 +8,17 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from secagg.errors import SecaggError
 from secagg.protocol.kernel import SEED_BYTES, add_masks, compute_checksum, round_values
 from secagg.protocol.sharing.keys import MaskSeeds
-from secagg.protocol.vector.encoding import MAX_STEP, UploadFormat
+from secagg.protocol.vector.encoding import WORD_BITS, UploadFormat
 from secagg.protocol.vector.model import Model, Segment, split_range
-from secagg.protocol.vector.update import Update
+from secagg.protocol.vector.update import Update, UpdateChangedError
 
 _TILE_VALUES = 2**16
-_MAX_INTEGER = 2.0**42
-"""A sum that holds a value above both this and its own range is never opened."""
 _MIN_INVERTIBLE_STEP = 2.0**-960
 """Below this, `sample_count / step` can overflow, so values and step are scaled up first."""
-_MAX_WEIGHTED_MAGNITUDE = MAX_STEP / 2
-"""The sum of 2^16 such values fits the smallest modulus at the largest step."""
 
-
-class UnencodableUpdateError(SecaggError):
-    """The message never holds a value of the update."""
-
-
-class UpdateChangedError(UnencodableUpdateError):
-    def __init__(self) -> None:
-        super().__init__(
-            "the trained model was modified after the trainer returned it; "
-            "do not write to the returned arrays until the trainer is called again"
-        )
+Words = NDArray[np.uint32]
 
 
 class Quantizer:
@@ -46,87 +31,97 @@ class Quantizer:
         seeds: MaskSeeds,
         private_seed: bytes,
     ) -> None:
-        for tensor, magnitude in zip(base_model.tensors, update.magnitudes, strict=True):
-            if not 0 <= magnitude * update.sample_count <= _MAX_WEIGHTED_MAGNITUDE:
-                raise UnencodableUpdateError(
-                    f"the update of tensor {tensor.name!r} times sample_count is not a number "
-                    f"below {_MAX_WEIGHTED_MAGNITUDE:.0e}, so no step can encode it"
-                )
-
         def derive_bytes(purpose: str, size: int) -> bytes:
             return blake3(private_seed, derive_key_context=f"secagg v1 {purpose}").digest(size)
 
         self._format, self._model, self._update = upload_format, base_model, update
-        self._dropped_bits = upload_format.encoding.dropped_bits[position]
+        self._position, self._seeds = position, seeds
         self._offset_seed = derive_bytes("offsets", SEED_BYTES)
+        self._high_noise_seed = derive_bytes("high word noise", SEED_BYTES)
+        self._spoiled_checksum = int.from_bytes(derive_bytes("checksum", 32), "little")
         steps = upload_format.encoding.steps
         self._prescales = [2.0**128 if step < _MIN_INVERTIBLE_STEP else 1.0 for step in steps]
         self._scales = [
             update.sample_count / (step * prescale)
             for step, prescale in zip(steps, self._prescales, strict=True)
         ]
-        self._seen_magnitudes = [0.0] * len(self._scales)
-        self._seeds, self.checksum_offset = seeds, 0
-        self._high_noise_seed = derive_bytes("high word noise", SEED_BYTES)
-        if any(
-            update.magnitudes[index] * self._prescales[index] * scale
-            > max(_MAX_INTEGER, 2.0 ** upload_format.get_sum_bits(index))
-            for index, scale in enumerate(self._scales)
-        ):
-            # Saturated values would vanish modulo 2^b, and expose the sites with smaller updates.
-            # This site sends noise; its trailer gives the coordinator the size for the retry.
-            self._scales = [0.0] * len(self._scales)
+        self._seen_magnitudes = [0.0] * len(steps)
+        self._is_spoiled = any(
+            update.magnitudes[index] * self._prescales[index] * self._scales[index]
+            > 2.0 ** (width - 1)
+            for index, width in enumerate(upload_format.encoding.widths)
+            if update.magnitudes[index]
+        )
+        if self._is_spoiled:
+            # No honest plan is too narrow. Values beyond its range could vanish modulo 2^width and
+            # expose the sites with smaller updates, so this site sends noise instead.
+            self._scales = [0.0] * len(steps)
+            self._prescales = [1.0] * len(steps)
             self._seeds = MaskSeeds(
                 seeds.added + derive_bytes("mask", SEED_BYTES), seeds.subtracted
             )
-            self.checksum_offset = int.from_bytes(derive_bytes("checksum", 32), "little")
 
-    def mask_block(self, start: int, stop: int) -> tuple[NDArray[np.uint32], int]:
-        """Return the masked words, then high words, and the checksum of what the sum receives."""
-        values, upload_format = np.empty(stop - start, dtype=np.float64), self._format
-        segments = list(self._model.iterate_segments(start, stop))
-        for segment in segments:
-            self._read_scaled_values(segment, values[segment.get_slice(start)])
+    def mask_block(self, block_index: int) -> tuple[Words, Words, int]:
+        """Return the masked words, the masked high words and the checksum of what the sum gets.
+
+        The words of segments that are not uploaded are undefined.
+        """
+        upload_format, (start, stop) = self._format, self._model.block_ranges[block_index]
+        values, words = np.empty(stop - start, np.float64), np.empty(stop - start, np.uint32)
+        segments = []
+        for segment in self._model.iterate_segments(start, stop):
+            is_changed = self._read_scaled_values(segment, values[segment.get_slice(start)])
+            if segment in upload_format.uploaded_segments:
+                segments.append(segment)
+            elif is_changed:
+                self._is_spoiled = True  # The sum lacks this change, so it must not be published.
+        if not segments:
+            return words[:0], words[:0], 0
         # Each tile of integers overwrites the values that it was rounded from.
-        words, integers = np.empty(stop - start, dtype=np.uint32), values.view(np.int64)
+        integers = values.view(np.int64)
         for low, high in split_range(len(words), _TILE_VALUES):
             integers[low:high] = self._mask_tile(start + low, values[low:high], words[low:high])
-        high_words = []
+        dropped_bits = upload_format.get_dropped_bits(self._position, block_index)
+        high_words: list[Words] = []
         for segment in segments:
             part = segment.get_slice(start)
-            if (offset := upload_format.high_word_offsets.get(segment)) is not None:
-                high_words.append(self._mask_high_words(offset, integers[part]))
-            elif self._dropped_bits and upload_format.allows_dropped_bits(segment.tensor_index):
-                half = 1 << (self._dropped_bits - 1)
+            if dropped_bits and upload_format.narrow_flags[segment.tensor_index]:
+                half = 1 << (dropped_bits - 1)
                 words[part] += np.uint32(half)
                 integers[part] += half
                 integers[part] -= words[part] & np.uint32(2 * half - 1)
+            high_words += self._mask_high_words(segment, integers[part])
         checksum = compute_checksum(integers, start, upload_format.checksum_seed)
-        return np.concatenate([words, *high_words]) if high_words else words, checksum
+        return words, np.concatenate([words[:0], *high_words]), checksum
 
-    def verify_magnitudes(self) -> None:
+    def finish_checksum(self, checksum: int) -> int:
         """Call after every block was masked: the trailer must describe the sent values."""
-        magnitudes = zip(self._seen_magnitudes, self._update.magnitudes, strict=False)
-        if any(seen != declared for seen, declared in magnitudes):
+        if self._seen_magnitudes != list(self._update.magnitudes):
             raise UpdateChangedError
+        return checksum + self._spoiled_checksum * self._is_spoiled
 
-    def _read_scaled_values(self, segment: Segment, output: NDArray[np.float64]) -> None:
-        index = segment.tensor_index
+    def _read_scaled_values(self, segment: Segment, output: NDArray[np.float64]) -> bool:
+        """Return whether the update changes `segment`."""
+        index, segment_magnitude = segment.tensor_index, 0.0
+        if self._update.magnitudes[index] == 0:
+            output[:] = 0
+            return False
         for low, high in split_range(segment.size, _TILE_VALUES):
             tile = output[low:high]
-            start, offset = segment.start + low, segment.vector_offset + low
             with np.errstate(over="ignore", invalid="ignore"):
-                self._update.read_segment(Segment(index, start, start + len(tile), offset), tile)
+                self._update.read_segment(segment.get_part(low, high), tile)
             magnitude = max(float(tile.max()), -float(tile.min()))
             if not magnitude <= self._update.magnitudes[index]:  # NaN fails the comparison.
                 raise UpdateChangedError
-            self._seen_magnitudes[index] = max(self._seen_magnitudes[index], magnitude)
+            segment_magnitude = max(segment_magnitude, magnitude)
             if self._prescales[index] != 1:
                 tile *= self._prescales[index]
             tile *= self._scales[index]
+        self._seen_magnitudes[index] = max(self._seen_magnitudes[index], segment_magnitude)
+        return segment_magnitude > 0
 
     def _mask_tile(
-        self, start: int, values: NDArray[np.float64], words: NDArray[np.uint32]
+        self, start: int, values: NDArray[np.float64], words: Words
     ) -> NDArray[np.int64]:
         # Offsets keep the errors of sites with equal values from adding up. If they were public,
         # a coarse step would round all sites to zero but the one whose offset is nearest to 0.5.
@@ -137,16 +132,18 @@ class Quantizer:
         add_masks(words, start, self._seeds.added, self._seeds.subtracted)
         return integers
 
-    def _mask_high_words(self, offset: int, integers: NDArray[np.int64]) -> NDArray[np.uint32]:
-        """The sum of high words tells only how often the sum of words has wrapped.
+    def _mask_high_words(self, segment: Segment, integers: NDArray[np.int64]) -> list[Words]:
+        """A sum of high words tells only how often the sum of the next lower words has wrapped.
 
         Private noise hides the carries between the two, which depend on single sites' values.
-        The noise of all sites stays below a quarter of the modulus.
+        The noise of all sites stays below a quarter of a word's range.
         """
-        encoding, words = self._format.encoding, np.zeros(len(integers), dtype=np.uint32)
-        noise_bits = encoding.modulus_bits - 1 - len(encoding.dropped_bits).bit_length()
-        add_masks(words, offset, self._high_noise_seed, b"")
-        noise = words.view(np.int32) >> (32 - noise_bits) if noise_bits > 0 else 0
-        np.copyto(words, (integers + noise) >> encoding.wide_shift, casting="unsafe")
-        add_masks(words, offset, self._seeds.added, self._seeds.subtracted)
-        return words
+        shift, high_words = self._format.high_word_shift, []
+        for offset in self._format.high_word_offsets[segment]:
+            words = np.zeros(segment.size, dtype=np.uint32)
+            add_masks(words, offset, self._high_noise_seed, b"")
+            integers = (integers + (words.view(np.int32) >> WORD_BITS - shift - 2)) >> shift
+            np.copyto(words, integers, casting="unsafe")
+            add_masks(words, offset, self._seeds.added, self._seeds.subtracted)
+            high_words.append(words)
+        return high_words

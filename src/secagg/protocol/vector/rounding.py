@@ -1,32 +1,18 @@
 """The rest of the error budget: each tensor's grid and error bound, and the check of the floor."""
 
-import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from secagg.protocol.membership import Policy
+from secagg.protocol.vector import precision
 from secagg.protocol.vector.encoding import MIN_STEP, UploadFormat
 from secagg.protocol.vector.error_bounds import ErrorBounds, create_error_bounds
 from secagg.protocol.vector.grid import fit_grid_step, round_mantissa
-from secagg.protocol.vector.model import Model, Tensor
-from secagg.protocol.vector.noise import (
-    get_dead_zone,
-    get_decoded_noise,
-    get_expected_noise,
-    get_noise_bound,
-)
-from secagg.protocol.vector.precision import (
-    FULL_TOLERANCE,
-    INTEGER_TOLERANCE,
-    NARROW_ERROR_BUDGET,
-    NARROW_TOLERANCE,
-    Scales,
-    get_relative_step,
-    select_small_tensors,
-)
-from secagg.protocol.vector.trailer import Totals
+from secagg.protocol.vector.model import Model
+from secagg.protocol.vector.noise import Noise, compute_noise
+from secagg.protocol.vector.trailer import MAGNITUDE_UNCERTAINTY, Totals
 
-_MIN_NOISE_MARGIN = 3.4
-_FLOAT64_ERROR = 2.0**-50
+_FLOAT64_ERROR = 2.0**-49
 """Relative to the magnitude: the arithmetic of sites and decoder, visible in a wide tensor."""
 
 
@@ -52,26 +38,31 @@ class Rounding:
     error_bounds: ErrorBounds
     coarse_tensor_names: tuple[str, ...]
     """Tensors whose step misses the accuracy floor. The version must not be published."""
+    full_noise: Noise
+    narrow_noises: list[Noise]
+    """As from `UploadFormat.list_narrow_noises`."""
 
 
 def plan_rounding(
     base: Model,
     upload_format: UploadFormat,
     totals: Totals,
-    previous: Scales,
+    policy: Policy,
     *,
     survivor_positions: Sequence[int],
     has_slow_downloads: bool,
 ) -> Rounding:
     budget = _Budget(
+        base,
         upload_format,
         totals,
-        previous,
-        survivor_positions,
+        policy,
         has_slow_downloads,
-        select_small_tensors(base),
+        precision.select_small_tensors(base),
+        compute_noise({0: len(survivor_positions)}),
+        upload_format.list_narrow_noises(survivor_positions),
     )
-    tensors = tuple(budget.plan_tensor(base, index) for index in range(len(base.tensors)))
+    tensors = tuple(map(budget.plan_tensor, range(len(base.tensors))))
     error_bounds = create_error_bounds(
         [item.error_bound for item in tensors], [item.storage_error for item in tensors]
     )
@@ -83,80 +74,74 @@ def plan_rounding(
         # At the smallest step a retry could do no better.
         if not item.meets_floor and step > MIN_STEP
     )
-    return Rounding(tensors, error_bounds, coarse_names)
+    return Rounding(tensors, error_bounds, coarse_names, budget.full_noise, budget.narrow_noises)
 
 
+@dataclass(frozen=True)
 class _Budget:
     """What all tensors of one sum share."""
 
-    def __init__(
-        self,
-        upload_format: UploadFormat,
-        totals: Totals,
-        previous: Scales,
-        survivor_positions: Sequence[int],
-        has_slow_downloads: bool,
-        small_indexes: frozenset[int],
-    ) -> None:
-        encoding = upload_format.encoding
-        self._steps, self._totals, self._previous = encoding.steps, totals, previous
-        dropped_bits = [encoding.dropped_bits[position] for position in survivor_positions]
-        self._format, self._small_indexes = upload_format, small_indexes
-        self._has_narrow_uploads, self._has_slow_downloads = any(dropped_bits), has_slow_downloads
-        full_width = [0] * len(dropped_bits)
-        self._noises_by_narrowing = {
-            is_narrow: (get_decoded_noise(bits), get_noise_bound(bits), get_dead_zone(bits))
-            for is_narrow, bits in ((False, full_width), (True, dropped_bits))
-        }
-        self._min_tolerance = FULL_TOLERANCE
-        if encoding.modulus_bits < 32:
-            relative_step = get_relative_step(encoding.modulus_bits, len(encoding.dropped_bits))
-            self._min_tolerance = max(
-                FULL_TOLERANCE, _MIN_NOISE_MARGIN * relative_step * get_expected_noise(full_width)
-            )
+    base: Model
+    upload_format: UploadFormat
+    totals: Totals
+    policy: Policy
+    has_slow_downloads: bool
+    small_indexes: frozenset[int]
+    full_noise: Noise
+    narrow_noises: list[Noise]
 
-    def plan_tensor(self, base: Model, index: int) -> TensorRounding:
-        tensor, magnitude = base.tensors[index], self._totals.magnitudes[index]
+    def _get_errors(self, index: int) -> tuple[float, ...]:
+        """Return the expected error, the worst error and the dead zone of a tensor's means."""
+        is_narrow = self.upload_format.narrow_flags[index]
+        noises = self.narrow_noises if is_narrow else [self.full_noise]
+        columns = zip(*((item.expected, item.bound, item.dead_zone) for item in noises), strict=True)
+        step = self.upload_format.encoding.steps[index]
+        return tuple(max(column) / self.totals.sample_count * step for column in columns)
+
+    def plan_tensor(self, index: int) -> TensorRounding:
+        tensor, magnitude = self.base.tensors[index], self.totals.magnitudes[index]
         if magnitude == 0:
             return TensorRounding()
-        count = self._totals.sample_count
-        if tensor.is_integer and self._steps[index] == 1 and magnitude * count * _FLOAT64_ERROR < 1:
+        count, max_magnitude = self.totals.sample_count, magnitude * MAGNITUDE_UNCERTAINTY
+        step = self.upload_format.encoding.steps[index]
+        if tensor.is_integer and step == 1 and max_magnitude * count * _FLOAT64_ERROR < 1:
             return TensorRounding(1.0)
-        is_narrow = self._has_narrow_uploads and self._format.allows_dropped_bits(index)
-        is_large = index not in self._small_indexes
-        has_coarse_delta = self._has_slow_downloads and is_large and not tensor.is_integer
-        tolerance = max(self._min_tolerance, NARROW_TOLERANCE * (is_narrow or has_coarse_delta))
-        reference = max(magnitude, self._previous.get_published_magnitude(index))
-        noise, bound, dead_zone = (
-            item * self._steps[index] / count for item in self._noises_by_narrowing[is_narrow]
-        )
-        bound += _FLOAT64_ERROR * magnitude
+        is_large = index not in self.small_indexes
+        has_coarse_delta = self.has_slow_downloads and is_large
+        is_narrow = self.upload_format.narrow_flags[index] or has_coarse_delta
+        tolerance = precision.get_tolerance(self.policy, tensor, is_narrow=is_narrow)
+        noise, bound, dead_zone = self._get_errors(index)
+        bound += _FLOAT64_ERROR * max_magnitude
         if tensor.is_integer:
-            max_noise = max(tolerance * reference, INTEGER_TOLERANCE)
+            max_noise = max(tolerance * magnitude, precision.INTEGER_TOLERANCE)
             return TensorRounding(1.0, bound, meets_floor=noise <= max_noise)
 
-        smallest, largest = base.magnitude_ranges[index]
-        min_ulp = _get_ulp(tensor, max(0.0, smallest - magnitude))
-        spare_error = tolerance * reference + min_ulp * 0.49 - noise
+        smallest, largest = self.base.magnitude_ranges[index]
+        min_value = max(0.0, smallest - max_magnitude)
+        if self.upload_format.nonnegative_flags[index]:
+            tolerance = min(tolerance, precision.get_nonnegative_tolerance(magnitude, min_value))
+        min_ulp = precision.get_ulp(tensor, min_value)
+        spare_error = tolerance * magnitude + min_ulp * 0.49 - noise
+        delta_budget = precision.BUDGET_FRACTION * tolerance * magnitude - noise
         # The count is rounded, because a dead zone in proportion to the noise would disclose it.
         rounded_zone = dead_zone * (count / round_mantissa(count, 4, upward=False))
-        dead_zone = max(dead_zone, min(rounded_zone, NARROW_ERROR_BUDGET * reference - noise))
+        dead_zone = max(dead_zone, min(rounded_zone, delta_budget))
         delta_step = max(_round_to_power_of_two(noise / 2), 2 * dead_zone)
         if has_coarse_delta:
-            delta_step = max(delta_step, 2 * (NARROW_ERROR_BUDGET * magnitude - noise))
-        elif is_large and index in self._format.wide_indexes:
-            delta_step = max(delta_step, _round_to_power_of_two(FULL_TOLERANCE / 8 * magnitude))
+            delta_step = max(delta_step, 2 * delta_budget)
+        elif is_large:
+            delta_step = max(delta_step, _round_to_power_of_two(tolerance / 8 * magnitude))
         if delta_step / 2 > spare_error:
             # Four more bits a value in this delta cost less than an abort.
             delta_step = max(_round_to_power_of_two(noise / 32), 2 * dead_zone)
-        if delta_step / 2 > spare_error and magnitude <= min_ulp:
+        if delta_step / 2 > spare_error and max_magnitude <= min_ulp:
             # No mean exceeds the magnitude, so the base meets the floor although the sum does not.
-            return TensorRounding(error_bound=magnitude)
+            return TensorRounding(error_bound=max_magnitude)
         bound += delta_step / 2
         return TensorRounding(
             fit_grid_step(tensor, delta_step),
             bound,
-            storage_error=_get_ulp(tensor, largest + magnitude + bound) * 0.51,
+            storage_error=precision.get_ulp(tensor, largest + max_magnitude + bound) * 0.51,
             dead_zone=dead_zone,
             meets_floor=delta_step / 2 <= spare_error,
         )
@@ -164,9 +149,3 @@ class _Budget:
 
 def _round_to_power_of_two(value: float) -> float:
     return round_mantissa(value, 1, upward=False)
-
-
-def _get_ulp(tensor: Tensor, value: float) -> float:
-    limits = tensor.float_limits
-    exponent = math.frexp(min(value, float(limits.max)))[1] - 1 if value else limits.minexp
-    return math.ldexp(1.0, int(max(exponent, limits.minexp) - limits.nmant))

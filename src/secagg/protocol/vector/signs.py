@@ -5,6 +5,7 @@ A variance that every survivor returns as positive would then be published as ne
 """
 
 import enum
+import itertools
 from typing import Any
 
 import numpy as np
@@ -20,15 +21,10 @@ class Signs(enum.Flag):
 ALL_SIGNS = Signs.NEGATIVE | Signs.ZERO | Signs.POSITIVE
 
 
-def measure_signs(values: NDArray[Any]) -> Signs:
-    """Return the signs in the interval from the smallest to the largest of `values`."""
-    signs = Signs(0)
-    if values.size:
-        smallest, largest = float(values.min()), float(values.max())
-        conditions = (smallest < 0, smallest <= 0 <= largest, largest > 0)
-        for sign, is_present in zip(Signs, conditions, strict=True):
-            signs |= sign if is_present else Signs(0)
-    return signs
+def get_interval_signs(smallest: float, largest: float) -> Signs:
+    """Return the signs in the closed interval from `smallest` to `largest`."""
+    conditions = (smallest < 0, smallest <= 0 <= largest, largest > 0)
+    return Signs(sum(sign.value for sign in itertools.compress(Signs, conditions)))
 
 
 def restrict_signs(values: NDArray[Any], signs: Signs, min_magnitude: float) -> None:

@@ -51,6 +51,12 @@ typedef void BinaryFunction(uint8_t *output, const uint8_t *left, const uint8_t 
 /* From two arrays of float32 to doubles; and from doubles and int16 offsets to int64. */
 BinaryFunction subtract_values, round_values;
 
+typedef struct {
+    double magnitude, norm, smallest, largest;
+} Changes;
+/* The inputs hold float32 values. Every result is NaN if a difference is not finite. */
+Changes measure_changes(const uint8_t *minuends, const uint8_t *subtrahends, size_t count);
+
 static inline size_t get_packed_size(size_t word_count, unsigned width)
 {
     return (word_count * width + 7) / 8;

@@ -219,6 +219,27 @@ static PyObject *call_round_values(PyObject *Py_UNUSED(module), PyObject *argume
     return call_binary_function(round_values, 8, 2, arguments);
 }
 
+static PyObject *call_measure_changes(PyObject *Py_UNUSED(module), PyObject *arguments)
+{
+    const Variant *variant;
+    Py_buffer left, right;
+    if (!PyArg_ParseTuple(arguments, "O&y*y*:measure_changes", convert_variant, &variant, &left,
+                          &right))
+        return NULL;
+    PyObject *result = NULL;
+    if (validate_elements("left", &left, 4) && validate_size("right", &right, left.len)) {
+        Changes changes;
+        Py_BEGIN_ALLOW_THREADS
+        changes = measure_changes(left.buf, right.buf, left.len / 4);
+        Py_END_ALLOW_THREADS
+        result = Py_BuildValue("dddd", changes.magnitude, changes.norm, changes.smallest,
+                               changes.largest);
+    }
+    PyBuffer_Release(&left);
+    PyBuffer_Release(&right);
+    return result;
+}
+
 static PyMethodDef METHODS[] = {
     {"list_variants", call_list_variants, METH_NOARGS, NULL},
     {"add_masks", call_add_masks, METH_VARARGS, NULL},
@@ -229,6 +250,7 @@ static PyMethodDef METHODS[] = {
     {"compute_grid_values", call_compute_grid_values, METH_VARARGS, NULL},
     {"apply_grid_codes", call_apply_grid_codes, METH_VARARGS, NULL},
     {"subtract_values", call_subtract_values, METH_VARARGS, NULL},
+    {"measure_changes", call_measure_changes, METH_VARARGS, NULL},
     {"round_values", call_round_values, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
