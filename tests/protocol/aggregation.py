@@ -1,4 +1,4 @@
-"""The production encoder, sum and decoder, connected without key agreement.
+"""The production reports, planner, encoder, sum and decoder, connected without key agreement.
 
 Each survivor adds one random mask that the coordinator removes, so 600 sites cost milliseconds.
 """
@@ -12,23 +12,24 @@ from fractions import Fraction
 
 import ml_dtypes
 import numpy as np
+from msgspec.structs import replace
 
-from secagg.protocol.descriptor import RunKind
 from secagg.protocol.kernel import add_masks
-from secagg.protocol.settings import Settings
+from secagg.protocol.sharing.field import FIELD_PRIME
 from secagg.protocol.sharing.keys import MaskSeeds
-from secagg.protocol.vector.decoding import DecodedVersion, decode_calibration
+from secagg.protocol.vector.bound_report import create_bound_report, decode_bounds
+from secagg.protocol.vector.decoding import DecodedVersion
 from secagg.protocol.vector.delta import apply_delta
-from secagg.protocol.vector.encoding import Encoding, UploadFormat
+from secagg.protocol.vector.encoding import UploadFormat
 from secagg.protocol.vector.error_bounds import decode_tensor_bounds
 from secagg.protocol.vector.masking import MaskedUpload
-from secagg.protocol.vector.outliers import NO_LIMITS, Sizes, TypicalSizes
+from secagg.protocol.vector.outliers import OutlierError, validate_sizes
 from secagg.protocol.vector.planning import plan_encoding
-from secagg.protocol.vector.precision import Scales, plan_steps
+from secagg.protocol.vector.size_report import create_size_report, summarize_sizes
 from secagg.protocol.vector.summation import PartialSum
 from secagg.protocol.wire import encode
 from secagg.site.training import TrainedUpdate, TrainResult
-from tests.protocol.membership_fixtures import create_model, get_membership
+from tests.protocol.membership_fixtures import create_model, get_membership, seed_urandom
 from tests.support.decoding import decode_version
 
 
@@ -43,30 +44,25 @@ def get_mask_seed(position):
     return random.Random(position).randbytes(16)
 
 
-def create_ending(upload_format, update, seeds, limits, vector_checksum):
-    trailer_format = upload_format.trailer
-    if upload_format.is_calibration:
-        trailer = trailer_format.encode_calibration(update)
-    else:
-        trailer = trailer_format.encode_update(update, vector_checksum, limits, group_key=bytes(16))
-    return trailer_format.mask_trailer(trailer, seeds) + bytes(upload_format.bundle_size)
+def create_ending(upload_format, update, seeds, vector_checksum):
+    trailer = upload_format.trailer.encode_update(update, vector_checksum, group_key=bytes(16))
+    return upload_format.trailer.mask_trailer(trailer, seeds) + bytes(upload_format.bundle_size)
 
 
 @dataclass
 class Aggregation:
-    """One run in which position i holds `results[i]`."""
+    """One run in which position i holds `results[i]`. Its private noise follows from `seed`."""
 
     base_arrays: dict
     results: list
-    modulus_bits: int = 32
-    dropped_bits: bytes | None = None
-    survivors: list | None = None
+    narrow_positions: Sequence[int] = ()
+    survivors: Sequence[int] | None = None
+    """By default the whole bound set, which is the reporters without the outliers."""
+    reporters: Sequence[int] | None = None
     has_slow_downloads: bool = False
-    narrow_positions: Sequence[int] | None = None
-    """If set, the production planner chooses the encoding. Otherwise no tensor is wide."""
-    limits: Sequence[Sizes] | None = None
-    """For each position."""
-    typical_sizes: TypicalSizes = field(default_factory=TypicalSizes)
+    missed_floor_count: int = 0
+    policy_changes: dict = field(default_factory=dict)
+    seed: int = 0
 
     def __post_init__(self):
         size = len(self.results)
@@ -74,69 +70,71 @@ class Aggregation:
         self._tensor_indexes = {item.name: index for index, item in enumerate(self.base.tensors)}
         self.updates = [TrainedUpdate(self.base, result) for result in self.results]
         self.membership = get_membership(size, max(3, -(-2 * size // 3)))
-        self.dropped_bits = self.dropped_bits or bytes(size)
-        self.survivors = self.survivors or list(range(size))
+        self.policy = replace(self.membership.policy, **self.policy_changes)
+        self.reporters = list(self.reporters or range(size))
+        self.size_sum = self._sum_reports(create_size_report, self.reporters)
+        self.sizes = summarize_sizes(self.size_sum, len(self.reporters), self.policy)
+        self.outlier_errors = {}
+        for position in self.reporters:
+            try:
+                update = self.updates[position]
+                validate_sizes(self.base.tensors, update, self.sizes.limits, self.policy)
+            except OutlierError as error:
+                self.outlier_errors[position] = error
+        self.bound_set = [item for item in self.reporters if item not in self.outlier_errors]
+        self.survivors = [
+            item for item in self.survivors or self.bound_set if item not in self.outlier_errors
+        ]
 
-    def compute_scales(self, factor=1.0):
-        """Return the history of a published round whose updates were `factor` times these."""
+    def _sum_reports(self, create_report, positions):
+        with seed_urandom(self.seed):
+            size = len(self.results)
+            reports = (create_report(self.base, self.updates[item], size) for item in positions)
+            return sum(reports) % FIELD_PRIME
+
+    @functools.cached_property
+    def bounds(self):
+        total = self._sum_reports(create_bound_report, self.bound_set)
+        return decode_bounds(total, self.base, len(self.results))
+
+    def compute_magnitudes(self):
+        """Return each tensor's M: the survivors' weighted mean of the largest change."""
         updates = [self.updates[position] for position in self.survivors]
         counts = np.array([update.sample_count for update in updates], np.float64)
-        magnitudes = counts / counts.sum() @ np.array([update.magnitudes for update in updates])
-        return Scales(
-            site_count=len(updates),
-            sample_count=float(counts.sum()),
-            magnitudes=tuple((factor * magnitudes).tolist()),
-            is_published=True,
-        )
+        return counts / counts.sum() @ np.array([update.magnitudes for update in updates])
 
-    def create_format(self, scales):
-        encoding = encode(self._create_encoding(scales))
-        return UploadFormat(self.membership.create_context(), encoding, self.base)
-
-    def _create_encoding(self, scales):
-        if self.narrow_positions is not None:
-            return plan_encoding(
-                self.base,
-                scales,
-                Settings(modulus_bits=self.modulus_bits, metrics=("loss",)),
-                sample_size=len(self.results),
-                participant_count=len(self.results),
-                narrow_positions=self.narrow_positions,
-                follows_scale_abort=True,
-                typical_sizes=self.typical_sizes,
-            )
-        steps = plan_steps(
+    def create_format(self, **encoding_changes):
+        encoding = plan_encoding(
             self.base,
-            scales,
-            modulus_bits=self.modulus_bits,
-            sample_size=len(self.results),
-            dropped_bits=self.dropped_bits,
-        )
-        return Encoding(
-            modulus_bits=self.modulus_bits,
-            steps=steps,
-            dropped_bits=self.dropped_bits,
+            self.sizes,
+            self.bounds,
+            self.policy,
+            site_count=len(self.bound_set),
+            narrow_positions=[item for item in self.narrow_positions if item in self.bound_set],
             metric_names=("loss",),
+            missed_floor_count=self.missed_floor_count,
         )
+        encoded = encode(replace(encoding, **encoding_changes))
+        return UploadFormat(self.membership.create_context(), encoded, self.base)
 
     def create_upload(self, upload_format, position):
         seeds, update = MaskSeeds(added=get_mask_seed(position)), self.updates[position]
-        limits = self.limits[position] if self.limits else NO_LIMITS
         return MaskedUpload(
             upload_format,
             position,
             self.base,
             update,
             seeds=seeds,
-            create_ending=functools.partial(create_ending, upload_format, update, seeds, limits),
+            create_ending=functools.partial(create_ending, upload_format, update, seeds),
             private_seed=get_mask_seed(position)[::-1],
         )
 
     def sum_uploads(self, upload_format):
         total = PartialSum(upload_format)
-        for position in self.survivors:
-            upload = read_upload(self.create_upload(upload_format, position))
-            assert total.add_upload(position, io.BytesIO(upload).read) is not None
+        with seed_urandom(self.seed + 1):
+            for position in self.survivors:
+                upload = read_upload(self.create_upload(upload_format, position))
+                assert total.add_upload(position, io.BytesIO(upload).read) is not None
         return total
 
     def remove_masks(self, upload_format, total, positions):
@@ -148,25 +146,8 @@ class Aggregation:
         trailer = self.remove_masks(upload_format, self.sum_uploads(upload_format), self.survivors)
         return upload_format.trailer.decode_totals(upload_format.trailer.to_bytes(trailer))
 
-    def create_calibration_format(self):
-        encoding = Encoding(
-            modulus_bits=32,
-            steps=(),
-            dropped_bits=bytes(len(self.results)),
-            metric_names=(),
-            max_size_limits=self.typical_sizes.calibration_limits,
-        )
-        context = self.membership.create_context(kind=RunKind.CALIBRATION)
-        return UploadFormat(context, encode(encoding), self.base)
-
-    def calibrate(self):
-        upload_format = self.create_calibration_format()
-        trailer = self.remove_masks(upload_format, self.sum_uploads(upload_format), self.survivors)
-        return decode_calibration(upload_format, trailer, len(self.survivors))
-
-    def aggregate(self, scales=None, *, corrupt_sum=None, unmasked_positions=None):
-        scales = scales or self.compute_scales()
-        upload_format = self.create_format(scales)
+    def aggregate(self, upload_format=None, *, corrupt_sum=None, unmasked_positions=None):
+        upload_format = upload_format or self.create_format()
         total = self.sum_uploads(upload_format)
         if corrupt_sum is not None:
             corrupt_sum(upload_format, total)
@@ -176,7 +157,7 @@ class Aggregation:
             total.words,
             trailer,
             self.base,
-            previous_scales=scales,
+            self.policy,
             survivor_positions=self.survivors,
             has_slow_downloads=self.has_slow_downloads,
         )
@@ -217,12 +198,12 @@ class Aggregation:
                 assert signs.min() <= published_signs.min(), tensor.name
                 assert signs.max() >= published_signs.max(), tensor.name
 
-    def assert_accurate(self, version, tolerance, factor=1.0, previous_magnitudes=0.0):
-        """Check the floor relative to `factor` times the magnitude, `error_bound` and the delta."""
+    def assert_accurate(self, version, tolerance):
+        """Check the floor, the nonnegative tensors, `error_bound` and the delta."""
         assert isinstance(version, DecodedVersion), version
         assert bytes(apply_delta(self.base, version.delta).data) == bytes(version.model.data)
         self.assert_invariants(version)
-        magnitudes = np.maximum(self.compute_scales(factor).magnitudes, previous_magnitudes)
+        magnitudes = self.compute_magnitudes()
         overall_bound, frames = version.error_bounds.overall, version.error_bounds.encoded_by_tensor
         bounds = decode_tensor_bounds(frames) if frames else [0.0] * len(magnitudes)
         for index, tensor in enumerate(self.base.tensors):
@@ -236,6 +217,11 @@ class Aggregation:
             assert np.all(errors <= overall_bound), tensor.name
             assert np.all(errors <= bounds[index] + ulps), tensor.name
             assert np.all(errors <= tolerance * magnitudes[index] + ulps), tensor.name
+            if all(np.all(self.results[item].model[tensor.name] >= 0) for item in self.bound_set):
+                values = version.model.get_values(index).astype(np.float64)
+                subnormal = float(ml_dtypes.finfo(tensor.dtype).smallest_subnormal)
+                max_errors = 0.01 * np.maximum(values, 1e-12 * magnitudes[index]) + subnormal
+                assert np.all(errors <= max_errors), tensor.name
 
 
 def compute_ulps(values):

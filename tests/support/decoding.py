@@ -12,8 +12,8 @@ class AssembledVersion(DecodedVersion):
     delta: bytes
 
 
-def decode_version(upload_format, words, trailer, base, **options):
-    decoder = plan_decoding(upload_format, trailer, base, **options)
+def decode_version(upload_format, words, trailer, base, policy, **options):
+    decoder = plan_decoding(upload_format, trailer, base, policy, **options)
     if isinstance(decoder, DecodingFailure):
         return decoder
     blocks = [decoder.decode_block(words, index) for index in range(len(decoder.block_ranges))]

@@ -197,12 +197,13 @@ class _Planner:
         if is_small:
             small_tolerance = precision.FULL_TOLERANCE / _SMALL_TENSOR_MARGIN
             tolerances = [min(item, small_tolerance) for item in tolerances]
-        max_errors = [
+        max_error, preferred_error = (
             max(item * self._share * bound, free_error) / self._retry_margin for item in tolerances
-        ]
+        )
         errors = self.narrow_errors if is_narrow else self._full_errors
         # A step of 1 represents an integer tensor's `sample_count * update` exactly.
-        step, width = _fit_step(bound, *max_errors, errors, 1.0 if tensor.is_integer else MIN_STEP)
+        min_step = 1.0 if tensor.is_integer else MIN_STEP
+        step, width = _fit_step(bound, max_error, preferred_error, errors, min_step)
         return _TensorPlan(step, width, is_narrow)
 
 

@@ -94,7 +94,9 @@ class _Budget:
         """Return the expected error, the worst error and the dead zone of a tensor's means."""
         is_narrow = self.upload_format.narrow_flags[index]
         noises = self.narrow_noises if is_narrow else [self.full_noise]
-        columns = zip(*((item.expected, item.bound, item.dead_zone) for item in noises), strict=True)
+        columns = zip(
+            *((item.expected, item.bound, item.dead_zone) for item in noises), strict=True
+        )
         step = self.upload_format.encoding.steps[index]
         return tuple(max(column) / self.totals.sample_count * step for column in columns)
 
