@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 
 from secagg import TrainResult
-from secagg.protocol.operations import AbortReason
 from secagg.protocol.vector.delta import create_delta
 from tests.integration.base_case import get_update
 from tests.protocol.membership_fixtures import create_model
+from tests.support.commands import run_command
 
 
 class RecordingTrainer:
@@ -26,7 +26,7 @@ class RecordingTrainer:
 
 
 def assert_weighted_mean(deployment, trainer, version):
-    """Check the manifest's bound, and 1e-5 of the update size of this or the previous version."""
+    """Check the manifest's bound, and 1e-5 of the size of the survivors' updates."""
     record = deployment.wait_for_version(version)
     assert sorted(record.survivor_ids) == sorted(deployment.site_ids)
     base, model = deployment.read_model(version - 1), deployment.read_model(version)
@@ -54,7 +54,7 @@ def assert_weighted_mean(deployment, trainer, version):
         if compute_magnitude(version - 1) == 0:
             assert actual.tobytes() == base[name].tobytes(), name
         elif actual.dtype.kind == "f":
-            magnitude = max(map(compute_magnitude, range(max(0, version - 2), version)))
+            magnitude = compute_magnitude(version - 1)
             ulps = np.spacing(np.abs(actual)).astype(np.float64)
             assert np.all(errors <= record.manifest.error_bound), name
             assert np.all(errors <= bounds[name] + ulps), name
@@ -170,13 +170,12 @@ def train_with_scales(create_deployment, model, scales_by_name):
     return [(record.base_version, record.abort_reason) for record in records if not record.version]
 
 
-def test_scale_jump_aborts_only_beyond_the_headroom(create_deployment):
+def test_scale_jumps_and_falls_cost_no_attempt(create_deployment):
     aborts = train_with_scales(
         create_deployment, {"weight": np.zeros(100)}, {"weight": [1e-3, 0.1, 1e6, 1e-3, 1e-3]}
     )
 
-    assert (2, AbortReason.UPDATE_SCALE_CHANGED) in aborts
-    assert all(base_version >= 2 for base_version, _ in aborts)
+    assert aborts == []
 
 
 @pytest.mark.parametrize("dtype", [np.float32, np.float64])
@@ -194,4 +193,81 @@ def test_large_constant_does_not_hide_updates_of_other_values(create_deployment)
 
 
 def test_version_in_which_no_site_changes_anything(create_deployment):
-    train_with_scales(create_deployment, {"weight": np.ones(3)}, {"weight": [0, 5.0, 0, 0, 1e-9]})
+    scales = {"weight": [0, 5.0, 0, 0, 1e-9]}
+
+    assert train_with_scales(create_deployment, {"weight": np.ones(3)}, scales) == []
+
+
+def test_second_moments_keep_their_relative_accuracy(create_deployment):
+    """Adam divides by the root of these values, so a zero among them ruins training."""
+    moments = np.logspace(0, -11, 50_000)
+
+    def change_model(model, context):
+        generator = create_generator(context)
+        model["second_moment"][:] = moments * generator.uniform(0.5, 1, moments.size)
+        model["weight"] += generator.normal(0, 0.01, 100)
+
+    model = {"second_moment": np.zeros(moments.size, np.float32), "weight": np.zeros(100)}
+    deployment = create_deployment(model=model, max_versions=2)
+    deployment.start_training(trainer := RecordingTrainer(change_model))
+
+    for version in (1, 2):
+        assert_weighted_mean(deployment, trainer, version)
+        results = [trainer.results[version - 1, site_id] for site_id in deployment.site_ids]
+        expected = np.average(
+            [result.model["second_moment"] for result in results],
+            axis=0,
+            weights=[result.sample_count for result in results],
+        )
+        actual = deployment.read_model(version)["second_moment"]
+        np.testing.assert_allclose(actual, expected, rtol=0.01)
+
+
+def test_signed_tolerance_shrinks_uploads_and_is_met(create_deployment):
+    def change_model(model, context):
+        model["weight"] += create_generator(context).uniform(-1, 1, 100_000)
+
+    deployment = create_deployment(model={"weight": np.zeros(100_000)})
+    deployment.start_training(trainer := RecordingTrainer(change_model))
+    assert_weighted_mean(deployment, trainer, 1)
+    run_command("settings", "set", deployment.path, "tolerance=1e-2", "max_versions=2")
+    deployment.wait_for_version(2)
+
+    results = [trainer.results[1, site_id] for site_id in deployment.site_ids]
+    expected = np.average(
+        [result.model["weight"] for result in results],
+        axis=0,
+        weights=[result.sample_count for result in results],
+    )
+    assert np.abs(deployment.read_model(2)["weight"] - expected).max() <= 1e-2
+    precise, coarse = deployment.list_attempts()
+    assert precise.upload_bytes - coarse.upload_bytes >= 100_000  # At least 8 bits a value.
+
+
+def test_unchanged_tensor_is_not_uploaded(create_deployment):
+    def change_model(model, context):
+        model["head"] += create_generator(context).normal(0, 0.01, 100)
+
+    model = {"backbone": np.ones(1_000_000, np.float32), "head": np.zeros(100)}
+    deployment = create_deployment(model=model)
+    deployment.start_training(trainer := RecordingTrainer(change_model))
+
+    assert_weighted_mean(deployment, trainer, 1)
+    assert deployment.list_attempts()[0].upload_bytes < 20_000
+
+
+def test_samples_with_very_different_tensors_cost_no_attempt(create_deployment):
+    """Each site changes its head 1e40 times as much as it changes the others."""
+
+    def change_model(model, context):
+        own_name = f"head{int(context.site_id.split('-')[1]) - 1}.weight"
+        for name, values in model.items():
+            values[context.version] += 0.01 if name in (own_name, "trunk") else 1e-42
+
+    names = ["trunk", *(f"head{index}.weight" for index in range(12))]
+    model = {name: np.zeros(3) for name in names}
+    deployment = create_deployment(12, model=model, sample_size=4, max_versions=3)
+    deployment.start_training(RecordingTrainer(change_model))
+    deployment.wait_for_version(3)
+
+    assert [record.version for record in deployment.list_attempts()] == [1, 2, 3]

@@ -1,4 +1,4 @@
-"""One site's bug costs at most one attempt, enters no version, and is named (P7)."""
+"""One site's bug costs no attempt, enters no version, and is named (P7)."""
 
 import shutil
 
@@ -48,7 +48,7 @@ def train_versions(create_deployment):
         if observer is not None:
             deployment.start_site_thread(deployment.site_ids[0], trainer, observer)
         deployment.start_training(trainer)
-        absent_sites, previous_size = [], 0.0
+        absent_sites = []
         for version in range(1, version_count + 1):
             survivor_ids = deployment.wait_for_version(version).survivor_ids
             updates, counts = zip(
@@ -59,9 +59,8 @@ def train_versions(create_deployment):
             )
             size = np.abs(updates).max()
             error = np.abs(weight - base - np.average(updates, axis=0, weights=counts)).max()
-            assert error <= 1e-5 * max(size, previous_size) + 2 * np.spacing(np.abs(weight).max())
+            assert error <= 1e-5 * size + 2 * np.spacing(np.abs(weight).max())
             absent_sites.append(sorted(set(deployment.site_ids) - set(survivor_ids)))
-            previous_size = size
         return deployment, absent_sites
 
     return train
@@ -79,9 +78,8 @@ def test_outlier_is_left_out_named_and_counted_again(train_versions, caplog, bug
 
     deployment, absent_sites = train_versions(3, get_result)
 
-    assert BUGGY_SITE in absent_sites[buggy_version]
-    assert absent_sites[1:] == [[BUGGY_SITE] * buggy_version, []]
-    assert len(list_aborts(deployment)) <= 1 - buggy_version
+    assert absent_sites == [[BUGGY_SITE] * (version == buggy_version) for version in range(3)]
+    assert list_aborts(deployment) == []
     [line] = [
         line
         for line in run_command("status", deployment.path).stdout.splitlines()
@@ -93,27 +91,28 @@ def test_outlier_is_left_out_named_and_counted_again(train_versions, caplog, bug
 
 
 @pytest.mark.parametrize("result", [(1e4, 2000), (1, 20_000_000)])
-def test_two_outliers_in_the_calibration_are_left_out(train_versions, result):
-    buggy_sites = [BUGGY_SITE, "site-07"]
+def test_third_of_the_first_sample_is_left_out(train_versions, result):
+    buggy_sites = [BUGGY_SITE, "site-07", "site-08"]
 
     deployment, absent_sites = train_versions(
         2, lambda site_id, version: result if site_id in buggy_sites else (1, 2000)
     )
 
     assert absent_sites == [buggy_sites] * 2
-    assert len(list_aborts(deployment)) <= 1
+    assert list_aborts(deployment) == []
 
 
 def test_skew_and_common_jump_are_counted(train_versions):
     def get_result(site_id, version):
         return [1, 1, 100, 100][version], 12_000_000 if site_id == BUGGY_SITE and version else 2000
 
-    _, absent_sites = train_versions(4, get_result)
+    deployment, absent_sites = train_versions(4, get_result)
 
     assert absent_sites == [[]] * 4
+    assert list_aborts(deployment) == []
 
 
-def test_outlier_within_outdated_limits_never_has_its_vector_revealed(train_versions):
+def test_site_that_misses_a_common_fall_never_has_its_vector_revealed(train_versions):
     """The other sites' updates fall 10,000-fold, and one site's does not."""
 
     def get_result(site_id, version):
@@ -122,14 +121,9 @@ def test_outlier_within_outdated_limits_never_has_its_vector_revealed(train_vers
     observer = StepObserver()
     deployment, absent_sites = train_versions(2, get_result, observer)
 
-    _, aborted, *_, published = deployment.list_attempts()
-    assert list_aborts(deployment) == [AbortReason.POSSIBLE_OUTLIER]
-    assert aborted.survivor_count == SITE_COUNT
-    assert BUGGY_SITE in absent_sites[1]
-    assert sorted(deployment.list_exclusions(published).values()) == [
-        Exclusion.OUTLIER,
-        *[Exclusion.RETRY_RULE] * 2,
-    ]
+    assert list_aborts(deployment) == []
+    assert absent_sites == [[], [BUGGY_SITE]]
+    assert deployment.list_exclusions(deployment.list_attempts()[1]) == {BUGGY_SITE: "outlier"}
     requests = [item for item in observer.received_messages if isinstance(item, RevealRequest)]
     assert len({request.run for request in requests if request.opens_vector}) == 2
 
@@ -148,8 +142,7 @@ def test_signed_limits_apply_from_the_first_run(train_versions):
     assert list_aborts(deployment) == []
 
 
-def test_retry_publishes_unaided_when_a_site_returns_after_a_revealed_sum(train_versions):
-    """One site misses the attempt that aborts, so the retry may not count it alone."""
+def test_failed_trainer_beside_a_common_jump_costs_no_attempt(train_versions):
     calls = []
 
     def get_result(site_id, version):
@@ -160,8 +153,47 @@ def test_retry_publishes_unaided_when_a_site_returns_after_a_revealed_sum(train_
 
     deployment, absent_sites = train_versions(3, get_result)
 
-    assert list_aborts(deployment) == [AbortReason.UPDATE_SCALE_CHANGED]
+    assert list_aborts(deployment) == []
     assert absent_sites == [[], [BUGGY_SITE], []]
+
+
+def test_small_federation_names_its_outlier_and_a_signed_limit_admits_it(create_deployment):
+    deployment = create_deployment(3, model={"weight": np.zeros(2)})
+    counts = {"site-1": 10, "site-2": 10, "site-3": 10**6}
+    deployment.start_training(ScriptedTrainer(lambda site_id, version: (1, counts[site_id])))
+
+    assert deployment.wait_for_abort().abort_reason is AbortReason.OUTLIERS
+    output = run_command("status", deployment.path).stdout
+    assert "site-3" in output
+    assert "admitted_sample_count" in output
+
+    run_command("settings", "set", deployment.path, "admitted_sample_count=1000000")
+    assert deployment.wait_for_version(1).survivor_ids == deployment.site_ids
+
+
+def test_update_of_the_only_site_that_trains_is_not_published(create_deployment):
+    observer = StepObserver()
+    deployment = create_deployment(5, model={"weight": np.zeros(2)})
+    trainer = ScriptedTrainer(lambda site_id, version: (site_id == "site-2", 2000))
+    deployment.start_site_thread("site-1", trainer, observer)
+    deployment.start_training(trainer)
+
+    assert deployment.wait_for_abort().abort_reason is AbortReason.TOO_FEW_CHANGED
+    assert "min_changed_sites" in run_command("status", deployment.path).stdout
+    assert not any(getattr(item, "opens_vector", False) for item in observer.received_messages)
+
+    run_command("settings", "set", deployment.path, "min_changed_sites=1")
+    deployment.wait_for_version(1)
+    expected = trainer.get_update("site-2", 0)[0] / 5
+    assert deployment.read_model(1)["weight"] == pytest.approx(expected, abs=1e-5)
+
+
+def test_status_warns_if_no_site_changes_the_model(create_deployment):
+    deployment = create_deployment(model={"weight": np.zeros(2)})
+    deployment.start_training(ScriptedTrainer(lambda site_id, version: (0, 2000)))
+    deployment.wait_for_version(1)
+
+    assert "model_unchanged" in [problem.code for problem in deployment.get_status().problems]
 
 
 def test_copy_of_a_site_costs_no_attempt_and_is_named(create_deployment, tmp_path):

@@ -23,7 +23,9 @@ from tests.support.replica_group import wait_until
 
 
 @pytest.mark.parametrize("signal_name", ["SIGKILL", "SIGSTOP"])
-@pytest.mark.parametrize("step", ["keys", "shares", "upload", "uploaded", "confirm", "reveal"])
+@pytest.mark.parametrize(
+    "step", ["keys", "shares", "report", "upload", "uploaded", "confirm", "reveal"]
+)
 def test_dropout_is_counted_only_after_its_upload(create_deployment, step, signal_name):
     deployment = create_deployment()
     process = deployment.start_site_process(SITE_D, fault=f"{step}:{signal_name}")
@@ -35,7 +37,7 @@ def test_dropout_is_counted_only_after_its_upload(create_deployment, step, signa
     wait_until(lambda: has_received_signal(process), f"D reaches step {step}")
     gate.open()
 
-    if step in ("keys", "shares", "upload"):
+    if step in ("keys", "shares", "report", "upload"):
         assert_version(deployment, 1, SITES_WITHOUT_D, MEAN_WITHOUT_D)
     else:
         assert_version(deployment, 1, ALL_SITES, MEAN_OF_ALL)
@@ -46,7 +48,7 @@ def has_received_signal(process):
     return process.poll() is not None or psutil.Process(process.pid).status() == "stopped"
 
 
-@pytest.mark.parametrize("step", ["keys", "shares", "upload", "confirm", "reveal"])
+@pytest.mark.parametrize("step", ["keys", "shares", "report", "upload", "confirm", "reveal"])
 def test_deadline_ends_wait_for_site_that_sends_only_heartbeats(create_deployment, step):
     deployment = create_deployment(round_seconds=16)
     deployment.start_site_thread(SITE_D, observer=Gate(step))

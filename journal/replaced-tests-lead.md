@@ -1,0 +1,10 @@
+# Tests changed with the size report: simulator and integration
+
+| Test | Change |
+| --- | --- |
+| `integration/test_repeated_sample.py` | Samples are no longer repeated. The same workload is `test_accuracy.py::test_samples_with_very_different_tensors_cost_no_attempt`, which allows no abort instead of two. |
+| `integration/test_accuracy.py`, `test_buggy_sites.py` | The floor uses only the version's own updates. Jumps and outliers may cost no attempt. Three outliers instead of two. |
+| `simulation/test_retry_search.py`, the checker's `PermittedSetFound` | The leader no longer searches for a set. The checker now requires an opened vector before any `retry_rule` abort, and that opened vectors isolate no site (`test_isolation.py`). |
+| `simulation/test_checker.py` | The calibration's own deadline and the excuse for a scale change are gone. `missed_floor` is excused only after a dropout. |
+| `simulation/test_simulate.py` | One more dropout phase and five more fault phases. |
+| `faults/test_matrix.py` | The expected failure for PROM-48 is gone. The seeded dropout phases of each case are drawn from seven instead of six. |
