@@ -8,13 +8,16 @@ from secagg.concurrency import wait_until_cancelled
 from secagg.coordinator.follower import Follower
 from secagg.coordinator.leader import leadership
 from secagg.errors import ProtocolError
+from secagg.protocol import member
 from secagg.protocol.descriptor import RunContext
+from secagg.protocol.member import CommitteeMember
 from secagg.protocol.participant import Participant
 from secagg.protocol.rounds import transitions
-from secagg.protocol.rounds.phases import setup
+from secagg.protocol.rounds.reporter_selection import ReporterSelection
 from secagg.protocol.rounds.retry_rule import RetryRule
 from secagg.protocol.sharing import shares
-from secagg.protocol.wire import encode
+from secagg.protocol.sharing.reports import SumKind
+from secagg.protocol.wire import encode, pack_positions
 from tests.deterministic.store import StoreCluster
 
 
@@ -75,25 +78,58 @@ def ignore_sample_counts(monkeypatch):
 
 def reveal_mask_key_of_survivor(monkeypatch):
     """The first member opens its own mask key share, while the others open its self mask."""
-    answer_reveal = Participant.answer_reveal
+    answer_shares, answer_reveal = Participant.answer_shares, CommitteeMember.answer_reveal
+    bundles = {}
 
-    def reveal_wrong_kind(participant, request):
-        answer, context = answer_reveal(participant, request), participant.context
-        if (position := participant.position) != context.committee[0]:
+    def record_bundle(participant, request):
+        answer = answer_shares(participant, request)
+        bundles[answer.run, participant.position] = answer.bundle
+        return answer
+
+    def reveal_wrong_kind(site, request):
+        answer, context = answer_reveal(site, request), site._context
+        if (position := site._position) != context.committee[0]:
             return answer
-        ciphertext = participant._shares[1].bundle[shares.COMMITMENT_BYTES :]
-        share = shares.decrypt_share(
-            ciphertext[: shares.CIPHERTEXT_BYTES],
-            participant._sender_secrets[position],
-            context.digest,
-            shares.ShareKind.MASK_KEY,
-            position,
-            position,
-            b"",
-        )
+        ciphertext = bundles[context.digest, position][shares.COMMITMENT_BYTES :]
+        secret, kind = site._sender_secrets[position], shares.ShareKind.MASK_KEY
+        cipher = shares.ShareCipher(secret, context.digest, kind, position, position)
+        share = cipher.decrypt_share(ciphertext[: shares.CIPHERTEXT_BYTES])
         return replace(answer, shares=share + answer.shares[len(share) :])
 
-    monkeypatch.setattr(Participant, "answer_reveal", reveal_wrong_kind)
+    monkeypatch.setattr(Participant, "answer_shares", record_bundle)
+    monkeypatch.setattr(CommitteeMember, "answer_reveal", reveal_wrong_kind)
+
+
+def open_sum_without_one_site(monkeypatch):
+    """The first member adds the shares of another set, which isolates the omitted report."""
+    add_report_shares = member.add_report_shares
+
+    def add_all_but_last(context, statement, recipient, ciphertexts, secrets):
+        if recipient == context.committee[0] and statement.kind is SumKind.BOUND:
+            *senders, _ = context.list_positions(statement.reporters)
+            statement = replace(statement, reporters=pack_positions(senders, context.size))
+            ciphertexts = ciphertexts[: len(ciphertexts) // (len(senders) + 1) * len(senders)]
+        return add_report_shares(context, statement, recipient, ciphertexts, secrets)
+
+    monkeypatch.setattr(member, "add_report_shares", add_all_but_last)
+
+
+def shrink_sum_set_on_failover(monkeypatch):
+    def remove_first_site(attempt):
+        if (statement := attempt.run.sum_statement) is None:
+            return attempt
+        bits = int.from_bytes(statement.reporters, "little")
+        reporters = (bits & (bits - 1)).to_bytes(len(statement.reporters), "little")
+        run = replace(attempt.run, sum_statement=replace(statement, reporters=reporters))
+        return replace(attempt, run=run)
+
+    _change_inherited_attempt(monkeypatch, remove_first_site)
+
+
+def discard_plan_on_failover(monkeypatch):
+    _change_inherited_attempt(
+        monkeypatch, lambda attempt: replace(attempt, run=replace(attempt.run, encoding=b""))
+    )
 
 
 def ignore_min_survivors(monkeypatch):
@@ -102,14 +138,14 @@ def ignore_min_survivors(monkeypatch):
 
 def refuse_valid_statement(monkeypatch):
     """One member refuses, which the other members' quorum hides from every other check."""
-    accept_statement = Participant._accept_statement
+    accept_statement = CommitteeMember._accept_statement
 
-    def refuse_as_first_member(participant, statement):
-        if participant.position == participant.context.committee[0]:
+    def refuse_as_first_member(site, statement):
+        if site._position == site._context.committee[0]:
             raise ProtocolError("the statement is invalid")
-        accept_statement(participant, statement)
+        accept_statement(site, statement)
 
-    monkeypatch.setattr(Participant, "_accept_statement", refuse_as_first_member)
+    monkeypatch.setattr(CommitteeMember, "_accept_statement", refuse_as_first_member)
 
 
 def adopt_older_state(monkeypatch):
@@ -141,14 +177,14 @@ def disable_failover(monkeypatch):
     monkeypatch.setattr(leadership.Leadership, "_lead", lead_first_epoch)
 
 
-def defer_no_upload(monkeypatch):
+def exclude_no_reporter(monkeypatch):
     """A retry then commits every upload, and cannot return to a revealed set."""
-    monkeypatch.setattr(setup, "select_deferred_sites", lambda *_: set())
+    monkeypatch.setattr(ReporterSelection, "_select_permitted_set", lambda _, available: available)
 
 
 def ignore_retry_rule(monkeypatch):
-    defer_no_upload(monkeypatch)
-    monkeypatch.setattr(RetryRule, "compute_shortfall", lambda *_: 0)
+    exclude_no_reporter(monkeypatch)
+    monkeypatch.setattr(RetryRule, "is_permitted", lambda *_: True)
 
 
 def accept_outliers(monkeypatch):

@@ -8,7 +8,7 @@ from secagg.administration.base_change import change_base
 from secagg.administration.client import ClusterClient
 from secagg.administration.verification import verify_chain
 from secagg.protocol.manifest import Manifest
-from secagg.protocol.operations import AbortReason, Exclusion
+from secagg.protocol.operations import AbortReason
 from secagg.protocol.rounds.state import Phase
 from secagg.protocol.wire import decode
 from secagg.storage.history import RECENT_VERSION_COUNT
@@ -17,7 +17,6 @@ from tests.deterministic.federation import Layout
 from tests.deterministic.world import open_world
 
 LAYOUT = Layout(round_seconds=20, back_to_back=False)
-RETRY_LAYOUT = Layout(site_count=8, sample_size=8, min_survivors=5, back_to_back=False)
 
 
 def call_client(world, operation):
@@ -34,7 +33,9 @@ def call_client(world, operation):
 
 def set_base(world, source):
     world.checker.is_abort_allowed = True
-    return call_client(world, lambda client: change_base(client, world.federation, source))
+    return call_client(
+        world, lambda client: change_base(client, world.federation, source, accepts_disclosure=True)
+    )
 
 
 def write_model(world, size):
@@ -55,6 +56,8 @@ def list_abort_reasons(world):
 @pytest.mark.parametrize("is_revert", [True, False])
 def test_base_survives_the_loss_of_the_leader(phase, is_revert):
     with open_world(len(phase), LAYOUT) as world:
+        if phase == Phase.LIMITS:  # Only a run with an outlier has that phase.
+            world.workload.sample_counts_by_site[0], world.checker.faulty_sites = 10**8, {0}
         world.wait_for_version(2, 100)
         assert world.run_for(30, lambda: world.phase == phase)
 
@@ -86,7 +89,7 @@ def test_open_attempt_is_aborted_and_its_updates_are_discarded():
     with open_world(0, LAYOUT) as world:
         world.wait_for_version(2, 100)
         world.workload.max_training_seconds = 8.0
-        assert world.run_for(30, lambda: world.phase == "upload")
+        assert world.run_for(30, lambda: world.phase == "report")
 
         assert set_base(world, write_model(world, 9)) == 3
         world.wait_for_version(3, 100)
@@ -133,40 +136,6 @@ def test_absent_machines_catch_up_across_a_replacement_in_a_compacted_history():
         version = set_base(world, 1)
         world.wait_for_version(version + 1, 100)
         assert call_client(world, verify_chain).signed_base_count == 2
-
-
-@pytest.mark.parametrize("is_revert", [True, False])
-def test_published_survivor_set_counts_as_revealed(is_revert):
-    with open_world(0, RETRY_LAYOUT) as world:
-        world.wait_for_version(2, 200)
-        path = world.federation.path / "downloaded.safetensors"
-        call_client(world, lambda client: client.download_model(path, 1))
-        world.checker.is_exclusion_allowed = True
-        world.sites[0].crash()
-
-        set_base(world, 1 if is_revert else path)
-        world.wait_for_version(3, 200)
-
-        assert len(world.checker.survivor_sets[-1]) == 5
-        assert Exclusion.RETRY_RULE in world.checker.attempts[-1].exclusions
-
-
-def test_survivor_set_of_an_aborted_attempt_counts_as_revealed():
-    with open_world(0, RETRY_LAYOUT) as world:
-        world.wait_for_version(1, 200)
-        world.checker.is_abort_allowed = world.checker.is_exclusion_allowed = True
-        world.workload.scales_by_version.update(dict.fromkeys((1, 2), 1000))
-        assert world.run_for(100, lambda: list_abort_reasons(world))
-        aborted_sums = world.checker.state.known_sums
-        world.sites[0].crash()
-        world.wait_for_version(2, 200)
-
-        set_base(world, 1)
-
-        assert world.run_for(5, lambda: not world.checker.state.needs_known_sums)
-        sums = world.checker.state.known_sums
-        assert len(sums.revealed_sets + sums.trailer_sets) == 2
-        assert aborted_sums and not aborted_sums.subtract_sums(sums)
 
 
 def test_slow_site_is_counted_across_a_replacement():

@@ -7,8 +7,7 @@ import random
 import numpy as np
 import pytest
 
-from secagg.protocol.descriptor import Descriptor, RunKind
-from secagg.protocol.wire import decode
+from secagg.protocol.operations import AbortReason
 from tests.deterministic.federation import Layout
 from tests.deterministic.test_base_changes import list_abort_reasons, set_base
 from tests.deterministic.world import open_world
@@ -56,16 +55,7 @@ def test_revert_after_an_outlier_accepts_the_earlier_norms():
         assert world.checker.survivor_sets[3:] == [{1, 2, 3}, {0, 1, 2, 3}]
 
 
-@pytest.mark.parametrize(
-    ("ratio", "jump"),
-    [
-        (5, 1000),
-        (500, 100),
-        pytest.param(
-            1500, 60, marks=pytest.mark.xfail(strict=True, reason="HANG-83: a rise below fourfold")
-        ),
-    ],
-)
+@pytest.mark.parametrize(("ratio", "jump"), [(5, 1000), (500, 100), (1500, 60)])
 def test_common_jump_is_published_without_an_absent_site(ratio, jump):
     norms = [[rate, rate, rate, ratio * rate] for rate in (0.001, 0.001, 0.001 * jump)]
     with open_world_with_norms(norms) as world:
@@ -75,10 +65,21 @@ def test_common_jump_is_published_without_an_absent_site(ratio, jump):
         world.wait_for_version(3, 900)
 
         assert world.checker.survivor_sets[-1] == {1, 2, 3}
+        assert list_abort_reasons(world) == []
+
+
+@pytest.mark.parametrize(("ratio", "jump"), [(100, 100), (500, 20), (500, 0.001)])
+def test_common_jump_counts_a_very_large_site(ratio, jump):
+    norms = [[rate] * 5 + [ratio * rate] for rate in (0.01, 0.01, 0.01 * jump)]
+    with open_world_with_norms(norms) as world:
+        world.wait_for_version(4, 900)
+
+        assert world.checker.survivor_sets == [set(range(6))] * 4
+        assert list_abort_reasons(world) == []
 
 
 @pytest.mark.parametrize("seed", range(15))
-def test_healthy_sites_publish_within_three_attempts_without_an_outlier(seed):
+def test_healthy_sites_publish_in_the_first_attempt_without_an_outlier(seed):
     """Outliers and failing sites are a third of the sample, so a version needs every other site."""
     generator, site_count = random.Random(seed), 4 + seed % 5
     spare_count = site_count // 3
@@ -95,11 +96,10 @@ def test_healthy_sites_publish_within_three_attempts_without_an_outlier(seed):
         for version, source_version in enumerate([None, None, 1, 2], 2):
             if source_version:
                 set_base(world, source_version)
-            abort_count = len(list_abort_reasons(world))
 
             world.wait_for_version(version, 600)
 
-            assert len(list_abort_reasons(world)) - abort_count <= 2
+            assert list_abort_reasons(world) == []
             assert world.checker.survivor_sets[-1] == set(range(spare_count, site_count))
 
 
@@ -115,19 +115,14 @@ def test_absent_small_site_does_not_admit_an_outlier_beside_a_large_site():
         assert world.checker.survivor_sets[1:] == [{0, 1, 2, 3}] * 2
 
 
-def test_identical_aborts_double_the_interval_of_calibrations():
-    calibration_attempts = set()
-
-    def has_twenty_aborts():
-        attempt = world.checker.state.attempt
-        if attempt and decode(attempt.run.descriptor, Descriptor).kind is RunKind.CALIBRATION:
-            calibration_attempts.add(attempt.number)
-        return world.checker.state.abort_count == 20
-
+def test_federation_waits_for_an_outlier_in_every_attempt_and_then_resumes():
     with open_world_with_norms([[1, 1, 1, 1], [1e5, 1, 1, 1]]) as world:
         world.wait_for_version(1, 600)
         world.workload.bugs_by_site[1] = raise_error
+        assert world.run_for(3000, lambda: world.checker.state.abort_count == 20)
+        world.workload.bugs_by_site.clear()
 
-        assert world.run_for(3000, has_twenty_aborts)
+        world.wait_for_version(2, 600)
 
-    assert sorted(calibration_attempts) == [3, 4, 5, 7, 11, 19]
+        assert list_abort_reasons(world) == [AbortReason.OUTLIERS] * 20
+        assert world.checker.survivor_sets[-1] == {1, 2, 3}

@@ -1,4 +1,4 @@
-"""Updates grow within the headroom while a site on a slow link vanishes. No attempt may abort."""
+"""Updates grow while a site on a slow link vanishes. No attempt may abort."""
 
 import contextlib
 

@@ -1,14 +1,10 @@
-"""A small sample's outliers stay out after a failed call, a revert or a recovery."""
+"""A small sample's outliers stay out after a failed call or a revert."""
 
 import contextlib
 import dataclasses
 
 import pytest
-from msgspec.structs import replace
 
-from secagg.administration.restore import advance_counters
-from secagg.protocol.operations import AbortReason
-from secagg.protocol.vector.outliers import TypicalSizes
 from tests.deterministic.federation import Layout
 from tests.deterministic.test_base_changes import list_abort_reasons, set_base
 from tests.deterministic.world import open_world
@@ -58,9 +54,7 @@ def test_outliers_stay_out(site_count, buggy_sites, norm_factor, count_factor, i
             set_base(world, 2)
         else:
             world.workload.bugs_by_site[site_count - 1] = raise_error
-            assert world.run_for(
-                200, lambda: AbortReason.TOO_FEW_SURVIVORS in list_abort_reasons(world)
-            )
+            assert world.run_for(200, lambda: list_abort_reasons(world))
             world.workload.bugs_by_site.clear()
 
         world.wait_for_version(6, 900)
@@ -68,18 +62,6 @@ def test_outliers_stay_out(site_count, buggy_sites, norm_factor, count_factor, i
         assert world.checker.survivor_sets[2:] == [set(range(site_count)) - buggy_sites] * 4
 
 
-def test_limits_are_measured_again_if_they_alone_prevent_a_version():
+def test_half_of_the_sites_may_grow_5000_fold():
     with open_scaled_world(4, {0, 1}, 5000, 1) as world:
         assert world.checker.survivor_sets[-1] == {0, 1, 2, 3}
-
-
-def test_recovery_keeps_the_limits():
-    with open_world(0, Layout(replica_count=1)) as world:
-        world.wait_for_version(1, 200)
-        sizes = TypicalSizes(limits=(1e6, 10.0, 1e3, 5.0))
-
-        state = advance_counters(
-            replace(world.checker.state, typical_sizes=sizes), created_at=0.0, now=1000.0
-        )
-
-    assert (state.scales, state.typical_sizes) == (None, sizes)

@@ -48,7 +48,6 @@ def test_retry_excludes_listed_outliers_beside_large_sites(healthy_ratios, outli
         assert set().union(*world.checker.survivor_sets[2:]) == set(range(len(healthy_ratios)))
 
 
-@pytest.mark.xfail(strict=True, reason="PROM-73: the outlier's magnitude sets the steps")
 def test_listed_outlier_does_not_abort_the_retry():
     with open_world_with_norms([[1] * 6, [1] * 5 + [1e8]]) as world:
         world.wait_for_version(2, 600)
@@ -59,33 +58,17 @@ def test_listed_outlier_does_not_abort_the_retry():
         assert list_abort_reasons(world) == [AbortReason.TOO_FEW_SURVIVORS]
 
 
-@pytest.mark.parametrize(
-    "outlier_ratio",
-    [
-        2e4,
-        pytest.param(
-            1e8, marks=pytest.mark.xfail(strict=True, reason="PROM-73: it sets the retry's steps")
-        ),
-    ],
-)
-def test_common_jump_beside_a_listed_outlier_costs_one_attempt(outlier_ratio):
+@pytest.mark.parametrize("outlier_ratio", [2e4, 1e8])
+def test_common_jump_beside_a_listed_outlier_costs_no_attempt(outlier_ratio):
     norms = [[1] * 6, *([rate] * 5 + [rate * outlier_ratio] for rate in (1, 1e5))]
     with open_world_with_norms(norms) as world:
         world.wait_for_version(3, 900)
 
         assert world.checker.survivor_sets[2] == set(range(5))
-        assert list_abort_reasons(world) == [AbortReason.UPDATE_SCALE_CHANGED]
+        assert list_abort_reasons(world) == []
 
 
-@pytest.mark.parametrize(
-    ("large_norm", "outlier_norm"),
-    [
-        (0.5, 20),
-        pytest.param(
-            2, 12, marks=pytest.mark.xfail(strict=True, reason="WRONG-48: within the jump limit")
-        ),
-    ],
-)
+@pytest.mark.parametrize(("large_norm", "outlier_norm"), [(0.5, 20), (2, 12)])
 def test_outliers_are_excluded_if_they_and_large_sites_are_a_majority(large_norm, outlier_norm):
     norms = [[0.001] * 4 + [large_norm] * 2 + [norm] * 3 for norm in (0.001, 0.001, outlier_norm)]
     with open_world_with_norms(norms) as world:
@@ -94,18 +77,19 @@ def test_outliers_are_excluded_if_they_and_large_sites_are_a_majority(large_norm
         assert set().union(*world.checker.survivor_sets[2:]) == set(range(6))
 
 
-@pytest.mark.xfail(strict=True, reason="HANG-99: the site keeps the update that a trailer holds")
 def test_training_continues_after_one_diverged_call_in_a_small_sample():
     healthy_norms = [0.001] * 4 + [0.4] * 2
     norms = [[*healthy_norms, norm] for norm in (0.001, 0.001, 20)]
     with open_world_with_norms(norms) as world:
-        assert world.run_for(900, lambda: AbortReason.POSSIBLE_OUTLIER in list_abort_reasons(world))
+        world.wait_for_version(3, 900)
         norms.pop()
 
-        assert world.run_for(600, lambda: len(world.checker.survivor_sets) >= 3)
+        world.wait_for_version(4, 600)
+
+        assert list_abort_reasons(world) == []
+        assert world.checker.survivor_sets[2:] == [set(range(6)), set(range(7))]
 
 
-@pytest.mark.xfail(strict=True, reason="PROM-83: a listed outlier removes the room for a jump")
 @pytest.mark.parametrize("healthy_ratios", [[1] * 5 + [500], [1] * 4 + [400] * 2])
 def test_common_jump_beside_a_listed_outlier_excludes_no_healthy_site(healthy_ratios):
     rates = ((0.001, 1), (0.001, 1), (0.001, 1e6), (0.001, 1e6), (0.008, 1e6))

@@ -1,4 +1,4 @@
-"""Samples that differ in their total count cost a small model no attempt."""
+"""Samples that differ in their total count cost no attempt."""
 
 import dataclasses
 
@@ -8,10 +8,7 @@ from tests.deterministic.federation import Layout
 from tests.deterministic.world import open_world
 
 
-@pytest.mark.parametrize(
-    "parameter_count",
-    [2000, pytest.param(40_000, marks=pytest.mark.xfail(strict=True, reason="PROM-48: one word"))],
-)
+@pytest.mark.parametrize("parameter_count", [2000, 40_000])
 @pytest.mark.parametrize("large_count", [40_000, 600_000])
 def test_total_count_may_differ_widely_between_samples(parameter_count, large_count):
     layout = Layout(site_count=8, sample_size=4, min_survivors=3, parameter_count=parameter_count)

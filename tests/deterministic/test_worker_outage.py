@@ -9,7 +9,9 @@ OUTAGE_SECONDS = 15
 
 
 @pytest.mark.parametrize("replica_count", [1, 3])
-@pytest.mark.parametrize("phase", ["keys", "upload", "reveal"])
+@pytest.mark.parametrize(
+    "phase", ["keys", "report", "size_reveal", "bound_confirm", "upload", "reveal"]
+)
 def test_attempt_resumes_after_an_outage_of_all_workers(phase, replica_count):
     layout = Layout(replica_count=replica_count, round_seconds=40)
     with open_world(0, layout) as world:

@@ -30,7 +30,15 @@ from secagg.protocol.wire import decode, unpack_indexes
 from secagg.release import SOFTWARE_VERSION
 
 STATUS_TIMEOUT_SECONDS = 1.0
-SITE_STATES = ("connected", "downloading", "training", "reported", "uploading", "committed", *Exclusion)
+SITE_STATES = (
+    "connected",
+    "downloading",
+    "training",
+    "reported",
+    "uploading",
+    "committed",
+    *Exclusion,
+)
 _ROUND_BUCKETS = (1, 2.5, 5, 10, 30, 60, 120, 240, 360, 480, 600, 1200, 3600, 14400, 86400)
 _PUBLISH_BUCKETS = (0.1, 0.25, 0.5, 1, 2.5, 5, 10, 20, 30, 60, 120)
 

@@ -383,11 +383,7 @@ class SessionHub:
             return announced
         if old_run.step != run.step:
             return [*sample, *old_run.context.sample, *announced]
-        positions = [
-            *np.flatnonzero(run.committed != old_run.committed).tolist(),
-            *cut_off,
-            *(run.state.exclusions.keys() - old_run.state.exclusions.keys()),
-        ]
+        positions = [*np.flatnonzero(run.committed != old_run.committed).tolist(), *cut_off]
         return [sample[position] for position in positions if position < len(sample)]
 
     async def expire_sessions_forever(self) -> NoReturn:
