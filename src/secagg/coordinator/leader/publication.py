@@ -40,6 +40,19 @@ def _create_abort(run: RunView, failure: DecodingFailure) -> Outcome:
     )
 
 
+async def _plan_decoding(job: UnmaskJob, trailer: int) -> VersionDecoder | DecodingFailure:
+    run = job.run
+    return await asyncio.to_thread(
+        plan_decoding,
+        run.upload_format,
+        trailer,
+        run.base_model,
+        run.context.policy,
+        survivor_positions=list_positions(run.committed),
+        has_slow_downloads=job.has_slow_downloads,
+    )
+
+
 def _wait_for_more_reveals(leader: Leader, now: float) -> None:
     cast(RevealPlanner, leader.planner).wait_for_more_reveals()
 
@@ -103,15 +116,7 @@ class Publication:
             trailer = await self._sum.unmask_trailer(
                 derive_trailer_secrets(run.committed, secrets) if opens_vector else secrets
             )
-        decoder = self._decoder or await asyncio.to_thread(
-            plan_decoding,
-            run.upload_format,
-            trailer,
-            run.base_model,
-            run.context.policy,
-            survivor_positions=list_positions(run.committed),
-            has_slow_downloads=job.has_slow_downloads,
-        )
+        decoder = self._decoder or await _plan_decoding(job, trailer)
         if isinstance(decoder, DecodingFailure):
             return _create_abort(run, decoder)
         if not opens_vector:
