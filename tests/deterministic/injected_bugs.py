@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from secagg.concurrency import wait_until_cancelled
 from secagg.coordinator.follower import Follower
-from secagg.coordinator.leader import leadership
+from secagg.coordinator.leader import leadership, publication
 from secagg.errors import ProtocolError
 from secagg.protocol import member
 from secagg.protocol.descriptor import RunContext
@@ -15,8 +15,10 @@ from secagg.protocol.participant import Participant
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.reporter_selection import ReporterSelection
 from secagg.protocol.rounds.retry_rule import RetryRule
+from secagg.protocol.rounds.state import Phase
 from secagg.protocol.sharing import shares
 from secagg.protocol.sharing.reports import SumKind
+from secagg.protocol.vector import decoding
 from secagg.protocol.wire import encode, pack_positions
 from tests.deterministic.store import StoreCluster
 
@@ -185,6 +187,35 @@ def exclude_no_reporter(monkeypatch):
 def ignore_retry_rule(monkeypatch):
     exclude_no_reporter(monkeypatch)
     monkeypatch.setattr(RetryRule, "is_permitted", lambda *_: True)
+
+
+def ignore_missed_floor(monkeypatch):
+    plan_rounding = decoding.plan_rounding
+    monkeypatch.setattr(
+        decoding,
+        "plan_rounding",
+        lambda *arguments, **options: dataclasses.replace(
+            plan_rounding(*arguments, **options), coarse_tensor_names=()
+        ),
+    )
+
+
+def check_trailer_after_vector(monkeypatch):
+    def abort_after_opening(run, failure):
+        if run.state.phase is Phase.PUBLISH:
+            return create_abort(run, failure)
+        return lambda leader, now: transitions.open_vector(leader.view.state, run, now)
+
+    create_abort = publication._create_abort
+    monkeypatch.setattr(publication, "_create_abort", abort_after_opening)
+
+
+def ignore_changed_site_count(monkeypatch):
+    def plan_without_minimum(upload_format, trailer, base, policy, **options):
+        policy = replace(policy, min_changed_sites=1)
+        return decoding.plan_decoding(upload_format, trailer, base, policy, **options)
+
+    monkeypatch.setattr(publication, "plan_decoding", plan_without_minimum)
 
 
 def accept_outliers(monkeypatch):

@@ -396,8 +396,10 @@ def _create_long_round_layout(site_count):
 
 _LARGE_MODEL = {"parameter_count": _LARGE_PARAMETER_COUNT}
 _EVERY_SITE_SAMPLED = {"site_count": 8, "sample_size": 8, "min_survivors": 5}
-_VARYING_SAMPLE = {"site_count": 12, "sample_size": 6, "min_survivors": 4}
-_SPARE_THIRD = {"site_count": 6, "sample_size": 6, "min_survivors": 4}
+_EXACT_PLAN = {"parameter_count": 2**15 + 1}
+"""A smaller model gets far more bits than its floor needs."""
+_VARYING_SAMPLE = {**_EXACT_PLAN, "site_count": 12, "sample_size": 6, "min_survivors": 4}
+_SPARE_THIRD = {**_EXACT_PLAN, "site_count": 6, "sample_size": 6, "min_survivors": 4}
 _OVERLOAD_LAYOUT = {**_LARGE_MODEL, **_create_long_round_layout(24), "worker_count": 2}
 KINDS = {
     "minority": (run_minority_faults, {}),
@@ -421,8 +423,11 @@ KINDS = {
     "faulty_site": (run_faulty_site, {**_EVERY_SITE_SAMPLED, "round_seconds": 16.0}),
     "too_few_trainers": (run_too_few_trainers, {}),
     "changed_scale": (run_changed_scale, _EVERY_SITE_SAMPLED),
-    "cold_start": (functools.partial(run_uneven_sizes, set_sizes=set_cold_start), {}),
-    "jumps_and_falls": (functools.partial(run_uneven_sizes, set_sizes=set_jumps_and_falls), {}),
+    "cold_start": (functools.partial(run_uneven_sizes, set_sizes=set_cold_start), _EXACT_PLAN),
+    "jumps_and_falls": (
+        functools.partial(run_uneven_sizes, set_sizes=set_jumps_and_falls),
+        _EXACT_PLAN,
+    ),
     "pareto_counts": (
         functools.partial(run_uneven_sizes, set_sizes=set_pareto_counts),
         _VARYING_SAMPLE,
@@ -431,7 +436,7 @@ KINDS = {
         functools.partial(run_uneven_sizes, set_sizes=set_diverging_third),
         _SPARE_THIRD,
     ),
-    "dominant_dropout": (run_dominant_dropout, _EVERY_SITE_SAMPLED),
+    "dominant_dropout": (run_dominant_dropout, {**_EVERY_SITE_SAMPLED, **_EXACT_PLAN}),
     "idle_sites": (run_idle_sites, _EVERY_SITE_SAMPLED),
     "revealed_abort": (run_revealed_abort, _EVERY_SITE_SAMPLED),
     "long_round": (run_long_round, _create_long_round_layout(21)),

@@ -9,7 +9,7 @@ from secagg.protocol.operations import AbortReason
 from secagg.protocol.vector import quantization
 from tests.deterministic.checker import parse_indexes
 from tests.deterministic.environment import get_process_loop
-from tests.deterministic.test_retries import LAYOUT, delay_training
+from tests.deterministic.test_retries import LAYOUT
 from tests.deterministic.world import open_world
 from tests.protocol.aggregation import Aggregation, create_gaussian_results
 
@@ -53,11 +53,13 @@ def test_round_reveals_one_kind_of_share_of_each_site():
     with open_world_at_version_1() as world:
         revealed_kinds = world.checker.shares._revealed_kinds
         earlier_runs = {run for _, run in revealed_kinds}
-        world.workload.scales_by_version[1] = 1e12
-        delay_training(world, [0], LAYOUT.round_seconds)
+        world.workload.scales_by_site[0], world.workload.sample_counts_by_site[0] = 1000, 50_000
+        assert world.run_for(300, lambda: world.phase == "upload")
+        world.sites[0].crash()
         assert world.run_for(300, lambda: len(world.checker.attempts) == 2)
         assert world.checker.head_version == 1
-        world.workload.bugs_by_site.clear()
+        world.workload.scales_by_site.clear()
+        world.sites[0].boot()
         world.wait_for_version(2, 600)
 
     kinds = {

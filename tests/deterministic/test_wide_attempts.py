@@ -1,16 +1,15 @@
 """An attempt in which every tensor is wide passes through ingest and distributed unmasking."""
 
+import numpy as np
+
 from secagg.coordinator import unmasking
-from secagg.protocol.operations import AbortReason
-from secagg.protocol.vector import precision
 from tests.deterministic.federation import Layout
 from tests.deterministic.world import open_world
 
 PARAMETER_COUNT = 2**20 + 5
 
 
-def test_retry_with_high_words_for_the_whole_model_is_published(monkeypatch):
-    monkeypatch.setattr(precision, "MAX_SINGLE_WORD_ATTEMPTS", 1)
+def test_nonnegative_model_with_high_words_is_published(monkeypatch):
     monkeypatch.setattr(unmasking, "_MIN_DISTRIBUTED_MASK_BYTES", 0)
     encode, requested_starts = unmasking.encode, []
 
@@ -21,11 +20,10 @@ def test_retry_with_high_words_for_the_whole_model_is_published(monkeypatch):
     monkeypatch.setattr(unmasking, "encode", record_request)
     layout = Layout(site_count=4, sample_size=4, min_survivors=3, parameter_count=PARAMETER_COUNT)
     with open_world("wide", layout) as world:
-        world.checker.is_abort_allowed = True
-        world.workload.scales_by_version[1] = 1200.0
+        world.workload.scales_by_version[0] = -1.0
 
-        world.wait_for_version(2, 3 * layout.round_seconds)
+        world.wait_for_version(1, layout.round_seconds)
 
-        reasons = [record.abort_reason for record in world.checker.attempts]
-        assert reasons == [None, AbortReason.UPDATE_SCALE_CHANGED, None]
         assert max(requested_starts) >= PARAMETER_COUNT
+        expected = world.workload.compute_mean(range(4), 0, np.zeros(PARAMETER_COUNT, np.float32))
+        np.testing.assert_allclose(world.checker._values, expected, rtol=0.01)

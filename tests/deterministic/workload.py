@@ -22,11 +22,14 @@ class Workload:
         return self.scales_by_version.get(version, 1.0)
 
     def create_result(self, site_index, version, base_values):
-        """Every site and version has its own change."""
+        """Every site and version has its own change.
+
+        A positive scale lowers all values, because a nonnegative tensor would get more bits.
+        """
         angles = np.arange(1, len(base_values) + 1) * (1 + site_index + 0.37 * version)
         scale = self.get_scale(version) * self.scales_by_site.get(site_index, 1.0)
         change = scale * (np.sin(angles) + 1)
-        values = (base_values + change).astype(np.float32)
+        values = (base_values - change).astype(np.float32)
         sample_count = self.sample_counts_by_site.get(site_index, 100 + 7 * (site_index % 16))
         return TrainResult({"weight": values}, sample_count)
 

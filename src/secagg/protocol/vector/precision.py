@@ -11,10 +11,10 @@ from secagg.protocol.vector.model import Model, Tensor
 FULL_TOLERANCE = 1e-5
 NARROW_TOLERANCE = 1e-4
 INTEGER_TOLERANCE = 2.0**-12
+"""An absolute error that any integer's mean may have before it is rounded."""
 MIN_TOLERANCE = 1e-6
 MAX_TOLERANCE = 0.1
 """The range of the signed `tolerance`."""
-"""An absolute error that any integer's mean may have before it is rounded."""
 BUDGET_FRACTION = 0.97
 """Of a tolerance, for the noise and the rounding to the delta's grid together."""
 _NONNEGATIVE_TOLERANCE = 0.005
