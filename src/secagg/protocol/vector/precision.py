@@ -10,6 +10,8 @@ from secagg.protocol.vector.model import Model, Tensor
 
 FULL_TOLERANCE = 1e-5
 NARROW_TOLERANCE = 1e-4
+MIN_TOLERANCE, MAX_TOLERANCE = 1e-9, 0.1
+"""The range of a signed `tolerance`."""
 INTEGER_TOLERANCE = 2.0**-12
 """An absolute error that any integer's mean may have before it is rounded."""
 MIN_TOLERANCE = 1e-6
