@@ -30,6 +30,10 @@ OTHER_SITES = [1, 2, 3]
 _ANSWER_TYPES = {
     messages.KeysRequest: messages.KeysAnswer,
     messages.SharesRequest: messages.SharesAnswer,
+    messages.ReportRequest: messages.ReportAnswer,
+    messages.SumConfirmRequest: messages.SumConfirmation,
+    messages.SumRevealRequest: messages.SumAnswer | messages.SumRefusal,
+    messages.LimitsRequest: messages.LimitsAnswer,
     messages.ConfirmRequest: messages.Confirmation,
     messages.RevealRequest: messages.RevealAnswer,
 }
@@ -64,12 +68,21 @@ class MockCoordinator:
         self.data_directory = self._directory.data_directory
         self.uploads, self.trained_models, self.report = [], [], None
         self.training_seconds_left = []
+        self.create_update = lambda model, context: create_update(0, context.version, model)
+        self.training_allowed = asyncio.Event()
+        self.training_allowed.set()
+        self.client_ports = []
+        """For each HTTP request: its path, and the port of its connection."""
         self._websocket, self._requests, self._answers = None, [], []
 
     def list_audit_events(self):
         path = self.data_directory / "audit.jsonl"
         lines = path.read_text().splitlines() if path.exists() else []
         return [json.loads(line)["event"] for line in lines]
+
+    def list_withdrawals(self):
+        """Return those since the latest `send_requests`."""
+        return [item for item in self._answers if isinstance(item, messages.Withdrawal)]
 
     @contextlib.asynccontextmanager
     async def serve(self):
@@ -89,7 +102,8 @@ class MockCoordinator:
         async def produce_update(model, context):
             self.trained_models.append(bytes(model.data))
             self.training_seconds_left.append(context.deadline - time.time())
-            return create_update(0, context.version, model)
+            await self.training_allowed.wait()
+            return self.create_update(model, context)
 
         self._site_task = asyncio.create_task(SiteAgent(self._directory, produce_update).run())
 
@@ -106,9 +120,10 @@ class MockCoordinator:
         await self._send_messages(requests)
 
     async def exchange(self, *requests):
-        """Return the site's answer to the last of `requests`, or its withdrawal."""
+        """Return the site's answer to the last of `requests` that has one, or its withdrawal."""
         await self.send_requests(*requests)
-        request = requests[-1]
+        answered = (item for item in reversed(requests) if type(item) in _ANSWER_TYPES)
+        request = next(answered, requests[-1])
         run = getattr(request, "run", None) or compute_digest(request.descriptor)
         types = (messages.Withdrawal, _ANSWER_TYPES.get(type(request), messages.Withdrawal))
 
@@ -155,7 +170,10 @@ class MockCoordinator:
 
     async def _handle_request(self, request):
         manifests, blobs = self.rounds.manifests, self.rounds.blobs
+        self.client_ports.append((request.path, request.transport.get_extra_info("peername")[1]))
         match request.path.split("/")[2:]:
+            case ["head"]:
+                return web.Response(body=encode(manifests[-1]))
             case ["session"]:
                 return await self._handle_session(request)
             case ["policy"] if self.served_policy is None:

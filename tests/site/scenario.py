@@ -8,6 +8,7 @@ from secagg.protocol.membership import sign_document
 from secagg.protocol.messages import KeysRequest, Withdrawal, WithdrawalReason
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.requests import build_requests
+from secagg.protocol.rounds.state import Phase
 from secagg.protocol.wire import compute_digest, encode
 from tests.protocol.memory_run import store_blob
 from tests.site.mock_coordinator import OTHER_SITES, MockCoordinator
@@ -40,18 +41,26 @@ class Scenario(MockCoordinator):
         assert not isinstance(answer, Withdrawal), self._caplog.text
         return answer
 
+    async def advance_to_phase(self, phase):
+        """`phase` must not follow `Phase.UPLOAD`."""
+        while self.rounds.run.state.phase.precedes(phase):
+            self.rounds.close_phase(OTHER_SITES, extra_answers={0: await self.exchange_phase()})
+
     async def close_keys(self):
-        self.rounds.close_keys(OTHER_SITES, extra_answers={0: await self.exchange_phase()})
+        await self.advance_to_phase(Phase.SHARES)
 
     async def close_shares(self):
-        await self.close_keys()
-        self.rounds.close_shares(OTHER_SITES, extra_answers={0: await self.exchange_phase()})
+        await self.advance_to_phase(Phase.REPORT)
+
+    async def start_upload(self):
+        await self.advance_to_phase(Phase.UPLOAD)
+        await self.send_requests(*build_requests(self.rounds.run, 0, 0.0))
 
     async def close_upload(self):
-        await self.close_shares()
-        await self.send_requests(*build_requests(self.rounds.run, 0, 0.0))
-        await wait_until(lambda: self.uploads)
-        self.rounds.close_upload(OTHER_SITES, extra_uploads={0: self.uploads[0]})
+        upload_count = len(self.uploads)
+        await self.start_upload()
+        await wait_until(lambda: len(self.uploads) > upload_count)
+        self.rounds.close_upload(OTHER_SITES, extra_uploads={0: self.uploads[-1]})
 
     def create_keys_request(self, *, policy=None, roster=None, key=None, **changes):
         membership = self.membership
@@ -64,7 +73,7 @@ class Scenario(MockCoordinator):
         changes.setdefault("policy_digest", compute_digest(signed_policy))
         roster_digest = store_blob(self.rounds.blobs, 0, signed_roster).digest
         descriptor = membership.encode_descriptor(roster_digest=roster_digest, **changes)
-        return KeysRequest(descriptor, signed_policy, 60.0)
+        return KeysRequest(descriptor, signed_policy, 60.0, 30.0)
 
     def change_head(self, **changes):
         """Replace the newest manifest, and open an attempt on it."""

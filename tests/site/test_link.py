@@ -14,6 +14,7 @@ from secagg.concurrency import Notifier, get_monotonic_time
 from secagg.errors import UnavailableError
 from secagg.protocol.messages import Endpoint, Status
 from secagg.protocol.rounds.requests import build_requests
+from secagg.protocol.rounds.state import Phase
 from secagg.protocol.settings import Settings
 from secagg.site import link
 from secagg.site.observer import SiteObserver
@@ -187,8 +188,7 @@ def test_upload_ends_the_probes_with_its_own_size(scenario, monkeypatch):
         sizes.append(transfer_size)
 
     async def script():
-        await scenario.close_shares()
-        await scenario.send_requests(*build_requests(scenario.rounds.run, 0, 0.0))
+        await scenario.start_upload()
         await wait_until(lambda: scenario.uploads)
 
     monkeypatch.setattr(link.Direction, "end_probes", record_size)
@@ -209,7 +209,7 @@ def test_uplink_is_probed_again_only_after_a_missed_upload(scenario, monkeypatch
             await scenario.close_upload()
             await wait_until(lambda: scenario.report.upload_bytes_left == 0)
         else:
-            await scenario.close_shares()
+            await scenario.advance_to_phase(Phase.UPLOAD)
             scenario.rounds.close_upload(OTHER_SITES)
         scenario.rounds.close_confirm()
         scenario.rounds.open_vector()
@@ -245,11 +245,12 @@ def test_briefly_observed_link_may_become_twice_as_fast(seconds, expected_factor
 
 
 @pytest.mark.parametrize(
-    ("upload_size", "expected_seconds"), [(None, 407.5), (50 * 10**6, 257.5), (1, 7.5)]
+    ("upload_size", "expected_seconds"),
+    [(STATUS.upload_bytes, 407.5), (50 * 10**6, 257.5), (1, 7.5)],
 )
 def test_training_ends_in_time_for_the_upload_and_not_for_the_model(upload_size, expected_seconds):
     site_link = create_link(SLOW_RATE)
-    site_link.upload_size = upload_size
+    site_link._connection.status = replace(STATUS, upload_bytes=upload_size)
 
     assert site_link.get_upload_reserve_seconds() == pytest.approx(expected_seconds)
 

@@ -13,12 +13,14 @@ from secagg.protocol.messages import (
     ConfirmRequest,
     KeysAnswer,
     KeysRequest,
+    ReportRequest,
     RevealRequest,
     SharesRequest,
     UploadRequest,
     WithdrawalReason,
 )
 from secagg.protocol.rounds.requests import build_requests
+from secagg.protocol.rounds.state import Phase
 from secagg.protocol.sharing.shamir import SHARE_BYTES
 from secagg.protocol.sharing.shares import CIPHERTEXT_BYTES, ShareTable
 from secagg.protocol.signed_base import sign_base
@@ -28,6 +30,8 @@ from tests.protocol.membership_fixtures import derive_signing_key
 from tests.protocol.memory_run import MemoryCoordinator, compute_mean, store_blob
 from tests.site.mock_coordinator import OTHER_SITES
 from tests.support.polling import wait_until
+
+AUDIT_EVENTS = ["keys", "report", "size_sum", "bound_sum", "upload", "confirm", "reveal"]
 
 
 def test_honest_round_counts_the_site(scenario):
@@ -47,7 +51,7 @@ def test_honest_round_counts_the_site(scenario):
 
     expected = compute_mean(range(4), 0, scenario.membership.model.get_values(0))
     assert scenario.rounds.view.base_model.get_values(0) == pytest.approx(expected, abs=2e-5)
-    assert scenario.list_audit_events() == ["keys", "upload", "confirm", "reveal"]
+    assert scenario.list_audit_events() == AUDIT_EVENTS
 
 
 OTHER_KEY = derive_signing_key("coordinator")
@@ -156,23 +160,26 @@ def test_substituted_key_is_refused(scenario):
     scenario.run_script(script)
 
 
-def test_withheld_key_stops_upload(scenario):
+def test_withheld_key_stops_the_report(scenario):
     async def script():
         await scenario.close_keys()
         request = scenario.get_request(SharesRequest)
         positions, signed_keys = pack_positions([0, 1, 2], 4), request.signed_keys[: 3 * 128]
         answer = await scenario.exchange(SharesRequest(request.run, positions, signed_keys))
         scenario.rounds.close_shares(OTHER_SITES, extra_answers={0: answer})
-        await scenario.assert_refused(scenario.get_request(UploadRequest), "no signed key")
+        await scenario.assert_refused(scenario.get_request(ReportRequest), "no signed key")
 
     scenario.run_script(script)
     assert scenario.uploads == []
 
 
-def test_isolated_site_does_not_upload(scenario):
+@pytest.mark.parametrize(
+    ("phase", "request_type"), [(Phase.REPORT, ReportRequest), (Phase.UPLOAD, UploadRequest)]
+)
+def test_isolated_site_neither_reports_nor_uploads(scenario, phase, request_type):
     async def script():
-        await scenario.close_shares()
-        request = replace(scenario.get_request(UploadRequest), participants=pack_positions([0], 4))
+        await scenario.advance_to_phase(phase)
+        request = replace(scenario.get_request(request_type), participants=pack_positions([0], 4))
         await scenario.assert_refused(request, "survivor_count=1")
 
     scenario.run_script(script)
@@ -361,16 +368,16 @@ def test_delta_that_rebuilds_another_model_is_refused(scenario):
     assert len(scenario.trained_models) == 1
 
 
-@pytest.mark.parametrize("event", ["keys", "upload", "confirm", "reveal"])
+@pytest.mark.parametrize("event", AUDIT_EVENTS)
 def test_release_waits_for_a_durable_audit_record(scenario, monkeypatch, event):
     def fail_audit_fsync(descriptor):
         if os.path.samestat(os.fstat(descriptor), audit_path.stat()):
             raise OSError("fsync failed")
 
     async def script():
-        if event == "upload":
-            await scenario.close_shares()
-        elif event != "keys":
+        if event in phases:
+            await scenario.advance_to_phase(phases[event])
+        else:
             await scenario.close_upload()
         if event == "reveal":
             await scenario.exchange_phase()
@@ -381,6 +388,13 @@ def test_release_waits_for_a_durable_audit_record(scenario, monkeypatch, event):
         answer = await scenario.exchange(*build_requests(scenario.rounds.run, 0, 0.0))
         assert answer.reason is WithdrawalReason.REFUSED_REQUEST
 
+    phases = {
+        "keys": Phase.KEYS,
+        "report": Phase.REPORT,
+        "size_sum": Phase.SIZE_CONFIRM,
+        "bound_sum": Phase.BOUND_CONFIRM,
+        "upload": Phase.UPLOAD,
+    }
     audit_path = scenario.data_directory / "audit.jsonl"
     scenario.run_script(script)
     assert scenario.list_audit_events()[-1] == event
@@ -399,4 +413,4 @@ def test_repeated_confirmation_is_recorded_after_a_failed_audit_write(scenario, 
         await scenario.exchange_phase()
 
     scenario.run_script(script)
-    assert scenario.list_audit_events() == ["keys", "upload", "confirm"]
+    assert scenario.list_audit_events() == AUDIT_EVENTS[:-1]

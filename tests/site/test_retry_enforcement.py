@@ -5,25 +5,48 @@ from msgspec.structs import replace
 
 from secagg.protocol.messages import Confirmation, ConfirmRequest, RevealRequest
 from secagg.protocol.rounds import transitions
-from secagg.protocol.rounds.known_sums import BaseId, KnownSums
+from secagg.protocol.rounds.known_sums import KnownSums
+from secagg.protocol.rounds.state import Phase
 from secagg.protocol.rounds.waivers import create_waiver, sign_waiver
 from secagg.protocol.wire import pack_indexes
-from secagg.site.base_records import BaseRecord, insert_record
 from tests.protocol.membership_fixtures import derive_signing_key
 from tests.site.mock_coordinator import OTHER_SITES
 
 
-async def freeze_second_set(scenario):
-    """Open the trailer of all four sites. After a restart, freeze the set of the other three."""
+async def freeze_second_set(scenario, *, opens_vector=True):
+    """Open the sum of all four sites. After a restart, freeze the set of the other three."""
     rounds = scenario.rounds
     await scenario.close_upload()
     rounds.close_confirm(OTHER_SITES)
+    if opens_vector:
+        rounds.open_vector()
     await scenario.exchange_phase()
     rounds.commit(transitions.abort_for_deadline(rounds.state, rounds.run, 1.0))
     rounds.open_attempt()
     await scenario.restart_site()
-    await scenario.close_shares()
+    await scenario.advance_to_phase(Phase.UPLOAD)
     rounds.close_upload(OTHER_SITES)
+
+
+def test_attempt_that_opened_only_its_trailer_restricts_no_retry(scenario):
+    async def script():
+        await freeze_second_set(scenario, opens_vector=False)
+        assert isinstance(await scenario.exchange_phase(), Confirmation)
+
+    scenario.run_script(script)
+
+
+def test_restarted_site_reports_the_sums_of_this_round_and_no_others(scenario):
+    async def script():
+        rounds = scenario.rounds
+        await freeze_second_set(scenario)
+        rounds.commit(transitions.abort_for_deadline(rounds.state, rounds.run, 1.0))
+        rounds.open_attempt()
+        assert (await scenario.exchange_phase()).known_sums == KnownSums((pack_indexes(range(4)),))
+        rounds.complete_round()
+        assert not (await scenario.exchange_phase()).known_sums
+
+    scenario.run_script(script)
 
 
 @pytest.mark.parametrize("request_type", [ConfirmRequest, RevealRequest])
@@ -78,20 +101,10 @@ def test_second_sum_on_an_unchanged_model_is_refused(scenario):
         await scenario.exchange_phase()
         rounds.publish_version(rounds.collect_reveals(OTHER_SITES))
         scenario.change_head(model=model, delta=None)
-        await scenario.close_shares()
+        await scenario.advance_to_phase(Phase.UPLOAD)
         rounds.close_upload(OTHER_SITES)
         answers.append(await scenario.exchange(scenario.get_request(ConfirmRequest)))
 
     scenario.run_script(script)
 
     assert not isinstance(answers[0], Confirmation)
-
-
-@pytest.mark.parametrize(("set_size", "expected_count"), [(4, 256), (6000, 22)])
-def test_site_keeps_the_records_of_its_newest_bases(set_size, expected_count):
-    records, sums = (), KnownSums((pack_indexes(range(set_size)),))
-
-    for version in range(300):
-        records = insert_record(records, BaseRecord(BaseId(version, bytes(32), bytes(32)), sums))
-
-    assert [item.base.version for item in records] == list(range(299, 299 - expected_count, -1))

@@ -49,7 +49,7 @@ def test_call_waits_for_the_upload_rate(scenario, monkeypatch):
 def test_site_that_needs_a_narrow_upload_has_time_to_train(scenario, monkeypatch):
     rate = MODEL_BYTES / WINDOW_SECONDS
     seconds = read_training_seconds(scenario, monkeypatch, rate, MODEL_BYTES)
-    narrow_size = estimate_upload_size(MODEL_BYTES // 4, 32, is_narrow=True)
+    narrow_size = estimate_upload_size(MODEL_BYTES * 8 // 28, is_narrow=True)
     assert 0 < seconds < WINDOW_SECONDS - narrow_size / rate
 
 

@@ -11,6 +11,7 @@ from secagg.concurrency import get_monotonic_time, wait_until_cancelled
 from secagg.protocol import messages
 from secagg.protocol.rounds.rates import STALL_SECONDS
 from secagg.protocol.rounds.requests import build_requests
+from secagg.protocol.rounds.state import Phase
 from secagg.protocol.wire import create_blob_ref, encode
 from secagg.site import link
 from secagg.site.model_cache import DiskModelCache
@@ -172,8 +173,7 @@ def test_resumed_upload_that_fails_its_digest_restarts_at_offset_0(tmp_path, cap
     scenario = DamagedMirrorScenario(tmp_path / "federation", caplog)
 
     async def script():
-        await scenario.close_shares()
-        await scenario.send_requests(*build_requests(scenario.rounds.run, 0, 0.0))
+        await scenario.start_upload()
         await wait_until(lambda: scenario.uploads or list_errors(caplog))
 
     scenario.run_script(script)
@@ -221,8 +221,7 @@ def test_slow_connection_of_an_upload_is_replaced_once(tmp_path, caplog, monkeyp
         await wait_until(lambda: scenario.offset_by_port)
 
     async def script():
-        await scenario.close_shares()
-        await scenario.send_requests(*build_requests(scenario.rounds.run, 0, 0.0))
+        await scenario.start_upload()
         await wait_until(lambda: scenario.uploads)
 
     set_fast_rate(monkeypatch, "upload")
@@ -278,7 +277,7 @@ def test_failed_upload_ends_in_a_withdrawal_that_does_not_blame_the_trainer(
     scenario, monkeypatch, error
 ):
     async def script():
-        await scenario.close_shares()
+        await scenario.advance_to_phase(Phase.UPLOAD)
         answer = await scenario.exchange(*build_requests(scenario.rounds.run, 0, 0.0))
 
         assert answer.reason is messages.WithdrawalReason.REFUSED_REQUEST

@@ -24,7 +24,7 @@ from secagg.protocol.messages import (
 from secagg.protocol.participant import Participant
 from secagg.protocol.rounds.known_sums import BaseId
 from secagg.protocol.vector.outliers import OutlierError
-from secagg.protocol.vector.update import UnencodableUpdateError, UpdateChangedError
+from secagg.protocol.vector.update import UnencodableUpdateError
 from secagg.protocol.wire import compute_digest
 from secagg.site import base_records
 from secagg.site.audit import AuditLog
@@ -130,7 +130,7 @@ class Contribution:
             withdrawal = Withdrawal(self._run, await step())
         except OutlierError as error:
             withdrawal = self._withdraw_outlier(error)
-        except (UnencodableUpdateError, UpdateChangedError) as error:
+        except UnencodableUpdateError as error:
             logger.error("site %s stays out of the sum: %s", site_id, error)
             withdrawal = Withdrawal(self._run, WithdrawalReason.TRAINING_FAILED)
         except Exception as error:  # Nothing awaits this task, so the leader would wait in vain.

@@ -9,7 +9,6 @@ from collections.abc import Mapping
 
 import numpy as np
 from blake3 import blake3
-from numpy.typing import NDArray
 
 from secagg.errors import ProtocolError
 from secagg.protocol.parameters import Parameters
@@ -44,7 +43,7 @@ def get_column_count(parameters: Parameters, element_count: int) -> int:
     return element_count // get_packing_factor(parameters) + 1
 
 
-def split_elements(elements: NDArray[np.integer], parameters: Parameters, run: bytes) -> Elements:
+def split_elements(elements: Elements, parameters: Parameters, run: bytes) -> Elements:
     """Return one row of shares for each member index."""
     if elements.ndim != 1 or ((elements < 0) | (elements >= FIELD_PRIME)).any():
         raise ProtocolError(

@@ -105,8 +105,8 @@ class ReportLayout:
 def create_report_bundle(
     context: RunContext,
     sender: int,
-    size_report: NDArray[np.integer],
-    bound_report: NDArray[np.integer],
+    size_report: Elements,
+    bound_report: Elements,
     shared_secrets: Mapping[int, bytes],
 ) -> bytes:
     """Share both reports. A member whose position is not in `shared_secrets` gets zeros."""
