@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from secagg.protocol.vector.precision import get_max_dropped_bits
+from secagg.protocol.vector.encoding import PHASE_COUNT
 from tests.protocol.aggregation import Aggregation, create_gaussian_results
 
 SITE_COUNT, VALUE_COUNT = 600, 2**16
@@ -19,19 +19,25 @@ def print_accuracy_table():
         "Identical updates": {"results": identical},
     }
     for count in (60, 600):
-        bits = get_max_dropped_bits(32, SITE_COUNT, SITE_COUNT, count)
-        name = f"{count} uploads at {32 - bits} bits"
-        cases[name] = {"dropped_bits": bytes([bits] * count + [0] * (SITE_COUNT - count))}
+        name = f"{count} narrow uploads"
+        cases[name] = {"narrow_positions": range(count)}
         cases[f"{name}, coarse delta"] = {**cases[name], "has_slow_downloads": True}
-    cases |= {f"`modulus_bits = {bits}`": {"modulus_bits": bits} for bits in (28, 24, 20, 16)}
+    for tolerance in (1e-3, 1e-2):
+        cases[f"60 narrow uploads, coarse delta, `tolerance = {tolerance}`"] = {
+            **cases["60 narrow uploads, coarse delta"],
+            "policy_changes": {"tolerance": tolerance},
+        }
     for name, options in cases.items():
         aggregation = Aggregation(base, **{"results": results, **options})
-        version, [magnitude] = aggregation.aggregate(), aggregation.compute_scales().magnitudes
+        upload_format = aggregation.create_format()
+        version, [magnitude] = aggregation.aggregate(), aggregation.compute_magnitudes()
+        [width], encoding = upload_format.encoding.widths, upload_format.encoding
+        narrow_width = width - encoding.dropped_bits + encoding.refined_phase_count / PHASE_COUNT
         errors = aggregation.compute_errors(version, "weight") / magnitude
         print(
             f"| {name} | {np.abs(errors).max():.1e} | {errors.std():.1e} "
             f"| {version.error_bounds.overall / magnitude:.1e} "
-            f"| {8 * len(version.delta) / VALUE_COUNT:.1f} |"
+            f"| {width} | {narrow_width:.1f} | {8 * len(version.delta) / VALUE_COUNT:.1f} |"
         )
 
 

@@ -12,7 +12,6 @@ import pytest
 from secagg.protocol.vector.delta import Delta
 from secagg.protocol.vector.metric_weights import compute_metric_weight
 from secagg.protocol.vector.model import BLOCK_VALUES
-from secagg.protocol.vector.outliers import TypicalSizes, derive_typical_sizes
 from secagg.protocol.wire import decode
 from secagg.site.training import TrainResult
 from tests.protocol.aggregation import Aggregation, create_gaussian_results
@@ -28,13 +27,12 @@ def create_aggregation(site_count, value_count):
 def test_histogram_of_delta_has_no_spectral_peak_at_total_sample_count(site_count):
     """Integers that are divided by `divisor` and rounded have a peak at that frequency."""
     aggregation = create_aggregation(site_count, 2 * BLOCK_VALUES)
-    scales = aggregation.compute_scales()
-    [step] = aggregation.create_format(scales).encoding.steps
+    [step] = aggregation.create_format().encoding.steps
 
-    version = aggregation.aggregate(scales)
+    version = aggregation.aggregate()
 
     [[delta_step]] = decode(version.delta, Delta).grids
-    divisor = scales.sample_count * delta_step / step
+    divisor = sum(item.sample_count for item in aggregation.results) * delta_step / step
     first, second = version.model.get_values(0).astype(np.float64).reshape(2, -1) / delta_step
     # A dither that repeats in each block would cancel in the difference.
     for integers in (first, second, first - second):
@@ -42,28 +40,28 @@ def test_histogram_of_delta_has_no_spectral_peak_at_total_sample_count(site_coun
         assert amplitude < 5 / np.sqrt(BLOCK_VALUES)
 
 
-@pytest.mark.parametrize("previous_factor", [2 ** (index / 8) for index in range(8)])
-def test_dither_preserves_values_that_no_site_changed(previous_factor):
+@pytest.mark.parametrize("step_factor", [2 ** (index / 8) for index in range(8)])
+def test_dither_preserves_values_that_no_site_changed(step_factor):
     aggregation = create_aggregation(3, 4096)
     for result in aggregation.results:
         result.model["weight"][:2048] = 0
     aggregation = Aggregation(aggregation.base_arrays, aggregation.results)
+    [step] = aggregation.create_format().encoding.steps
 
-    version = aggregation.aggregate(aggregation.compute_scales(previous_factor))
+    version = aggregation.aggregate(aggregation.create_format(steps=(step * step_factor,)))
 
     assert not version.model.get_values(0)[:2048].any()
 
 
 def test_delta_steps_of_narrow_uploads_do_not_resolve_the_total_sample_count():
-    base = {str(index): np.zeros(4) for index in range(16)}
-    trained = {name: np.full(4, 2 ** (int(name) / 16)) for name in base}
+    base = {str(index): np.zeros(1025) for index in range(16)}
+    trained = {name: np.full(1025, -(2 ** (int(name) / 16))) for name in base}
 
     def create_round(sample_count):
-        results = [TrainResult(trained, sample_count)] * 4
-        return Aggregation(base, results, dropped_bits=bytes([3, 0, 0, 0]))
+        return Aggregation(base, [TrainResult(trained, sample_count)] * 4, narrow_positions=[0])
 
-    scales = create_round(1024).compute_scales()
-    deltas = [create_round(count).aggregate(scales).delta for count in (1030, 1080, 1140)]
+    upload_format = create_round(1140).create_format()
+    deltas = [create_round(count).aggregate(upload_format).delta for count in (1030, 1080, 1140)]
 
     assert len({decode(delta, Delta).grids for delta in deltas}) == 1
 
@@ -102,7 +100,7 @@ def test_metric_of_one_site_does_not_give_the_coordinator_its_count():
     results = [TrainResult({"weight": np.ones(2)}, 123_457, {"loss": 0.5})]
     results += [TrainResult({"weight": np.ones(2)}, 1000)] * 4
     aggregation = Aggregation({"weight": np.zeros(2)}, results)
-    upload_format = aggregation.create_format(aggregation.compute_scales())
+    upload_format = aggregation.create_format()
 
     trailer = aggregation.remove_masks(
         upload_format, aggregation.sum_uploads(upload_format), range(5)
@@ -126,49 +124,54 @@ def test_noise_of_the_weights_keeps_seven_digits_of_a_mean_that_nearly_cancels()
     assert Aggregation({"weight": np.zeros(2)}, results).aggregate().metrics == {"loss": 1e-7}
 
 
-@pytest.mark.parametrize(
-    "sample_count",
-    [
-        200_000,
-        pytest.param(
-            12_000_000,
-            marks=pytest.mark.xfail(
-                strict=True, reason="SEC-46: a run after extreme skew has them"
-            ),
-        ),
-    ],
-)
-def test_only_a_calibration_sums_the_powers_of_healthy_counts(sample_count):
-    base = {"weight": np.zeros(2), "counter": np.zeros(1, np.int64)}
-    results = [TrainResult({"weight": np.ones(2), "counter": np.array([5])}, 2000)] * 9
-    counter = np.array([sample_count // 400])
-    results.append(TrainResult({"weight": np.ones(2), "counter": counter}, sample_count))
-    aggregation = Aggregation(base, results, narrow_positions=[])
-    calibration = aggregation.compute_totals(aggregation.create_calibration_format())
-    aggregation.typical_sizes = derive_typical_sizes(
-        TypicalSizes(), calibration.sizes, aggregation.base, survivor_indexes=(), outlier_indexes=()
-    )
+def test_size_sum_holds_nothing_but_the_bins_of_skewed_counts():
+    def sum_sizes(counts):
+        results = [TrainResult({"weight": np.ones(2)}, count) for count in counts]
+        return Aggregation({"weight": np.zeros(2)}, results).size_sum
 
-    main = aggregation.compute_totals(aggregation.create_format(aggregation.compute_scales()))
+    first = sum_sizes([12_000_000, *[1500] * 9])
 
-    assert all(total.power_sums for total in calibration.sizes)
-    expected = [
-        False,
-        True,
-        False,
-        True,
-        *(not item.is_integer for item in aggregation.base.tensors),
+    assert np.array_equal(first, sum_sizes([*range(2000, 2009), 16_000_000]))
+    assert not np.array_equal(first, sum_sizes([11_000_000, *[1500] * 9]))
+
+
+def test_sums_hide_the_count_of_the_only_small_site():
+    """Its count may change by 40% without any effect on the size sum or on the plan."""
+
+    def create_round(count):
+        results = [TrainResult({"weight": np.ones(2)}, item) for item in (count, *[10**8] * 4)]
+        return Aggregation({"weight": np.zeros(2)}, results)
+
+    first, second = create_round(1030), create_round(1440)
+
+    assert np.array_equal(first.size_sum, second.size_sum)
+    assert first.create_format().encoding == second.create_format().encoding
+
+
+def test_many_tensors_do_not_sharpen_the_count_of_a_site_that_vanished_after_the_bound_sum():
+    generator = np.random.default_rng(0)
+    base = {f"tensor_{index}": np.zeros(1, np.float32) for index in range(100)}
+    results = [
+        TrainResult({name: np.float32([generator.lognormal(0, 0.1)]) for name in base}, 10_000)
+        for _ in range(6)
     ]
-    assert [bool(total.power_sums) for total in main.sizes] == expected
+    errors = []
+    for seed in range(30):
+        aggregation = Aggregation(base, results, survivors=range(5), seed=seed)
+        bounds = aggregation.bounds
+        weight = np.mean(bounds.tensor_bounds / aggregation.compute_magnitudes())
+        estimate = weight / ((1 + bounds.max_factor) / 2) - 50_000
+        errors.append(math.fabs(estimate / 10_000 - 1))
+
+    assert np.median(errors) > 0.15
 
 
-@pytest.mark.xfail(strict=True, reason="SEC-25: the exact magnitude is a multiple of the count")
 def test_float_tensor_of_one_site_does_not_give_the_coordinator_its_count():
     base, products = {"head": np.ones(2, np.float32)}, []
     for change in (0.0123, 0.0456, 0.0789):
         results = [TrainResult({"head": base["head"] + np.float32(change)}, 1237)]
         aggregation = Aggregation(base, results + [TrainResult(base, 1000)] * 4)
-        totals = aggregation.compute_totals(aggregation.create_format(aggregation.compute_scales()))
+        totals = aggregation.compute_totals(aggregation.create_format())
         products.append(round(totals.magnitudes[0] * totals.sample_count * 2**23))
 
     assert math.gcd(*products) % 1237
@@ -179,27 +182,14 @@ def test_integer_tensor_of_one_site_does_not_give_the_coordinator_its_count():
     base = {"counter": np.zeros(2, np.int64)}
     results = [TrainResult({"counter": np.array([2, 3])}, 1237), *[TrainResult(base, 1000)] * 4]
     aggregation = Aggregation(base, results)
-    upload_format = aggregation.create_format(aggregation.compute_scales())
+    upload_format = aggregation.create_format()
     total = aggregation.sum_uploads(upload_format)
 
     aggregation.remove_masks(upload_format, total, range(5))
 
-    assert np.gcd.reduce(total.words) != 1237
+    assert np.gcd.reduce(total.words & (1 << upload_format.word_widths[0][0]) - 1) != 1237
 
 
-@pytest.mark.xfail(strict=True, reason="SEC-46: the sum of the roots has one term")
-def test_calibration_hides_the_count_of_the_only_site_within_the_limit():
-    results = [TrainResult({"weight": np.ones(2)}, count) for count in (1237, *[10**8] * 4)]
-    aggregation = Aggregation(
-        {"weight": np.zeros(2)}, results, typical_sizes=TypicalSizes(limits=(1e7,))
-    )
-
-    total = aggregation.compute_totals(aggregation.create_calibration_format()).sizes[0]
-
-    assert total.get_untrimmed_limit(1.0, is_included=False) != pytest.approx(1237, rel=0.3)
-
-
-@pytest.mark.xfail(strict=True, reason="SEC-54: the magnitudes differ by multiples of the count")
 def test_new_result_of_one_site_in_an_equal_set_does_not_give_its_count():
     base = {f"layer_{index}.weight": np.ones(2, np.float32) for index in range(4)}
 
@@ -211,7 +201,7 @@ def test_new_result_of_one_site_in_an_equal_set_does_not_give_its_count():
     def sum_magnitudes(change):
         results = [create_result(change, 1237), *[create_result(0.0123, 1000)] * 6]
         aggregation = Aggregation(base, results)
-        totals = aggregation.compute_totals(aggregation.create_format(aggregation.compute_scales()))
+        totals = aggregation.compute_totals(aggregation.create_format())
         return np.rint(np.array(totals.magnitudes) * totals.sample_count * 2**23).astype(np.int64)
 
     assert np.gcd.reduce(sum_magnitudes(0.0456) - sum_magnitudes(0.0078)) % 1237

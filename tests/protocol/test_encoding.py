@@ -9,18 +9,19 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from secagg.errors import ProtocolError
 from secagg.protocol.operations import AbortReason
-from secagg.protocol.vector.decoding import DecodedVersion, DecodingFailure
+from secagg.protocol.vector.decoding import DecodedVersion, DecodingFailure, plan_decoding
 from secagg.protocol.vector.error_bounds import decode_tensor_bounds
 from secagg.protocol.vector.model import BLOCK_VALUES, DTYPE_NAMES, MAX_TENSOR_COUNT
-from secagg.protocol.vector.precision import get_headroom, get_max_dropped_bits
-from secagg.protocol.vector.quantization import UnencodableUpdateError, UpdateChangedError
 from secagg.protocol.vector.summation import PartialSum, is_upload_intact
+from secagg.protocol.vector.update import UnencodableUpdateError, UpdateChangedError
 from secagg.site.training import TrainResult
 from tests.protocol.aggregation import Aggregation, create_gaussian_results, read_upload
 
 FLOAT_DTYPES = [np.float64, np.float32, np.float16, ml_dtypes.bfloat16]
 INTEGER_DTYPES = [np.dtype(name) for name in DTYPE_NAMES.values() if "int" in name]
+ANY_CHANGE = {"min_changed_sites": 1}
 SEEDS = st.integers(0, 2**32)
 seeded = settings(derandomize=True, deadline=None, max_examples=40)
 
@@ -29,12 +30,6 @@ def create_aggregation(site_count=4, value_count=64, seed=0, *, is_identical=Fal
     base = {"weight": np.zeros(value_count, np.float32)}
     results = create_gaussian_results(base, site_count, 0.01, seed, is_identical=is_identical)
     return Aggregation(base, results, **options)
-
-
-def create_narrow_bits(narrow_count, size=600):
-    bits = get_max_dropped_bits(32, size, size, narrow_count)
-    assert bits > 0
-    return bytes([bits] * narrow_count + [0] * (size - narrow_count))
 
 
 @pytest.mark.parametrize(
@@ -49,7 +44,7 @@ def test_weighted_mean_covers_exactly_the_survivors(survivors, expected_mean, ex
     ]
     aggregation = Aggregation({"weight": np.zeros(2, np.float32)}, results, survivors=survivors)
 
-    version = aggregation.aggregate(aggregation.calibrate())
+    version = aggregation.aggregate()
 
     assert version.model.get_values(0) == pytest.approx(expected_mean, abs=1e-5)
     assert version.metrics == {"loss": pytest.approx(expected_loss)}
@@ -57,8 +52,8 @@ def test_weighted_mean_covers_exactly_the_survivors(survivors, expected_mean, ex
 
 @pytest.mark.parametrize("dtype", FLOAT_DTYPES)
 @seeded
-@given(st.integers(-30, 30), st.integers(-3, 6), st.integers(3, 9), st.booleans(), SEEDS)
-def test_float_mean_meets_floor(dtype, exponent, base_exponent, site_count, is_calibrated, seed):
+@given(st.integers(-30, 30), st.integers(-3, 6), st.integers(3, 9), SEEDS)
+def test_float_mean_meets_floor(dtype, exponent, base_exponent, site_count, seed):
     scale, base_scale = 10.0**exponent, 10.0 ** (exponent + base_exponent)
     if dtype is np.float16:
         scale, base_scale = 10.0 ** (exponent % 10 - 7), min(10.0**base_exponent, 1e3)
@@ -68,31 +63,28 @@ def test_float_mean_meets_floor(dtype, exponent, base_exponent, site_count, is_c
         name: np.asarray(base_scale * generator.normal(size=shape)).astype(dtype)
         for name, shape in shapes.items()
     }
-    aggregation = Aggregation(base, create_gaussian_results(base, site_count, scale, seed + 1))
+    results = create_gaussian_results(base, site_count, scale, seed + 1)
+    aggregation = Aggregation(base, results, policy_changes=ANY_CHANGE)
 
-    version = aggregation.aggregate(aggregation.calibrate() if is_calibrated else None)
+    version = aggregation.aggregate()
 
     aggregation.assert_accurate(version, 1e-5)
 
 
 @pytest.mark.parametrize("dtype", FLOAT_DTYPES)
 @pytest.mark.parametrize("constant_exponent", [0.3, 0.6, 1.0])
-@pytest.mark.parametrize("dropped_bits", [bytes(4), bytes([5, 0, 0, 0])], ids=["full", "narrow"])
-@pytest.mark.parametrize("history", ["steady", "frozen", "calibrated"])
-def test_large_constant_does_not_coarsen_other_values(
-    dtype, constant_exponent, dropped_bits, history
-):
+@pytest.mark.parametrize("narrow_positions", [(), (0,)], ids=["full", "narrow"])
+def test_large_constant_does_not_coarsen_other_values(dtype, constant_exponent, narrow_positions):
     constant = -(float(ml_dtypes.finfo(dtype).max) ** constant_exponent)
-    base = {"transitions": np.zeros((8, 8), dtype)}
+    base = {"transitions": np.zeros((40, 40), dtype)}
     results = create_gaussian_results(base, 4, 0.004, 0)
     for arrays in (base, *(result.model for result in results)):
         arrays["transitions"][0] = constant
-    aggregation = Aggregation(base, results, dropped_bits=dropped_bits)
-    scales = aggregation.compute_scales(float(history == "steady"))
+    aggregation = Aggregation(base, results, narrow_positions)
 
-    version = aggregation.aggregate(aggregation.calibrate() if history == "calibrated" else scales)
+    version = aggregation.aggregate()
 
-    aggregation.assert_accurate(version, 1e-4 if any(dropped_bits) else 1e-5)
+    aggregation.assert_accurate(version, 1e-4 if narrow_positions else 1e-5)
     [bound] = decode_tensor_bounds(version.error_bounds.encoded_by_tensor)
     assert bound < 1e-5
 
@@ -157,22 +149,41 @@ def test_boolean_tensor_gets_weighted_majority():
     rows = [([1, 0, 1, 0], 5), ([0, 1, 1, 0], 2), ([0, 1, 0, 1], 2)]
     results = [TrainResult({"flags": np.array(row, np.bool_)}, count) for row, count in rows]
 
-    version = Aggregation({"flags": np.array([0, 1, 1, 0], np.bool_)}, results).aggregate()
+    version = Aggregation({"flags": np.array([0, 1, 1, 0], np.bool_)}, results, policy_changes=ANY_CHANGE).aggregate()
 
     assert version.model.get_values(0).view(np.uint8).tolist() == [1, 0, 1, 0]
 
 
-@pytest.mark.parametrize("modulus_bits", range(16, 33))
-@pytest.mark.parametrize("dropped_bits", [bytes(5), bytes([0, 1, 0, 0, 0])], ids=["full", "narrow"])
-def test_every_modulus_meets_its_floor(modulus_bits, dropped_bits):
-    aggregation = create_aggregation(5, 67, modulus_bits=modulus_bits, dropped_bits=dropped_bits)
-    tolerance = 16 * get_headroom(modulus_bits, 5) / 2 ** (modulus_bits - 1)
+@pytest.mark.parametrize("tolerance", [1e-9, 1e-7, 1e-6, 1e-5, 1e-4, 1e-3, 1e-2, 0.1])
+@pytest.mark.parametrize("narrow_positions", [(), (1,)], ids=["full", "narrow"])
+@pytest.mark.parametrize("has_slow_downloads", [False, True])
+def test_signed_tolerance_is_the_floor_on_any_link(tolerance, narrow_positions, has_slow_downloads):
+    base = {"weight": np.zeros(40_003), "counter": np.zeros(2000, np.int64)}
+    aggregation = Aggregation(
+        base,
+        create_gaussian_results(base, 5, 1e9, 0),
+        narrow_positions,
+        survivors=range(4),
+        has_slow_downloads=has_slow_downloads,
+        policy_changes={"tolerance": tolerance},
+    )
 
     version = aggregation.aggregate()
 
     aggregation.assert_accurate(version, tolerance)
-    vector_size = aggregation.create_format(version.scales).get_vector_size(1)
-    assert vector_size == math.ceil(67 * (modulus_bits - dropped_bits[1]) / 8)
+    errors = np.abs(aggregation.compute_errors(version, "counter"))
+    assert errors.max() <= 1e-5 * aggregation.compute_magnitudes()[0] + 0.5
+
+
+def test_tenfold_tolerance_saves_three_bits_or_four():
+    formats = [
+        create_aggregation(30, 40_000, policy_changes={"tolerance": tolerance}).create_format()
+        for tolerance in (1e-5, 1e-4, 1e-3, 1e-2)
+    ]
+
+    widths = [item.encoding.widths[0] for item in formats]
+    assert set(-np.diff(widths)) <= {3, 4}
+    assert [item.get_vector_size(0) for item in formats] == [5000 * width for width in widths]
 
 
 @pytest.mark.parametrize("is_identical", [False, True], ids=["independent", "identical"])
@@ -190,7 +201,7 @@ def test_narrow_uploads_meet_narrow_floor_without_bias(narrow_count, has_slow_do
     aggregation = create_aggregation(
         600,
         8192,
-        dropped_bits=create_narrow_bits(narrow_count),
+        narrow_positions=range(narrow_count),
         has_slow_downloads=has_slow_downloads,
     )
 
@@ -203,10 +214,10 @@ def test_narrow_uploads_meet_narrow_floor_without_bias(narrow_count, has_slow_do
 
 @pytest.mark.parametrize("narrow_count", [28, 115])
 def test_narrow_uploads_publish_when_a_third_of_the_other_sites_drop(narrow_count):
-    dropped_bits, survivors = create_narrow_bits(narrow_count), list(range(400))
     for change in np.linspace(1, 2, 7):
-        results = [TrainResult({"weight": np.array([change])}, 1000)] * 600
-        aggregation = Aggregation({"weight": np.zeros(1)}, results, 32, dropped_bits, survivors)
+        results = [TrainResult({"weight": np.full(1025, -change)}, 1000)] * 600
+        base = {"weight": np.zeros(1025)}
+        aggregation = Aggregation(base, results, range(narrow_count), survivors=range(400))
 
         aggregation.assert_accurate(aggregation.aggregate(), 1e-4)
 
@@ -214,56 +225,109 @@ def test_narrow_uploads_publish_when_a_third_of_the_other_sites_drop(narrow_coun
 @pytest.mark.parametrize("change", [10**9, 12 * 10**8, 16 * 10**8])
 def test_narrow_uploads_publish_large_integer_changes(change):
     results = [TrainResult({"counter": np.array([change])}, 1000)] * 600
-    dropped_bits = create_narrow_bits(115)
-    aggregation = Aggregation({"counter": np.array([0])}, results, dropped_bits=dropped_bits)
+    aggregation = Aggregation({"counter": np.array([0])}, results, range(115))
 
-    aggregation.assert_accurate(aggregation.aggregate(), 1e-4)
-
-
-@pytest.mark.parametrize("site_count", [3, 600])
-@pytest.mark.parametrize("factor", [1 / 100, 1e6])
-def test_100_fold_jump_and_any_drop_publish(site_count, factor):
-    aggregation = create_aggregation(site_count, is_identical=True)
-
-    version = aggregation.aggregate(aggregation.compute_scales(factor))
-
-    aggregation.assert_accurate(version, 1e-5, max(1.0, factor))
+    aggregation.assert_accurate(aggregation.aggregate(), 1e-5)
 
 
 @settings(derandomize=True, deadline=None)
-@given(exponent=st.floats(3, 60), seed=SEEDS)
-def test_larger_jump_aborts_and_retry_publishes(exponent, seed):
-    aggregation = create_aggregation(seed=seed, is_identical=True)
+@given(
+    exponent=st.floats(-323, 280),
+    sample_count=st.integers(1, 2**48),
+    site_count=st.integers(3, 9),
+    size=st.sampled_from([2, 1025]),
+    narrow_count=st.integers(0, 3),
+)
+def test_sum_at_its_bound_is_published_at_any_scale(
+    exponent, sample_count, site_count, size, narrow_count
+):
+    trained = {"weight": np.resize([1.0, -1.0], size) * 10.0**exponent}
+    results = [TrainResult(trained, sample_count)] * site_count
+    aggregation = Aggregation({"weight": np.zeros(size)}, results, range(narrow_count))
 
-    failure = aggregation.aggregate(aggregation.compute_scales(10**-exponent))
-
-    assert failure.reason is AbortReason.UPDATE_SCALE_CHANGED
-    assert "['weight'] are too large" in failure.message
-    aggregation.assert_accurate(aggregation.aggregate(failure.scales), 1e-5)
+    aggregation.assert_accurate(aggregation.aggregate(), 1e-4 if narrow_count else 1e-5)
 
 
-def test_sum_that_may_wrap_is_refused_even_if_its_values_cancel():
+def test_values_that_cancel_are_published():
     results = [TrainResult({"weight": np.array([value])}, 1) for value in (1e4, -1e4, 3.0)]
     aggregation = Aggregation({"weight": np.zeros(1)}, results)
-    scales = aggregation.compute_scales(1e-4)
-    assert 1e4 / aggregation.create_format(scales).encoding.steps[0] > 2**31
 
-    failure = aggregation.aggregate(scales)
-
-    assert "too large" in failure.message
-    aggregation.assert_accurate(aggregation.aggregate(failure.scales), 1e-5)
+    aggregation.assert_accurate(aggregation.aggregate(), 1e-5)
 
 
-def test_step_below_resolution_aborts_and_retry_publishes():
-    base = {"weight": np.zeros(64, np.float32)}
-    results = [TrainResult(item.model, 1) for item in create_gaussian_results(base, 4, 1.0, 0)]
-    heavy = Aggregation(base, [TrainResult(item.model, 10**6) for item in results])
-    aggregation = Aggregation(base, results)
+@pytest.mark.parametrize("width", [0, 12])
+def test_sum_beyond_the_plan_is_refused_before_its_vector_is_read(width):
+    aggregation = create_aggregation(value_count=2000)
+    upload_format = aggregation.create_format(widths=bytes([width]), segments=bytes([width > 0]))
+    total = aggregation.sum_uploads(upload_format)
+    trailer = aggregation.remove_masks(upload_format, total, range(4))
 
-    failure = aggregation.aggregate(heavy.compute_scales())
+    failure = plan_decoding(
+        upload_format,
+        trailer,
+        aggregation.base,
+        aggregation.policy,
+        survivor_positions=range(4),
+        has_slow_downloads=False,
+    )
 
-    assert "['weight'] are too small" in failure.message
-    aggregation.assert_accurate(aggregation.aggregate(failure.scales), 1e-5)
+    assert failure.reason is AbortReason.CHECKSUM_MISMATCH
+
+
+def test_plan_that_omits_a_changed_segment_publishes_nothing():
+    aggregation = create_aggregation(3, BLOCK_VALUES + 5)
+
+    failure = aggregation.aggregate(aggregation.create_format(segments=b"\x01"))
+
+    assert failure.reason is AbortReason.CHECKSUM_MISMATCH
+
+
+@pytest.mark.parametrize("narrow_positions", [(), (0,)], ids=["full", "narrow"])
+@pytest.mark.parametrize("changed_index", [BLOCK_VALUES, BLOCK_VALUES + 300, 2 * BLOCK_VALUES - 1])
+def test_unchanged_segments_are_not_uploaded(narrow_positions, changed_index):
+    base = {"embedding": np.full(3 * BLOCK_VALUES, -1, np.float32)}
+    base["frozen"] = np.full(5000, -1, np.float32)
+    results = [TrainResult({**base, "embedding": base["embedding"].copy()}, 7) for _ in range(3)]
+    for result in results:
+        result.model["embedding"][changed_index] = 0.5
+    aggregation = Aggregation(base, results, narrow_positions)
+    upload_format = aggregation.create_format()
+
+    aggregation.assert_accurate(aggregation.aggregate(), 1e-4 if narrow_positions else 1e-5)
+    assert upload_format.get_vector_size(1) == BLOCK_VALUES * upload_format.encoding.widths[0] // 8
+
+
+@pytest.mark.parametrize(
+    ("changed_count", "min_changed_sites", "is_published"),
+    [(0, 3, True), (1, 3, False), (2, 3, False), (3, 3, True), (1, 1, True), (3, 4, False)],
+)
+def test_version_that_few_survivors_changed_is_refused(
+    changed_count, min_changed_sites, is_published
+):
+    """Position 5 changes the model too, but vanishes after the plan."""
+    base = {"weight": np.zeros(4)}
+    rows = [1.0] * changed_count + [0.0] * (5 - changed_count) + [1.0]
+    results = [TrainResult({"weight": np.full(4, value)}, 7) for value in rows]
+    changes = {"min_changed_sites": min_changed_sites}
+    aggregation = Aggregation(base, results, survivors=range(5), policy_changes=changes)
+
+    outcome = aggregation.aggregate()
+
+    if is_published:
+        aggregation.assert_accurate(outcome, 1e-5)
+        assert outcome.changed_site_count == changed_count
+        assert outcome.rarely_changed_tensors == ("weight",) * (changed_count == 1)
+    else:
+        assert outcome.reason is AbortReason.TOO_FEW_CHANGED
+        assert f"only {changed_count} of 5 survivors changed" in outcome.message
+
+
+def test_model_that_no_site_changed_has_an_empty_vector():
+    base = {"weight": np.ones(BLOCK_VALUES + 5, np.float32)}
+    aggregation = Aggregation(base, [TrainResult(base, 7)] * 3, narrow_positions=[0])
+
+    assert aggregation.create_format().get_vector_size(0) == 0
+    assert bytes(aggregation.aggregate().model.data) == bytes(aggregation.base.data)
 
 
 @settings(derandomize=True, deadline=None, max_examples=300)
@@ -271,7 +335,8 @@ def test_step_below_resolution_aborts_and_retry_publishes():
 def test_flipped_bit_never_changes_published_version(data):
     aggregation = create_aggregation(3, 16)
     expected = aggregation.aggregate()
-    size = len(PartialSum(aggregation.create_format(expected.scales)).data)
+    size = len(PartialSum(aggregation.create_format()).data)
+    [[_, high_width]] = aggregation.create_format().word_widths
     byte_index, bit_index = data.draw(st.integers(0, size - 1)), data.draw(st.integers(0, 7))
 
     def flip_bit(_, total):
@@ -280,8 +345,10 @@ def test_flipped_bit_never_changes_published_version(data):
     outcome = aggregation.aggregate(corrupt_sum=flip_bit)
 
     if isinstance(outcome, DecodedVersion):
-        assert byte_index >= size - 3, "only the padding of the trailer is unchecked"
-        assert (outcome.delta, outcome.scales) == (expected.delta, expected.scales)
+        is_unused_bit = 64 <= byte_index < 128 and 8 * (byte_index % 4) + bit_index >= high_width
+        is_estimate = 64 <= byte_index < 128 and 8 * (byte_index % 4) + bit_index < 6
+        assert byte_index >= size - 3 or is_unused_bit or is_estimate
+        assert outcome.delta == expected.delta
     else:
         assert outcome.reason is AbortReason.CHECKSUM_MISMATCH
 
@@ -310,88 +377,54 @@ def test_wrong_sum_aborts(fault):
 
 @pytest.mark.parametrize("dtype", [*FLOAT_DTYPES, np.int64])
 @pytest.mark.parametrize("values", [[0.0, -0.0, 0.0], [1.5, -0.0, -3.0]], ids=["zero", "nonzero"])
-@pytest.mark.parametrize("dropped_bits", [bytes(4), bytes([5, 0, 0, 0])], ids=["full", "narrow"])
-def test_frozen_tensor_stays_identical_and_can_be_unfrozen(dtype, values, dropped_bits):
+@pytest.mark.parametrize("narrow_positions", [(), (0,)], ids=["full", "narrow"])
+def test_frozen_tensor_stays_identical_and_can_be_unfrozen(dtype, values, narrow_positions):
     active = create_aggregation()
     base = {**active.base_arrays, "frozen": np.array(values).astype(dtype)}
 
     def create_round(frozen):
         results = [TrainResult({**item.model, "frozen": frozen}, 7) for item in active.results]
-        return Aggregation(base, results, dropped_bits=dropped_bits)
+        return Aggregation(base, results, narrow_positions)
 
     version = create_round(base["frozen"]).aggregate()
     unfrozen = create_round((base["frozen"] + (1 if dtype is np.int64 else 0.03)).astype(dtype))
 
     assert version.model.copy_arrays()["frozen"].tobytes() == base["frozen"].tobytes()
-    unfrozen.assert_accurate(unfrozen.aggregate(version.scales), 1e-4)
+    unfrozen.assert_accurate(unfrozen.aggregate(), 1e-5)
 
 
-@pytest.mark.parametrize("factor", [1 / 15, 15])
-def test_tensor_resumes_near_its_last_magnitude_whatever_the_others_do(factor):
-    base, scales = {"paused": np.zeros(4), "other": np.zeros(4)}, None
-    for paused_change, other_change in [(1.0, 1.0), (0.0, 1e-3), (0.0, 1e-3), (factor, 1e-3)]:
-        trained = {"paused": np.full(4, paused_change), "other": np.full(4, other_change)}
-        aggregation = Aggregation(base, [TrainResult(trained, 7)] * 3)
-        version = aggregation.aggregate(scales)
-        scales = version.scales
+@pytest.mark.parametrize("smallest_value", [0.02, 1e-5])
+@pytest.mark.parametrize("ulp_count", [0, 1, 2, 3])
+@pytest.mark.parametrize("changed_count", [1, 3])
+def test_tensor_that_changes_by_a_few_ulps_is_published(smallest_value, ulp_count, changed_count):
+    """A bias before batch normalization changes only by rounding."""
+    active, bias = create_aggregation(3), np.float32([smallest_value, -0.2, 0.7])
+    biases = [bias + ulp_count * np.spacing(bias)] * changed_count + [bias] * 2
+    results = [
+        TrainResult({**item.model, "bias": values}, 7)
+        for item, values in zip(active.results, biases, strict=False)
+    ]
+    aggregation = Aggregation({**active.base_arrays, "bias": bias}, results)
 
-    aggregation.assert_accurate(version, 1e-5)
-
-
-def test_first_change_below_every_ulp_needs_no_retry():
-    active, bias = create_aggregation(3), np.float32([1e-5, -0.2])
-    base = {**active.base_arrays, "bias": bias}
-    results = [TrainResult({**item.model, "bias": bias.copy()}, 7) for item in active.results]
-    scales = Aggregation(base, results).aggregate().scales
-    results[0].model["bias"][0] += 2 * np.spacing(bias[0])
-    aggregation = Aggregation(base, results)
-
-    aggregation.assert_accurate(aggregation.aggregate(scales), 1e-5)
+    aggregation.assert_accurate(aggregation.aggregate(), 1e-5)
 
 
-def count_aborts_of_flickering_bias(smallest_value, ulp_counts):
-    """A bias before batch normalization changes only by rounding: by a few ulps, or not at all."""
-    active, scales, abort_count = create_aggregation(3), None, 0
-    bias = np.float32([smallest_value, -0.2, 0.7])
-    for ulp_count in ulp_counts:
-        trained = bias + ulp_count * np.spacing(bias)
-        results = [TrainResult({**item.model, "bias": trained}, 7) for item in active.results]
-        aggregation = Aggregation({**active.base_arrays, "bias": bias}, results)
-        if isinstance(version := aggregation.aggregate(scales), DecodingFailure):
-            abort_count, version = abort_count + 1, aggregation.aggregate(version.scales)
-        aggregation.assert_accurate(version, 1e-5, factor=3)
-        scales = version.scales
-    return abort_count
-
-
-@pytest.mark.parametrize(
-    ("smallest_value", "first_ulp_count", "expected_abort_count"),
-    [(0.02, 0, 0), (1e-5, 1, 0), (1e-5, 0, 1)],
-)
-def test_tensor_that_changes_by_ulps_in_some_rounds_aborts_at_most_once(
-    smallest_value, first_ulp_count, expected_abort_count
-):
-    ulp_counts = [first_ulp_count, 0, 3, 0, 0, 1, 2, 0, 1]
-
-    assert count_aborts_of_flickering_bias(smallest_value, ulp_counts) == expected_abort_count
-
-
-@pytest.mark.parametrize("modulus_bits", [32, 21])
-def test_tensors_across_block_boundaries_are_decoded(modulus_bits):
+@pytest.mark.parametrize("tolerance", [1e-5, 1e-3])
+def test_tensors_across_block_boundaries_are_decoded(tolerance):
     sizes = {"first": BLOCK_VALUES - 3, "second": 7, "third": 2 * BLOCK_VALUES + 11}
     base = {name: np.ones(size, np.float32) for name, size in sizes.items()}
     results = create_gaussian_results(base, 3, 0.1, 0)
-    aggregation = Aggregation(base, results, modulus_bits, bytes([0, 0, 1]))
+    aggregation = Aggregation(base, results, [2], policy_changes={"tolerance": tolerance})
 
-    aggregation.assert_accurate(aggregation.aggregate(), 1e-5 if modulus_bits == 32 else 1e-3)
+    aggregation.assert_accurate(aggregation.aggregate(), tolerance)
 
 
-@pytest.mark.parametrize("dropped_bits", [0, 5])
-def test_upload_resumes_at_any_offset_with_identical_bytes(dropped_bits):
-    aggregation = create_aggregation(3, BLOCK_VALUES + 5, dropped_bits=bytes([dropped_bits] * 3))
-    upload_format = aggregation.create_format(aggregation.compute_scales())
+@pytest.mark.parametrize("narrow_count", [0, 3])
+def test_upload_resumes_at_any_offset_with_identical_bytes(narrow_count):
+    aggregation = create_aggregation(3, BLOCK_VALUES + 5, narrow_positions=range(narrow_count))
+    upload_format = aggregation.create_format()
     upload = aggregation.create_upload(upload_format, 1)
-    boundaries = [BLOCK_VALUES * (32 - dropped_bits) // 8, upload_format.get_vector_size(1)]
+    boundaries = [ranges[-1].end_offset for ranges in upload_format.list_ranges_by_block(1)]
     offsets = [upload.size - 1, *(item + shift for item in boundaries for shift in (1, 0, -1)), 1]
     offsets += np.random.default_rng(0).integers(0, upload.size, 10).tolist()
 
@@ -412,7 +445,7 @@ def test_upload_resumes_at_any_offset_with_identical_bytes(dropped_bits):
 @pytest.mark.parametrize(("factor", "offset"), [(1, 0.01), (0.5, 0)])
 def test_upload_refuses_second_vector_under_same_masks(factor, offset):
     aggregation = create_aggregation()
-    upload = aggregation.create_upload(aggregation.create_format(aggregation.compute_scales()), 0)
+    upload = aggregation.create_upload(aggregation.create_format(), 0)
     read_upload(upload)
     weight = aggregation.results[0].model["weight"]
     weight[3] = factor * weight[3] + offset
@@ -422,10 +455,14 @@ def test_upload_refuses_second_vector_under_same_masks(factor, offset):
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf, 1e30, -0.05, 0.0])
-@pytest.mark.parametrize("history_factor", [1.0, 1e-30], ids=["encoded", "sent_as_noise"])
-def test_upload_of_values_overwritten_before_the_first_read_never_completes(value, history_factor):
+@pytest.mark.parametrize(
+    "changes",
+    [{}, {"steps": (1e-40,)}, {"segments": b"\0"}],
+    ids=["encoded", "sent_as_noise", "omitted"],
+)
+def test_upload_of_values_overwritten_before_the_first_read_never_completes(value, changes):
     aggregation = create_aggregation()
-    upload_format = aggregation.create_format(aggregation.compute_scales(history_factor))
+    upload_format = aggregation.create_format(**changes)
     upload = aggregation.create_upload(upload_format, 0)
     aggregation.results[0].model["weight"][:] = value
 
@@ -433,8 +470,34 @@ def test_upload_of_values_overwritten_before_the_first_read_never_completes(valu
         read_upload(upload)
 
 
-def test_update_that_no_step_can_encode_is_refused_in_a_calibration_too():
-    results = [TrainResult({"weight": np.array([value])}, 1000) for value in (1.0, 1e308, 2.0)]
+def test_update_that_no_step_can_encode_is_refused_before_the_report():
+    results = [TrainResult({"weight": np.array([1e308])}, 1000)] * 3
 
     with pytest.raises(UnencodableUpdateError, match=r"'weight'.*no step can encode it"):
-        Aggregation({"weight": np.zeros(1)}, results).calibrate()
+        Aggregation({"weight": np.zeros(1)}, results).create_format()
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_message"),
+    [
+        ({"steps": ()}, "0 steps, expected 1"),
+        ({"steps": (math.nan,)}, "a step outside"),
+        ({"steps": (0.0,)}, "a step outside"),
+        ({"widths": b""}, "0 widths, expected 1"),
+        ({"widths": bytes([63])}, "width=63"),
+        ({"widths": bytes([0])}, "uploaded with width=0"),
+        ({"widths": bytes([4]), "dropped_bits": 4}, "width=4, expected at least 5"),
+        ({"dropped_bits": 9}, "dropped_bits=9"),
+        ({"dropped_bits": -1}, "dropped_bits=-1"),
+        ({"dropped_bits": 0, "refined_phase_count": 1}, "refined_phase_count=1"),
+        ({"segments": b"\x02"}, "does not encode 1 positions"),
+        ({"narrow_tensors": b""}, "does not encode 1 positions"),
+        ({"narrow_positions": b"\x10"}, "does not encode 4 positions"),
+        ({"metric_names": ("loss",) * 33}, "metric_count=33"),
+    ],
+)
+def test_invalid_encoding_is_refused(changes, expected_message):
+    aggregation = create_aggregation(value_count=2000, narrow_positions=[0])
+
+    with pytest.raises(ProtocolError, match=expected_message):
+        aggregation.create_format(**changes)

@@ -4,8 +4,7 @@ import ml_dtypes
 import numpy as np
 import pytest
 
-from secagg.protocol.operations import AbortReason
-from secagg.protocol.vector.decoding import DecodedVersion, DecodingFailure
+from secagg.protocol.vector.delta import apply_delta
 from secagg.protocol.vector.model import BLOCK_VALUES
 from secagg.site.training import TrainResult
 from tests.protocol.aggregation import Aggregation, create_gaussian_results
@@ -19,13 +18,6 @@ LINKS = pytest.mark.parametrize(
         pytest.param({"narrow_positions": range(4), "has_slow_downloads": True}, id="slow"),
     ],
 )
-
-
-def aggregate_with_retry(aggregation, scales):
-    outcome = aggregation.aggregate(scales)
-    return (
-        aggregation.aggregate(outcome.scales) if isinstance(outcome, DecodingFailure) else outcome
-    )
 
 
 @LINKS
@@ -72,15 +64,14 @@ def test_variances_of_flags_are_accurate_beside_that_of_raw_revenue(link_options
     results = [TrainResult({"running_var": row}, 12_800) for row in variances]
     aggregation = Aggregation({"running_var": np.ones(512, np.float32)}, results, **link_options)
 
-    version = aggregation.aggregate(aggregation.calibrate())
+    version = aggregation.aggregate()
 
     assert version.model.get_values(0) == pytest.approx(variances.mean(axis=0), rel=0.01)
 
 
 @LINKS
-@pytest.mark.parametrize("previous_factor", [1, 1.3, 10])
-@pytest.mark.parametrize("count_fall", [1, 2, 3.2, 5, 20])
-def test_untouched_values_keep_their_bytes(link_options, previous_factor, count_fall):
+@pytest.mark.parametrize("survivor_count", [10, 9, 7])
+def test_untouched_values_keep_their_bytes(link_options, survivor_count):
     dtypes = [*FLOAT_DTYPES, np.int64, np.int32]
     base = {np.dtype(dtype).name: np.zeros(4000, dtype) for dtype in dtypes}
     results = create_gaussian_results(base, 10, 1e3, 0)
@@ -89,15 +80,10 @@ def test_untouched_values_keep_their_bytes(link_options, previous_factor, count_
         result.model["int32"] *= 100
         for values in result.model.values():
             values[1000:] = 0
-    earlier = [TrainResult(item.model, int(item.sample_count * count_fall)) for item in results]
-    aggregation = Aggregation(base, results, **link_options)
-
-    version = aggregate_with_retry(
-        aggregation, Aggregation(base, earlier).compute_scales(previous_factor)
-    )
+    aggregation = Aggregation(base, results, survivors=range(survivor_count), **link_options)
 
     tolerance = 1e-4 if link_options["narrow_positions"] else 1e-5
-    aggregation.assert_accurate(version, tolerance, previous_factor)
+    aggregation.assert_accurate(aggregation.aggregate(), tolerance)
 
 
 @pytest.mark.parametrize("narrow_count", [60, 600])
@@ -117,69 +103,122 @@ def test_untouched_values_of_600_sites_keep_their_bytes_when_a_third_drops(narro
 
 
 def test_untouched_values_keep_their_bytes_when_the_narrow_site_drops():
-    base, scales = {"embedding": np.zeros(2**15, np.float32)}, None
+    base = {"embedding": np.zeros(2**15, np.float32)}
     results = create_gaussian_results(base, 10, 0.01, 0)
     for result in results:
         result.model["embedding"][100:] = 0
     aggregation = Aggregation(base, results, survivors=range(1, 10), narrow_positions=[0])
 
-    for _ in range(3):
-        aggregation.assert_accurate(version := aggregation.aggregate(scales), 1e-5)
-        scales = version.scales
+    aggregation.assert_accurate(aggregation.aggregate(), 1e-4)
 
 
-def test_integers_that_resume_with_small_changes_are_the_rounded_mean():
-    generator, base, scales = np.random.default_rng(0), {"counts": np.zeros(5000, np.int64)}, None
+def test_integers_with_large_or_small_changes_are_the_rounded_mean():
+    generator, base = np.random.default_rng(0), {"counts": np.zeros(5000, np.int64)}
     for limit in (2_000_000, 1, 4):
         results = [
             TrainResult({"counts": generator.integers(0, limit, 5000)}, 10_007 * (index + 1))
             for index in range(10)
         ]
-        aggregation = Aggregation(base, results, narrow_positions=[])
-        version = aggregate_with_retry(aggregation, scales)
-        aggregation.assert_accurate(version, 1e-5)
-        scales = version.scales
+        aggregation = Aggregation(base, results)
+
+        aggregation.assert_accurate(aggregation.aggregate(), 1e-5)
 
 
 def test_float64_tensor_decays_to_zero_without_an_abort():
-    base, scales = {"variance": np.full(2000, 1e-275)}, None
+    base = {"variance": np.full(2000, 1e-275)}
     for _ in range(30):
         results = [TrainResult({"variance": base["variance"] * 0.9**50}, 500_000)] * 4
-        aggregation = Aggregation(base, results, narrow_positions=[])
-        version = aggregation.aggregate(scales)
-        aggregation.assert_accurate(version, 1e-5, 1.0, scales.magnitudes if scales else 0.0)
-        base, scales = version.model.copy_arrays(), version.scales
+        aggregation = Aggregation(base, results)
+        version = aggregation.aggregate()
+        aggregation.assert_accurate(version, 1e-5)
+        base = version.model.copy_arrays()
 
     assert not base["variance"].any()
 
 
-@pytest.mark.parametrize("modulus_bits", [16, 23, 32])
+@pytest.mark.parametrize("tolerance", [1e-9, 1e-5, 1e-2])
 @pytest.mark.parametrize("site_count", [3, 7, 8])
-def test_wide_tensors_across_blocks_are_decoded(modulus_bits, site_count):
+def test_wide_tensors_across_blocks_are_decoded(tolerance, site_count):
     sizes = {"0": 8, "a": BLOCK_VALUES - 11, "b": 7, "c": 5001, "d": 0, "e": 999}
     base = {name: np.zeros(size) for name, size in sizes.items()}
     results = create_gaussian_results(base, site_count, 0.1, 0, is_identical=True)
-    aggregation = Aggregation(base, results, modulus_bits, narrow_positions=[1])
+    aggregation = Aggregation(base, results, [1], policy_changes={"tolerance": tolerance})
 
-    version = aggregation.aggregate(aggregation.compute_scales(1 / 15))
+    version = aggregation.aggregate()
 
-    aggregation.assert_accurate(version, 1e-3)
-    assert all(np.abs(aggregation.compute_errors(version, name)).max() < 1e-6 for name in "0be")
+    aggregation.assert_accurate(version, tolerance)
+    assert all(np.abs(aggregation.compute_errors(version, name)).max() < 1e-9 for name in "0be")
 
 
-@pytest.mark.parametrize("size", [8, 2000], ids=["wide", "single_word"])
-def test_sum_near_its_range_is_published_or_refused_before_its_vector_is_read(size):
-    base = {"weight": np.zeros(size)}
-    results = [TrainResult({"weight": np.resize([1.0, -1.0], size)}, 1000)] * 7
-    aggregation, outcomes = Aggregation(base, results, narrow_positions=[0]), set()
+def create_second_moments(dtype, site_count, seed):
+    """Values span 14 orders of magnitude. Half of them start at 0, and the others elsewhere."""
+    generator, scales = np.random.default_rng(seed), np.logspace(-14, 0, 2000)
+    if dtype is np.float16:
+        scales *= 1e4
 
-    for jump in np.linspace(450, 600, 61):
-        outcome = aggregation.aggregate(aggregation.compute_scales(1 / jump))
-        outcomes.add(getattr(outcome, "reason", None))
-        if isinstance(outcome, DecodedVersion):
-            aggregation.assert_accurate(outcome, 1e-5)
+    def draw_values():
+        return (scales * generator.uniform(0.5, 1, 2000)).astype(dtype)
 
-    assert outcomes == {None, AbortReason.UPDATE_SCALE_CHANGED}
+    base = draw_values()
+    base[::2] = 0
+    base[1::8] = base.max()
+    counts = 2000 * 500 ** generator.random(site_count)
+    return {"exp_avg_sq": base}, [
+        TrainResult({"exp_avg_sq": draw_values()}, int(count)) for count in counts
+    ]
+
+
+@LINKS
+@pytest.mark.parametrize("dtype", FLOAT_DTYPES)
+@pytest.mark.parametrize(("site_count", "survivor_count"), [(4, 4), (4, 3), (12, 8), (600, 500)])
+@pytest.mark.parametrize("tolerance", [None, 0.1])
+def test_nonnegative_tensor_keeps_one_percent_down_to_a_trillionth_of_its_update(
+    link_options, dtype, site_count, survivor_count, tolerance
+):
+    base, results = create_second_moments(dtype, site_count, 0)
+    aggregation = Aggregation(
+        base,
+        results,
+        survivors=range(survivor_count),
+        policy_changes={"tolerance": tolerance},
+        **link_options,
+    )
+
+    version = aggregation.aggregate()
+
+    survivors = results[:survivor_count]
+    expected = np.average(
+        [item.model["exp_avg_sq"].astype(np.float64) for item in survivors],
+        axis=0,
+        weights=[item.sample_count for item in survivors],
+    )
+    [magnitude], limits = aggregation.compute_magnitudes(), ml_dtypes.finfo(dtype)
+    is_covered = expected >= max(1e-12 * magnitude, float(limits.smallest_normal))
+    published = apply_delta(aggregation.base, version.delta).get_values(0).astype(np.float64)
+    assert is_covered.sum() > 1100
+    assert np.abs(published[is_covered] / expected[is_covered] - 1).max() <= 0.01
+
+
+def test_only_a_nonnegative_tensor_with_small_values_pays_for_their_accuracy():
+    generator = np.random.default_rng(0)
+    base = {name: np.float32(generator.uniform(0, 1, 20_000)) for name in ("moment", "weight")}
+    base["gain"] = base["moment"] + 1
+    base["moment"][0] = 0
+    results = create_gaussian_results(base, 10, 0.01, 0)
+    for result in results:
+        np.abs(result.model["moment"], out=result.model["moment"])
+    without_moment = [
+        TrainResult(item.model | {"moment": -base["gain"]}, item.sample_count) for item in results
+    ]
+
+    [gain, moment, weight], [plain_gain, _, plain_weight] = (
+        Aggregation(base, items, [0]).create_format().encoding.widths
+        for items in (results, without_moment)
+    )
+
+    assert moment > 50
+    assert gain <= weight <= 32
+    assert (gain, weight) == (plain_gain, plain_weight)
 
 
 @pytest.mark.parametrize("value", [1.234567e-13, -1e-30, 5e-324, 3.493427e19, -1.797693e308])

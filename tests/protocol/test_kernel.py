@@ -1,5 +1,6 @@
 """Every backend that this CPU supports, against the definitions and the library backend."""
 
+import math
 import mmap
 import os
 import re
@@ -231,6 +232,7 @@ def test_invalid_argument_is_rejected(function, arguments, expected_message):
         ("compute_grid_indexes", (WORDS, bytes(8), 1.0, 1), "output has 16 bytes, expected 8"),
         ("compute_grid_values", (WORDS, bytes(16), 1.0, 0), "max_multiple=0"),
         ("subtract_values", (WORDS, bytes(4), bytes(8)), "left has 4 bytes, expected 8"),
+        ("measure_changes", (bytes(8), bytes(4)), "right has 4 bytes, expected 8"),
         ("round_values", (WORDS, bytes(16), bytes(2)), "right has 2 bytes, expected 4"),
         ("pack_words", (WORDS, 33), "width=33"),
         ("add_packed", (WORDS, bytes(3), 8, 0), "packed has 3 bytes"),
@@ -289,6 +291,33 @@ def test_difference_and_rounding_match_python_floats(name, length):
     assert differences.tobytes() == np.array([left - right for left, right in pairs]).tobytes()
     pairs = zip(values.tolist(), offsets.tolist(), strict=True)
     assert integers.tolist() == [round(value + (offset + 0.5) / 2**16) for value, offset in pairs]
+
+
+@pytest.mark.parametrize("name", BACKENDS)
+@pytest.mark.parametrize("length", [1, 7, 8, 9, 70_001])
+@pytest.mark.parametrize("scale", [1e-42, 1.0, 5e37])
+def test_measured_changes_match_python_floats(name, length, scale):
+    generator = np.random.default_rng(length)
+    minuends, subtrahends = (create_array(generator, length, np.float32) for _ in "ab")
+    minuends[:], subtrahends[:] = generator.normal(0, scale, (2, length))
+
+    magnitude, norm, *extremes = BACKENDS[name].measure_changes(minuends, subtrahends)
+
+    pairs = zip(minuends.tolist(), subtrahends.tolist(), strict=True)
+    differences = [left - right for left, right in pairs]
+    assert magnitude == max(map(abs, differences))
+    assert norm == pytest.approx(math.hypot(*differences), rel=1e-12, abs=0)
+    assert extremes == [minuends.min(), minuends.max()]
+
+
+@pytest.mark.parametrize("name", BACKENDS)
+@pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf])
+def test_value_that_is_not_finite_is_measured_at_any_index(name, value):
+    for index in range(19):
+        minuends = np.ones(19, np.float32)
+        minuends[index] = value
+
+        assert np.isnan(BACKENDS[name].measure_changes(minuends, np.zeros(19, np.float32))).all()
 
 
 def test_pack_words_does_not_copy_at_width_32():

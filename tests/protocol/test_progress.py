@@ -1,19 +1,14 @@
-"""With honest, live sites, a version follows within three attempts."""
+"""Only dropouts after the plan cost an attempt, and a version follows within three."""
 
 import functools
 
 import numpy as np
 import pytest
 
-from secagg.protocol.settings import Settings
-from secagg.protocol.vector.decoding import DecodedVersion
-from secagg.protocol.vector.outliers import TypicalSizes
-from secagg.protocol.vector.planning import plan_encoding
-from secagg.protocol.vector.precision import Scales
+from secagg.protocol.operations import AbortReason
 from secagg.site.training import TrainResult
 from tests.protocol.aggregation import Aggregation
 from tests.protocol.attempts import Federation
-from tests.protocol.membership_fixtures import create_model, seed_urandom
 
 
 class RandomWorkload:
@@ -64,10 +59,10 @@ def run_random_federation(seed):
         slow_sites=frozenset(np.flatnonzero(is_slow).tolist()),
         generator=generator,
     )
-    with seed_urandom(seed):
-        for version in range(8):
-            federation.publish_version(functools.partial(workload.train, version))
-            yield federation.abort_reasons
+    for version in range(8):
+        max_attempt_count = 3 if federation.dropout_fraction else 1
+        federation.publish_version(functools.partial(workload.train, version), max_attempt_count)
+        yield federation.abort_reasons
 
 
 @pytest.mark.parametrize("seed", range(24))
@@ -75,73 +70,114 @@ def test_version_follows_within_three_attempts(seed):
     assert max(map(len, run_random_federation(seed))) <= 2
 
 
-@pytest.mark.xfail(
-    strict=True, reason="HANG-46: after dropouts, the third attempt has a new sample"
-)
 def test_version_follows_within_three_attempts_if_samples_differ_1e10_fold():
     assert max(map(len, run_random_federation(41))) <= 2
 
 
-def test_retry_publishes_if_only_narrow_sites_survive_again():
-    results = [TrainResult({"weight": np.ones(2000)}, 1000)] * 600
-    aggregation = Aggregation(
-        {"weight": np.zeros(2000)}, results, survivors=range(80), narrow_positions=range(80)
+def create_uniform_federation(site_count, **options):
+    model = {"weight": np.zeros(40_000, np.float32)}
+    slow_sites = frozenset(range(0, site_count, 10))
+    return Federation(model, site_count, slow_sites=slow_sites, **options)
+
+
+def add_noise(scales, sample_counts, model, site_index):
+    changes = np.random.default_rng(site_index).uniform(-1, 1, 40_000) * scales[site_index]
+    return TrainResult({"weight": model["weight"] + changes}, sample_counts[site_index])
+
+
+@pytest.mark.parametrize("site_count", [3, 4, 12, 60])
+def test_cold_start_and_any_jump_or_fall_cost_no_attempt(site_count):
+    federation = create_uniform_federation(site_count)
+    for scale, count in ((1e-3, 2000), (1, 2000), (1e-3, 2000), (1, 2 * 10**6), (1e9, 2), (0, 1)):
+        train = functools.partial(add_noise, [scale] * site_count, [count] * site_count)
+
+        federation.publish_version(train)
+
+        assert (federation.abort_reasons, federation.outliers) == ([], [])
+
+
+@pytest.mark.parametrize("sample_size", [4, 12, 60])
+def test_pareto_counts_with_dropouts_cost_no_attempt(sample_size):
+    site_count = 4 * sample_size
+    counts = np.minimum(2000 * (1 + np.random.default_rng(0).pareto(1.1, site_count)), 12e6)
+    federation = create_uniform_federation(
+        site_count, sample_size=sample_size, dropout_fraction=0.15
     )
+    for _ in range(8):
+        federation.publish_version(functools.partial(add_noise, [1] * site_count, counts.round()))
 
-    failure = aggregation.aggregate()
-
-    assert "too small" in failure.message
-    assert isinstance(aggregation.aggregate(failure.scales), DecodedVersion)
+        assert (federation.abort_reasons, federation.outliers) == ([], [])
 
 
+@pytest.mark.parametrize("site_count", [6, 12, 60])
+@pytest.mark.parametrize("factor", [1.1e4, 1e8, 1e30])
+def test_third_of_the_sample_diverges_at_no_cost(site_count, factor):
+    federation, buggy_count = create_uniform_federation(site_count), site_count // 3
+    scales = [factor] * buggy_count + [1] * (site_count - buggy_count)
+
+    federation.publish_version(functools.partial(add_noise, scales, [2000] * site_count))
+
+    assert (federation.abort_reasons, federation.outliers) == ([], list(range(buggy_count)))
+
+
+def create_constant_round(changes, sample_counts, **options):
+    signs = np.resize([1.0, -1.0], 40_000)
+    results = [
+        TrainResult({"weight": change * signs}, count)
+        for change, count in zip(changes, sample_counts, strict=True)
+    ]
+    return Aggregation({"weight": np.zeros(40_000)}, results, **options)
+
+
+@pytest.mark.parametrize("narrow_positions", [(), (0, 1)])
 @pytest.mark.parametrize(
-    ("abort_count", "follows_scale_abort", "expected_bitmap"),
-    [(0, False, b"\x01"), (1, True, b"\x01"), (2, True, b"\x03"), (2, False, b"\x01")],
+    ("change", "count"), [(1, 12 * 10**6), (50, 2000)], ids=["sample_count", "norm"]
 )
-def test_large_tensors_are_wide_only_directly_after_the_second_scale_abort(
-    abort_count, follows_scale_abort, expected_bitmap
-):
-    base = create_model({"bias": np.zeros(10), "weight": np.zeros(2000)})
-    scales = Scales(
-        site_count=3,
-        sample_count=3.0,
-        magnitudes=(1.0, 1.0),
-        is_published=False,
-        abort_count=abort_count,
+def test_largest_site_of_a_small_sample_may_vanish_after_the_plan(narrow_positions, change, count):
+    aggregation = create_constant_round(
+        [1] * 9 + [change],
+        [2000] * 9 + [count],
+        survivors=range(9),
+        narrow_positions=narrow_positions,
     )
 
-    encoding = plan_encoding(
-        base,
-        scales,
-        Settings(),
-        sample_size=3,
-        participant_count=3,
-        narrow_positions=[],
-        follows_scale_abort=follows_scale_abort,
-        typical_sizes=TypicalSizes(),
-    )
-
-    assert encoding.wide == expected_bitmap
+    aggregation.assert_accurate(aggregation.aggregate(), 1e-4 if narrow_positions else 1e-5)
 
 
-def test_tensor_may_fall_by_any_factor_after_another_one_caused_an_abort():
-    base = {"encoder": np.zeros(2000), "head": np.zeros(2000)}
+def test_retry_publishes_if_only_narrow_sites_survive_again():
+    options = {"survivors": range(80), "narrow_positions": range(80)}
+    first = create_constant_round([1] * 600, [1000] * 600, **options)
+    retry = create_constant_round([1] * 600, [1000] * 600, missed_floor_count=1, **options)
 
-    def create_round(*changes):
-        trained = {name: base[name] + change for name, change in zip(base, changes, strict=True)}
-        return Aggregation(base, [TrainResult(trained, 1000)] * 4, narrow_positions=[])
-
-    failure = create_round(1e5, 1).aggregate(create_round(1, 1).compute_scales())
-    retry = create_round(1e5, 1e-6)
-
-    retry.assert_accurate(retry.aggregate(failure.scales), 1e-5, previous_magnitudes=1.0)
+    assert first.aggregate().reason is AbortReason.MISSED_FLOOR
+    retry.assert_accurate(retry.aggregate(), 1e-4)
 
 
-def test_one_round_with_a_high_total_count_does_not_abort_the_next():
-    scales = None
-    for sample_count in (70_000, 240_000, 35_000):
-        results = [TrainResult({"weight": np.ones(2000)}, sample_count)] * 12
-        version = Aggregation({"weight": np.zeros(2000)}, results).aggregate(scales)
+@pytest.mark.parametrize("missed_floor_count", [0, 1])
+def test_floor_is_relative_to_the_survivors_in_a_retry_too(missed_floor_count):
+    """The only trainer of a head vanishes. The other sites decay it by a billionth as much."""
+    base = {"head": np.zeros(20_000), "trunk": np.zeros(20_000)}
+    results = [
+        TrainResult({"head": base["head"] - change, "trunk": base["trunk"] - 1}, 1000)
+        for change in [1e-9] * 9 + [1]
+    ]
+    first = Aggregation(base, results, survivors=range(9), missed_floor_count=missed_floor_count)
+    retry = Aggregation(base, results, reporters=range(9), missed_floor_count=1)
 
-        assert isinstance(version, DecodedVersion)
-        scales = version.scales
+    failure = first.aggregate()
+
+    assert failure.reason is AbortReason.MISSED_FLOOR
+    assert "['head'] would miss the accuracy floor" in failure.message
+    retry.assert_accurate(retry.aggregate(), 1e-5)
+
+
+def test_retry_plans_eight_more_bits_for_each_missed_floor():
+    widths = [
+        create_constant_round([1] * 9, [1000] * 9, missed_floor_count=count)
+        .create_format()
+        .encoding.widths[0]
+        for count in (0, 1, 2, 1000)
+    ]
+
+    assert widths[1] >= min(widths[0] + 8, 32)
+    assert widths[2:] == [widths[0] + 16, 62]

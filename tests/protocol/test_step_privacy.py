@@ -5,22 +5,19 @@ import pytest
 
 from secagg.protocol.kernel import CHECKSUM_PRIME, compute_checksum
 from secagg.protocol.operations import AbortReason
-from secagg.protocol.vector.encoding import Encoding, UploadFormat
-from secagg.protocol.wire import encode
 from secagg.site.training import TrainResult
 from tests.protocol.aggregation import Aggregation
 from tests.support.decoding import decode_version
 
 
-def unmask_with_step(updates, step, survivors=None):
+def unmask_with_step(
+    updates,
+    step,
+):
     """Return the aggregation of one site for each row of `updates`, its format, sum and trailer."""
     results = [TrainResult({"weight": row}, 1) for row in updates]
-    aggregation = Aggregation({"weight": np.zeros(updates.shape[1])}, results, survivors=survivors)
-    encoding = Encoding(
-        modulus_bits=32, steps=(step,), dropped_bits=bytes(len(updates)), metric_names=()
-    )
-    context = aggregation.membership.create_context()
-    upload_format = UploadFormat(context, encode(encoding), aggregation.base)
+    aggregation = Aggregation({"weight": np.zeros(updates.shape[1])}, results)
+    upload_format = aggregation.create_format(steps=(step,), widths=bytes([32]))
     total = aggregation.sum_uploads(upload_format)
     trailer = aggregation.remove_masks(upload_format, total, aggregation.survivors)
     return aggregation, upload_format, total.words, trailer
@@ -52,8 +49,8 @@ def test_fine_step_that_overflows_other_sites_does_not_expose_the_smallest():
         words,
         trailer,
         aggregation.base,
-        previous_scales=aggregation.compute_scales(),
+        aggregation.policy,
         survivor_positions=aggregation.survivors,
         has_slow_downloads=False,
     )
-    assert failure.reason is AbortReason.UPDATE_SCALE_CHANGED
+    assert failure.reason is AbortReason.CHECKSUM_MISMATCH

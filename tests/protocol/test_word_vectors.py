@@ -4,6 +4,7 @@ It uses only the standard library, AES, BLAKE3, MessagePack and zstd. A change t
 is a change of the wire format.
 """
 
+import functools
 import json
 import math
 import struct
@@ -17,12 +18,12 @@ import zstandard
 from blake3 import blake3
 from safetensors.numpy import save
 
-from secagg.protocol.descriptor import RunKind
 from secagg.protocol.sharing.keys import MaskSeeds
 from secagg.protocol.vector.delta import apply_delta
 from secagg.protocol.vector.encoding import UploadFormat
 from secagg.protocol.vector.masking import MaskedUpload
 from secagg.protocol.vector.model import Model
+from secagg.protocol.wire import unpack_flags
 from secagg.site.training import TrainedUpdate, TrainResult
 from tests.protocol.aggregation import read_upload
 from tests.protocol.test_vectors import PRIME, read_keystream
@@ -34,7 +35,8 @@ VECTORS = {
 RUN, MASK_SEED, POSITION, SAMPLE_SIZE, SAMPLE_COUNT = bytes(range(32)), bytes(range(16)), 1, 3, 300
 BASE = {"a": [0.0] * 6, "b": [1.0, -3.0, 0.1]}
 # The scaled values are integral, so no private offset changes them.
-CHANGES = {"a": [1.5, -2.25, 0.0, 1000.0, 0.25, -7.0], "b": [0.5, -1.0, 0.0]}
+CHANGES = {"a": [1.5, -2.25, 0.0, 1000.0, 0.25, -7.0], "b": [0.5, -1.0, 0.0], "c": [0.0, 0.0]}
+UPLOAD_BASE = BASE | {"c": [4.0, 5.0]}
 
 
 def create_model(values_by_name):
@@ -46,33 +48,44 @@ def decode_document(data):
 
 
 def create_reference_parts():
-    """Return the packed vector and its checksum. Tensor `b` is wide."""
-    encoding, binding = (
-        decode_document(VECTORS["encoding"]),
-        RUN + blake3(VECTORS["encoding"]).digest(),
-    )
-    bits, dropped = encoding["modulus_bits"], encoding["dropped_bits"][POSITION]
-    masks = struct.unpack("<12I", read_keystream(MASK_SEED, 0, 48))
+    """Return the packed vector and its checksum.
+
+    Tensor `a` is narrow and refined in this block, `b` has three words, and `c` is not uploaded.
+    """
+    encoding = decode_document(VECTORS["encoding"])
+    binding = RUN + blake3(VECTORS["encoding"]).digest()
+    assert encoding["narrow_positions"] == bytes([1 << POSITION])
+    rank = block_index = 0
+    dropped = encoding["dropped_bits"]
+    dropped -= (rank + block_index) % 16 < encoding["refined_phase_count"]
+    masks = struct.unpack("<17I", read_keystream(MASK_SEED, 0, 68))
     noise_seed = blake3(bytes(32), derive_key_context="secagg v1 high word noise").digest(16)
-    noises = struct.unpack("<12i", read_keystream(noise_seed, 0, 48))
+    noises = struct.unpack("<17i", read_keystream(noise_seed, 0, 68))
     checksum_seed = blake3(b"secagg/1/checksum\0" + binding).digest(16)
-    coefficients = struct.unpack("<9Q", read_keystream(checksum_seed, 0, 72))
-    vector, checksum, offset, high_words = b"", 0, 0, []
-    noise_bits = bits - 1 - SAMPLE_SIZE.bit_length()
+    coefficients = struct.unpack("<11Q", read_keystream(checksum_seed, 0, 88))
+    low_bytes, high_bytes, checksum, offset = b"", b"", 0, 0
+    high_offset, high_shift = sum(map(len, UPLOAD_BASE.values())), 29 - SAMPLE_SIZE.bit_length()
     for index, changes in enumerate(CHANGES.values()):
-        is_wide = encoding["wide"][0] >> index & 1
-        shift = 0 if is_wide else dropped
+        start, offset = offset, offset + len(changes)
+        if not encoding["segments"][0] >> index & 1:
+            continue
+        width = encoding["widths"][index]
+        shift = dropped * (encoding["narrow_tensors"][0] >> index & 1)
         values = [round(x * (SAMPLE_COUNT / encoding["steps"][index])) for x in changes]
         values = [value + 2**shift // 2 for value in values]
-        words = [(value + masks[j]) % 2**bits for j, value in enumerate(values, offset)]
-        for j, (value, word) in enumerate(zip(values, words, strict=True), offset):
-            checksum += coefficients[j] % 2**61 * (value - word % 2**shift)
-        vector += pack_reference([word >> shift for word in words], bits - shift)
-        for j, value in enumerate(values if is_wide else [], 9):
-            high = value + (noises[j] >> 32 - noise_bits) >> encoding["wide_shift"]
-            high_words.append((high + masks[j]) % 2**bits)
-        offset += len(values)
-    return vector + pack_reference(high_words, bits), (checksum % PRIME).to_bytes(8, "little")
+        words = [(value + masks[j]) % 2 ** min(width, 32) for j, value in enumerate(values, start)]
+        values = [value - word % 2**shift for value, word in zip(values, words, strict=True)]
+        checksum += sum(coefficients[j] % 2**61 * value for j, value in enumerate(values, start))
+        low_bytes += pack_reference([word >> shift for word in words], min(width, 32) - shift)
+        while width > 32:
+            width -= high_shift - 1
+            pairs = list(enumerate(values, high_offset))
+            values = [value + (noises[j] >> 30 - high_shift) >> high_shift for j, value in pairs]
+            pairs = enumerate(values, high_offset)
+            words = [(value + masks[j]) % 2 ** min(width, 32) for j, value in pairs]
+            high_bytes += pack_reference(words, min(width, 32))
+            high_offset += len(values)
+    return low_bytes + high_bytes, (checksum % PRIME).to_bytes(8, "little")
 
 
 def pack_reference(words, width):
@@ -81,10 +94,10 @@ def pack_reference(words, width):
 
 
 def create_production_parts():
-    base, checksums = create_model(BASE), []
-    trained = {name: np.float32(BASE[name]) + np.float32(CHANGES[name]) for name in BASE}
-    descriptor = SimpleNamespace(kind=RunKind.MAIN)
-    context = SimpleNamespace(digest=RUN, descriptor=descriptor, size=SAMPLE_SIZE, committee=[0])
+    base, checksums = create_model(UPLOAD_BASE), []
+    trained = {name: np.float32(UPLOAD_BASE[name]) + np.float32(CHANGES[name]) for name in CHANGES}
+    unpack = functools.partial(unpack_flags, size=SAMPLE_SIZE)
+    context = SimpleNamespace(digest=RUN, size=SAMPLE_SIZE, committee=[0], unpack=unpack)
     upload_format = UploadFormat(context, VECTORS["encoding"], base)
 
     def create_ending(checksum):

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from secagg.errors import ProtocolError
-from secagg.protocol.sharing.field import FIELD_PRIME, Elements, generate_elements
+from secagg.protocol.sharing.field import FIELD_PRIME, Elements
 from secagg.protocol.sharing.packed import get_limb_bits
 from secagg.protocol.vector.fixed_point import (
     convert_from_fixed_point,
@@ -81,8 +81,8 @@ def create_bound_report(base: Model, update: Update, sample_size: int) -> Elemen
         limbs += (value >> index * limb_bits & (1 << limb_bits) - 1 for index in range(limb_count))
     flags = [*(Signs.NEGATIVE in item for item in update.signs), *list_changed_flags(base, update)]
     # A set flag is a random nonzero element, so the sum hides how many sites have set it.
-    blinded_flags = (generate_elements(len(flags) + 1)[1:] % (FIELD_PRIME - 1) + 1) * flags
-    return np.concatenate([limbs, blinded_flags], dtype=np.int64, casting="unsafe")
+    blinded_flags = [(1 + draw_integer(FIELD_PRIME - 1)) * is_set for is_set in flags]
+    return np.array(limbs + blinded_flags, dtype=np.int64)
 
 
 def decode_bounds(total: Elements, base: Model, sample_size: int) -> Bounds:

@@ -7,7 +7,6 @@ size. Its sum is therefore one anonymous histogram for each size.
 import bisect
 import itertools
 import math
-from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -91,8 +90,9 @@ def summarize_sizes(total: Elements, reporter_count: int, policy: Policy) -> Siz
     """Derive the limits from `total`, the sum of `reporter_count` size reports."""
     histograms = _decode_histograms(total, reporter_count, policy.sample_size)
     limits: dict[Size, float] = {}
+    rank = _get_typical_rank(reporter_count, policy.sample_size)
     for size, bins in _BINS_BY_SIZE.items():
-        limit = bins.limit_ratio * bins.edges[_find_median_bin(histograms[size], reporter_count)]
+        limit = bins.limit_ratio * bins.edges[_find_bin(histograms[size], rank)]
         # A size that most sites lack has no scale of its own. Counters grow with the records.
         limits[size] = limit or limits[Size.SAMPLE_COUNT]
     limits[Size.SMALLEST_RMS_CHANGE] = max(limits[Size.SMALLEST_RMS_CHANGE], _MIN_RMS_CHANGE_LIMIT)
@@ -127,7 +127,7 @@ def _decode_histograms(
     counters = iter(lanes.ravel().tolist())
     histograms = {}
     for size, bins in _BINS_BY_SIZE.items():
-        counts: Sequence[int] = list(itertools.islice(counters, len(bins.edges)))
+        counts = list(itertools.islice(counters, len(bins.edges)))
         if not sum(counts) == reporter_count > 0:
             raise ProtocolError(
                 f"the histogram of {size} holds {sum(counts)} sites, "
@@ -137,7 +137,15 @@ def _decode_histograms(
     return histograms
 
 
-def _find_median_bin(histogram: Histogram, site_count: int) -> int:
-    """Return the index of the bin that holds the lower median."""
+def _get_typical_rank(reporter_count: int, sample_size: int) -> int:
+    """Return the rank of the lower median, or a lower one if a buggy third could be the median.
+
+    That takes absent sites beyond the default `min_survivors`. No single site sets the limits.
+    """
+    return min(math.ceil(reporter_count / 2), max(2, reporter_count - sample_size // 3))
+
+
+def _find_bin(histogram: Histogram, rank: int) -> int:
+    """Return the index of the bin that holds the size of `rank`. The smallest has rank 1."""
     totals = list(itertools.accumulate(count for _, count in histogram))
-    return histogram[bisect.bisect_left(totals, site_count / 2)][0]
+    return histogram[bisect.bisect_left(totals, rank)][0]
