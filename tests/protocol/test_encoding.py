@@ -149,7 +149,9 @@ def test_boolean_tensor_gets_weighted_majority():
     rows = [([1, 0, 1, 0], 5), ([0, 1, 1, 0], 2), ([0, 1, 0, 1], 2)]
     results = [TrainResult({"flags": np.array(row, np.bool_)}, count) for row, count in rows]
 
-    version = Aggregation({"flags": np.array([0, 1, 1, 0], np.bool_)}, results, policy_changes=ANY_CHANGE).aggregate()
+    version = Aggregation(
+        {"flags": np.array([0, 1, 1, 0], np.bool_)}, results, policy_changes=ANY_CHANGE
+    ).aggregate()
 
     assert version.model.get_values(0).view(np.uint8).tolist() == [1, 0, 1, 0]
 
