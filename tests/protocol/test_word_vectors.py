@@ -16,6 +16,7 @@ import numpy as np
 import pytest
 import zstandard
 from blake3 import blake3
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from safetensors.numpy import save
 
 from secagg.protocol.sharing.keys import MaskSeeds
@@ -26,8 +27,8 @@ from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import unpack_flags
 from secagg.site.training import TrainedUpdate, TrainResult
 from tests.protocol.aggregation import read_upload
-from tests.protocol.test_vectors import PRIME, read_keystream
 
+PRIME = 2**61 - 1
 VECTORS = {
     name: bytes.fromhex(text)
     for name, text in json.loads(Path(__file__).with_name("word_vectors.json").read_text()).items()
@@ -37,6 +38,10 @@ BASE = {"a": [0.0] * 6, "b": [1.0, -3.0, 0.1]}
 # The scaled values are integral, so no private offset changes them.
 CHANGES = {"a": [1.5, -2.25, 0.0, 1000.0, 0.25, -7.0], "b": [0.5, -1.0, 0.0], "c": [0.0, 0.0]}
 UPLOAD_BASE = BASE | {"c": [4.0, 5.0]}
+
+
+def read_keystream(seed, byte_count):
+    return Cipher(algorithms.AES(seed), modes.CTR(bytes(16))).encryptor().update(bytes(byte_count))
 
 
 def create_model(values_by_name):
@@ -58,11 +63,11 @@ def create_reference_parts():
     rank = block_index = 0
     dropped = encoding["dropped_bits"]
     dropped -= (rank + block_index) % 16 < encoding["refined_phase_count"]
-    masks = struct.unpack("<17I", read_keystream(MASK_SEED, 0, 68))
+    masks = struct.unpack("<17I", read_keystream(MASK_SEED, 68))
     noise_seed = blake3(bytes(32), derive_key_context="secagg v1 high word noise").digest(16)
-    noises = struct.unpack("<17i", read_keystream(noise_seed, 0, 68))
+    noises = struct.unpack("<17i", read_keystream(noise_seed, 68))
     checksum_seed = blake3(b"secagg/1/checksum\0" + binding).digest(16)
-    coefficients = struct.unpack("<11Q", read_keystream(checksum_seed, 0, 88))
+    coefficients = struct.unpack("<11Q", read_keystream(checksum_seed, 88))
     low_bytes, high_bytes, checksum, offset = b"", b"", 0, 0
     high_offset, high_shift = sum(map(len, UPLOAD_BASE.values())), 29 - SAMPLE_SIZE.bit_length()
     for index, changes in enumerate(CHANGES.values()):

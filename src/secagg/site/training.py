@@ -14,8 +14,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from secagg.errors import SecaggError
+from secagg.protocol.kernel import subtract_values
 from secagg.protocol.messages import WithdrawalReason
-from secagg.protocol.vector.measurement import measure_tensor, subtract_tensors
+from secagg.protocol.vector.measurement import measure_tensor
 from secagg.protocol.vector.model import DTYPE_NAMES, Model, Segment, Tensor
 from secagg.protocol.vector.update import MAX_SAMPLE_COUNT, Update
 
@@ -106,7 +107,7 @@ class TrainedUpdate:
     def read_segment(self, segment: Segment, output: NDArray[np.float64]) -> None:
         trained = self._values[segment.tensor_index][segment.start : segment.stop]
         base = self._base.get_values(segment.tensor_index)[segment.start : segment.stop]
-        subtract_tensors(output, trained, base)
+        subtract_values(output, trained, base)
 
 
 def _validate_sample_count(value: Any) -> int:

@@ -9,8 +9,6 @@ import itertools
 import threading
 from collections.abc import Callable
 
-import numpy as np
-
 from secagg.protocol.kernel import CHECKSUM_PRIME, pack_words
 from secagg.protocol.sharing.keys import MaskSeeds
 from secagg.protocol.vector.encoding import UploadFormat
@@ -91,6 +89,7 @@ class MaskedUpload:
         return ending + self._hasher.digest()
 
     def _pack_block(self, block_index: int, words: Words, high_words: Words) -> BytesLike:
+        """This overwrites `words`."""
         pieces, high_offset = [], 0
         for item in self._ranges_by_block[block_index]:
             size = item.stop - item.start
@@ -99,6 +98,7 @@ class MaskedUpload:
             else:
                 values = high_words[high_offset:][:size]
                 high_offset += size
-            values = np.right_shift(values, item.shift) if item.shift else values
+            if item.shift:
+                values >>= item.shift
             pieces.append(pack_words(values, item.width))
         return pieces[0] if len(pieces) == 1 else b"".join(pieces)

@@ -6,14 +6,12 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from secagg.protocol.kernel import measure_changes, subtract_values
+from secagg.protocol.kernel import measure_changes
 from secagg.protocol.vector.model import Model, Segment
 from secagg.protocol.vector.signs import Signs, get_interval_signs
 from secagg.protocol.vector.update import Update
 
 _FIRST_TILE_VALUES, _TILE_VALUES = 2**8, 2**16
-
-subtract_tensors = subtract_values
 
 
 @dataclass(frozen=True, repr=False)

@@ -14,9 +14,6 @@ MIN_TOLERANCE, MAX_TOLERANCE = 1e-9, 0.1
 """The range of a signed `tolerance`."""
 INTEGER_TOLERANCE = 2.0**-12
 """An absolute error that any integer's mean may have before it is rounded."""
-MIN_TOLERANCE = 1e-6
-MAX_TOLERANCE = 0.1
-"""The range of the signed `tolerance`."""
 BUDGET_FRACTION = 0.97
 """Of a tolerance, for the noise and the rounding to the delta's grid together."""
 _NONNEGATIVE_TOLERANCE = 0.005

@@ -86,10 +86,7 @@ class Quantizer:
         for segment in segments:
             part = segment.get_slice(start)
             if dropped_bits and upload_format.narrow_flags[segment.tensor_index]:
-                half = 1 << (dropped_bits - 1)
-                words[part] += np.uint32(half)
-                integers[part] += half
-                integers[part] -= words[part] & np.uint32(2 * half - 1)
+                _round_away_bits(words[part], integers[part], dropped_bits)
             high_words += self._mask_high_words(segment, integers[part])
         checksum = compute_checksum(integers, start, upload_format.checksum_seed)
         return words, np.concatenate([words[:0], *high_words]), checksum
@@ -147,3 +144,11 @@ class Quantizer:
             add_masks(words, offset, self._seeds.added, self._seeds.subtracted)
             high_words.append(words)
         return high_words
+
+
+def _round_away_bits(words: Words, integers: NDArray[np.int64], bit_count: int) -> None:
+    """Round `words` for the packer's shift, and add the same rounding error to `integers`."""
+    half = 1 << bit_count - 1
+    for low, high in split_range(len(words), _TILE_VALUES):
+        words[low:high] += np.uint32(half)
+        integers[low:high] += half - (words[low:high].view(np.int32) & 2 * half - 1)
