@@ -10,20 +10,27 @@ from secagg.errors import ProtocolError
 from secagg.protocol.manifest import Certificate, Statement
 from secagg.protocol.messages import (
     ConfirmRequest,
+    LimitsRequest,
     MemberKeys,
+    ReportRequest,
     RevealRequest,
     SharesRequest,
+    SumConfirmRequest,
     UploadRequest,
 )
-from secagg.protocol.participant import DuplicateIdentityError, Participant, split_rows
-from secagg.protocol.rounds.transitions import Proposal
-from secagg.protocol.sharing.keys import SIGNED_KEYS_BYTES
+from secagg.protocol.participant import DuplicateIdentityError, Participant
+from secagg.protocol.rounds.state import Phase
+from secagg.protocol.sharing.keys import SIGNED_KEYS_BYTES, split_rows
+from secagg.protocol.sharing.reports import SumKind, SumStatement, restore_report_sum
 from secagg.protocol.sharing.shamir import SHARE_BYTES
 from secagg.protocol.sharing.shares import CIPHERTEXT_BYTES, ShareTable
 from secagg.protocol.signatures import sign_payload
+from secagg.protocol.vector.bound_report import decode_bounds
 from secagg.protocol.vector.decoding import CHECKSUM_FAILURE, VersionDecoder
 from secagg.protocol.vector.encoding import UPLOAD_DIGEST_BYTES, Encoding
+from secagg.protocol.vector.outliers import OutlierError, Size
 from secagg.protocol.wire import compute_digest, decode, encode, pack_positions
+from tests.protocol.aggregation import read_upload
 from tests.protocol.membership_fixtures import get_membership, seed_urandom
 from tests.protocol.memory_run import MemoryCoordinator, create_result, create_update, unmask_sum
 
@@ -89,61 +96,75 @@ def test_second_key_list_is_refused_and_repeat_gets_same_answer(coordinator):
         site.answer_shares(select_keys(request, [0, 1, 2]))
 
 
-def test_withheld_key_of_participating_neighbor_stops_upload(coordinator):
+def test_withheld_key_of_participating_neighbor_stops_the_report(coordinator):
     coordinator.close_keys()
     request = select_keys(coordinator.get_request(0, SharesRequest), [0, 1, 2, 3])
     answer = coordinator.participants[0].answer_shares(request)
     coordinator.close_shares([1, 2, 3, 4], extra_answers={0: answer})
 
     with pytest.raises(ProtocolError, match=r"no signed key .*site-4"):
-        coordinator.create_uploads([0])
+        coordinator.collect_answers([0])
 
 
 @pytest.mark.parametrize(
     ("participants", "expected_message"),
     [
         (pack(0), "survivor_count=1"),
-        (pack(1, 2, 3), "not a participant"),
+        (pack(1, 2, 3), "this site is not in the"),
         (b"\xff", "does not encode 5 positions"),
         (b"\x1f\x00", "does not encode 5 positions"),
     ],
 )
-def test_invalid_participant_list_is_refused(coordinator, participants, expected_message):
-    coordinator.close_keys()
-    coordinator.close_shares()
-    request = replace(coordinator.get_request(0, UploadRequest), participants=participants)
+@pytest.mark.parametrize(
+    ("phase", "request_type"), [(Phase.REPORT, ReportRequest), (Phase.UPLOAD, UploadRequest)]
+)
+def test_invalid_participant_list_is_refused(
+    coordinator, phase, request_type, participants, expected_message
+):
+    coordinator.advance_to_phase(phase)
+    request = replace(coordinator.get_request(0, request_type), participants=participants)
 
     with pytest.raises(ProtocolError, match=expected_message):
-        coordinator.participants[0].accept_upload_request(request)
+        coordinator.sites[0].answer_request(request)
 
 
-def test_site_uploads_once_under_one_list_and_encoding(coordinator):
+def test_site_reports_and_uploads_once_under_one_list_and_encoding(coordinator):
     site, base = coordinator.participants[0], coordinator.run.base_model
-    with pytest.raises(ProtocolError, match="not a participant"):
+    with pytest.raises(ProtocolError, match="has not reported"):
         site.accept_upload_request(UploadRequest(site.context.digest, pack(0, 1, 2), b""))
-    coordinator.close_keys()
-    coordinator.close_shares()
+    coordinator.advance_to_phase(Phase.UPLOAD)
     coordinator.create_uploads([0])
     request = coordinator.get_request(0, UploadRequest)
 
     for changes in ({"participants": pack(0, 1, 2)}, {"encoding": request.encoding + b"\0"}):
         with pytest.raises(ProtocolError, match="differs from the accepted one"):
             site.accept_upload_request(replace(request, **changes))
+    with pytest.raises(ProtocolError, match="a run has one report"):
+        site.create_report(base, create_update(1, 0, base))
     with pytest.raises(ProtocolError, match="a run has one upload"):
-        site.create_upload(base, create_update(1, 0, base))
+        site.create_upload()
+
+
+def test_outlier_accepts_no_plan(coordinator):
+    coordinator.advance_to_phase(Phase.UPLOAD)
+    site, request = coordinator.participants[0], coordinator.get_request(0, UploadRequest)
+
+    with pytest.raises(OutlierError):
+        site.answer_limits(LimitsRequest(request.run, {Size.SAMPLE_COUNT: 1.0}))
+    with pytest.raises(OutlierError):
+        site.accept_upload_request(request)
+    with pytest.raises(ProtocolError, match="follows the upload request"):
+        site.create_upload()
 
 
 @pytest.mark.parametrize("field", ["participants", "encoding"])
 def test_site_shown_another_list_or_encoding_keeps_its_self_mask(coordinator, field):
-    coordinator.close_keys()
-    coordinator.close_shares()
+    coordinator.advance_to_phase(Phase.UPLOAD)
     site, request = coordinator.participants[0], coordinator.get_request(0, UploadRequest)
     encoding = encode(replace(decode(request.encoding, Encoding), steps=(1.0,)))
     value = pack(0, 1, 2) if field == "participants" else encoding
     site.accept_upload_request(replace(request, **{field: value}))
-    base = coordinator.run.base_model
-    upload = site.create_upload(base, create_update(0, 0, base))
-    body = (bytes(upload.read_from(0)) + upload.read_from(16))[:-UPLOAD_DIGEST_BYTES]
+    body = bytes(read_upload(site.create_upload()))[:-UPLOAD_DIGEST_BYTES]
     # The digest binds the encoding, but has no key, so a lying coordinator can replace it.
     (hasher := coordinator.run.upload_format.create_hasher(0)).update(body)
     data = body + hasher.digest()
@@ -167,10 +188,11 @@ def test_site_shown_another_list_or_encoding_keeps_its_self_mask(coordinator, fi
 def test_invalid_statement_is_refused(coordinator, changes, expected_message):
     coordinator.advance_to_reveal()
     statement = replace(coordinator.run.state.statement, **changes)
-    member = Participant(coordinator.run.context, 0, coordinator.membership.identity_keys[0])
+    context = coordinator.run.context
+    member = Participant(context, 0, coordinator.membership.identity_keys[0]).get_member()
 
     with pytest.raises(ProtocolError, match=expected_message):
-        member.answer_confirm(ConfirmRequest(member.context.digest, statement))
+        member.answer_confirm(ConfirmRequest(context.digest, statement))
     assert member.accepted_statement is None
 
 
@@ -191,7 +213,8 @@ def test_survivors_of_too_few_organizations_are_refused():
 )
 def test_member_accepts_one_statement_even_if_second_is_certified(coordinator, changes):
     coordinator.advance_to_reveal([0, 1, 2, 3])
-    member, request = coordinator.participants[0], coordinator.get_request(0, RevealRequest)
+    member = coordinator.participants[0].get_member()
+    request = coordinator.get_request(0, RevealRequest)
     statement = replace(request.statement, **changes)
     certificate = create_certificate(coordinator, statement, [0, 1, 2])
 
@@ -225,14 +248,16 @@ def test_forged_certificate_is_refused(coordinator, forgery, expected_message):
     }[forgery]
 
     with pytest.raises(ProtocolError, match=expected_message):
-        coordinator.participants[0].answer_reveal(replace(request, certificate=certificate))
+        coordinator.participants[0].get_member().answer_reveal(
+            replace(request, certificate=certificate)
+        )
 
 
 @pytest.mark.parametrize("forgery", ["none", "relabelled", "reflected", "other_sender"])
 def test_member_opens_only_the_certified_kind_from_the_named_sender(coordinator, forgery):
     """Site 1 survives and site 4 is dropped. Each forgery targets a share of the mask key."""
     coordinator.advance_to_reveal([0, 1, 2, 3])
-    run, member = coordinator.run, coordinator.participants[0]
+    run, member = coordinator.run, coordinator.participants[0].get_member()
     table = ShareTable(coordinator.blobs[run.state.mask_key_shares.blob.digest], range(SIZE))
     request = coordinator.get_request(0, RevealRequest)
     rows = split_rows(request.ciphertexts, SIZE, CIPHERTEXT_BYTES, "shares")
@@ -252,8 +277,9 @@ def test_member_opens_only_the_certified_kind_from_the_named_sender(coordinator,
     else:
         rows[4] = get_mask_key_share(1, 0)
         keys = coordinator.get_request(0, MemberKeys)
-        share_keys = keys.share_keys[:128] + keys.share_keys[32:64]
-        member.accept_member_keys(replace(keys, share_keys=share_keys))
+        key_rows = split_rows(keys.signed_keys, SIZE, SIGNED_KEYS_BYTES, "keys")
+        with pytest.raises(ProtocolError, match="invalid keys signature of site-4"):
+            member.accept_keys(replace(keys, signed_keys=b"".join([*key_rows[:4], key_rows[1]])))
 
     answer = member.answer_reveal(replace(request, ciphertexts=b"".join(rows)))
 
@@ -272,7 +298,9 @@ def test_first_reveal_opens_the_trailer_and_leaves_the_vector_masked(coordinator
         unmask_sum(coordinator.view, trailer_reveals)
     assert verify.called
     assert unmask_sum(coordinator.view, trailer_reveals) is CHECKSUM_FAILURE
-    relabelled = coordinator.participants[0].answer_reveal(replace(request, opens_vector=True))
+    relabelled = (
+        coordinator.participants[0].get_member().answer_reveal(replace(request, opens_vector=True))
+    )
     assert list_opened_senders(relabelled) == [4]
     coordinator.open_vector()
     assert unmask_sum(coordinator.view, trailer_reveals) is None
@@ -298,34 +326,39 @@ def test_site_cannot_be_isolated_on_a_sparse_ring():
     window = np.roll(ring, -ring.index(0))[1 : 1 + context.parameters.half_degree].tolist()
     others = pack_positions(set(range(100)) - set(window), 100)
     assert 100 - len(window) >= 75
-    member = coordinator.participants[context.committee[0]]
+    member = coordinator.participants[context.committee[0]].get_member()
     statement = Statement(context.digest, all_positions, bytes(32), others)
 
     with pytest.raises(ProtocolError, match="a window of"):
+        target.accept_report_request(ReportRequest(context.digest, others))
+    coordinator.sites[0].answer_request(ReportRequest(context.digest, all_positions))
+    with pytest.raises(ProtocolError, match="a window of"):
         target.accept_upload_request(UploadRequest(context.digest, others, b""))
+    for kind in SumKind:
+        request = SumConfirmRequest(context.digest, SumStatement(context.digest, kind, others))
+        with pytest.raises(ProtocolError, match="a window of"):
+            member.answer_sum_confirm(request)
     with pytest.raises(ProtocolError, match="a window of"):
         member.answer_confirm(ConfirmRequest(context.digest, statement))
     outsider = coordinator.participants[min(set(range(100)) - set(context.committee))]
     with pytest.raises(ProtocolError, match="not a committee member"):
-        outsider.answer_confirm(ConfirmRequest(context.digest, statement))
+        outsider.get_member()
 
 
-def test_two_calibrations_that_differ_by_one_site_do_not_give_its_sample_count():
+def test_two_bound_sums_that_differ_by_one_site_do_not_give_its_sample_count():
     """With repeated factors, the difference would be 1 to 2 times the count of site 4."""
 
-    def reveal_calibrated_count(attempt, survivors):
+    def reveal_blinded_count(reporters):
         coordinator = MemoryCoordinator(get_membership(SIZE, 3))
-        state = replace(coordinator.state, scales=None, attempt=None, attempt_count=attempt)
-        coordinator.commit(Proposal(state))
-        coordinator.open_attempt()
-        coordinator.advance_to_reveal(survivors)
-        return 2 * unmask_sum(coordinator.view, coordinator.collect_reveals()).sample_count
+        coordinator.advance_to_phase(Phase.BOUND_REVEAL, reporters)
+        run, answers = coordinator.run, coordinator.collect_member_answers(reporters)
+        shares = {index: answer.share for index, answer in answers.items()}
+        total = restore_report_sum(run.report_layout, run.state.digest, SumKind.BOUND, shares)
+        return decode_bounds(total, run.base_model, SIZE).sample_count
 
     with seed_urandom(0):
         differences = [
-            reveal_calibrated_count(2 * index, None)
-            - reveal_calibrated_count(2 * index + 1, [0, 1, 2, 3])
-            for index in range(12)
+            reveal_blinded_count(None) - reveal_blinded_count([0, 1, 2, 3]) for _ in range(12)
         ]
 
     sample_count = create_result(4, 0, np.zeros(4)).sample_count

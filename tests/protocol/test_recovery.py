@@ -6,6 +6,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from secagg.protocol.rounds.state import Phase
 from secagg.protocol.sharing.shamir import SHARE_BYTES
 from tests.protocol.membership_fixtures import get_membership, seed_urandom
 from tests.protocol.memory_run import MemoryCoordinator, compute_mean, unmask_sum
@@ -20,12 +21,16 @@ def assert_mean_is_published(coordinator, reveals, survivors):
 def run_with_dropouts(size, min_survivors, seed):
     generator = random.Random(seed)
     order = generator.sample(range(size), size)
-    counts = sorted((generator.randint(min_survivors, size) for _ in range(5)), reverse=True)
-    key_holders, participants, survivors, signers, members = (order[:count] for count in counts)
+    counts = sorted((generator.randint(min_survivors, size) for _ in range(11)), reverse=True)
+    *earlier_sets, survivors, signers, members = (order[:count] for count in counts)
+    has_limits = False
     with seed_urandom(seed):
         coordinator = MemoryCoordinator(get_membership(size, min_survivors))
-        coordinator.close_keys(key_holders)
-        coordinator.close_shares(participants)
+        for positions in earlier_sets:  # One for each phase from the keys to the bound sum.
+            if coordinator.run.state.phase is Phase.BOUND_CONFIRM and not has_limits:
+                coordinator.require_limits()
+                has_limits = True
+            coordinator.close_phase(positions)
         coordinator.close_upload(survivors)
         coordinator.close_confirm(signers)
         coordinator.open_vector()

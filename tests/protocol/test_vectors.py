@@ -6,6 +6,7 @@ A change to vectors.json is a change of the wire format.
 
 import json
 import math
+import operator
 import struct
 from fractions import Fraction
 from pathlib import Path
@@ -19,10 +20,11 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from xxhash import xxh3_128
 
-from secagg.protocol.descriptor import Descriptor, RunContext, RunKind
+from secagg.protocol.descriptor import Descriptor, RunContext
 from secagg.protocol.manifest import Statement
-from secagg.protocol.messages import Withdrawal, WithdrawalReason
+from secagg.protocol.messages import LimitsRequest, Withdrawal, WithdrawalReason
 from secagg.protocol.participant import Participant
+from secagg.protocol.sharing import reports
 from secagg.protocol.sharing.keys import (
     MaskSeeds,
     PrivateKey,
@@ -35,32 +37,45 @@ from secagg.protocol.sharing.shares import (
     get_self_mask_binding,
 )
 from secagg.protocol.signatures import sign_payload
+from secagg.protocol.vector.bound_report import create_bound_report
 from secagg.protocol.vector.encoding import Encoding, UploadFormat
 from secagg.protocol.vector.masking import MaskedUpload
+from secagg.protocol.vector.outliers import Size
+from secagg.protocol.vector.size_report import create_size_report
 from secagg.protocol.wire import encode, pack_indexes
 from secagg.site.training import TrainedUpdate, TrainResult
 from tests.protocol.aggregation import read_upload
-from tests.protocol.membership_fixtures import get_membership
+from tests.protocol.membership_fixtures import create_model, get_membership
 
 VECTORS_PATH = Path(__file__).with_name("vectors.json")
 PRIME = 2**61 - 1
+FIELD_PRIME = 2**31 - 1
+
+# The inputs. The sample has n = L = 4, t = 3 and k = 2. The site at `POSITION` has the secret
+# `OTHER_SECRET` in common with the member at position 2, and no key of any other member.
 MEMBERSHIP = get_membership(4, 3)
-SECRET, OTHER_SECRET = bytes(range(32)), bytes(range(32, 64))
-VALUES, SAMPLE_COUNT, LOSS, STEP = [1.5, -2.25, 0.0, 1000.0], 300, 0.75, 0.375
-NORM = math.sqrt(sum(value**2 for value in VALUES))
-LIMITS = (1000.0, 1e6, 1.0, 3000.0, 1500.0)
-LIMIT_FRACTIONS = sorted(
-    [0.71 * 2**-k for k in range(8)] + [2**-k for k in (*range(1, 9), 16, 24)], reverse=True
-)
+POSITION = 1
+SECRET = bytes(range(32))
+OTHER_SECRET = bytes(range(32, 64))
 GROUP_KEY = bytes(range(64, 80))
-POSITION, MODULUS_BITS, DROPPED_BITS = 1, 24, 3
+SAMPLE_COUNT = 300
+LOSS = 0.75
+TRAINED = {
+    "batch_count": np.array([3], np.int64),
+    "bias": np.zeros(2, np.float32),
+    "weight": np.array([[1.5, -2.25, 0.0], [1000.0, 0.75, 3.0]], np.float32),
+}
+"""In the order of the flat vector. Every value of the base model is 0."""
+STEPS = (1.0, 1.0, 0.375)
+WIDTHS = (16, 0, 24)
+DROPPED_BITS = 3
+RANDOM_ELEMENT = 0x01010101
 DESCRIPTOR = encode(
     Descriptor(
         federation_id="federation",
         policy_digest=bytes([1] * 32),
         roster_digest=bytes([2] * 32),
         attempt=7,
-        kind=RunKind.MAIN,
         base_version=3,
         base_digest=bytes([3] * 32),
         sample=pack_indexes(range(4)),
@@ -68,20 +83,28 @@ DESCRIPTOR = encode(
 )
 ENCODING = encode(
     Encoding(
-        modulus_bits=MODULUS_BITS,
-        steps=(STEP,),
-        dropped_bits=bytes([0, DROPPED_BITS, 0, 0]),
+        steps=STEPS,
+        widths=bytes(WIDTHS),
+        segments=bytes([0b101]),
+        nonnegative_tensors=bytes(1),
+        narrow_tensors=bytes([0b100]),
+        narrow_positions=bytes([1 << POSITION]),
+        dropped_bits=DROPPED_BITS,
         metric_names=("loss",),
-        max_size_limits=LIMITS,
     )
 )
-RUN, ENCODING_DIGEST = blake3(DESCRIPTOR).digest(), blake3(ENCODING).digest()
+RUN = blake3(DESCRIPTOR).digest()
+ENCODING_DIGEST = blake3(ENCODING).digest()
 
 
 def compute_production_values():
-    """Every random byte is 0x01 here, except in keys and the private seed: `SECRET`."""
+    """Keys and the private seed are `SECRET`. A private integer below s is floor(s / 2) in the
+    bound report and in the trailer's magnitudes. Every other random byte is 0x01.
+    """
     context = RunContext(DESCRIPTOR, MEMBERSHIP.policy, MEMBERSHIP.roster)
-    identity_key, model = MEMBERSHIP.identity_keys[POSITION], MEMBERSHIP.model
+    identity_key = MEMBERSHIP.identity_keys[POSITION]
+    model = create_model({name: np.zeros_like(values) for name, values in TRAINED.items()})
+    update = TrainedUpdate(model, TrainResult(TRAINED, SAMPLE_COUNT, {"loss": LOSS}))
     with mock.patch("os.urandom", lambda size: SECRET):
         keys = Participant(context, POSITION, identity_key).answer_keys()
     neighbor_keys = {0: PrivateKey(OTHER_SECRET).public_key}
@@ -89,18 +112,24 @@ def compute_production_values():
     seeds = MaskSeeds(derive_self_seed(SECRET, RUN, POSITION), seeds.subtracted)
     trailer_seed = derive_self_seed(derive_trailer_secret(SECRET), RUN, POSITION)
     trailer_seeds = MaskSeeds(trailer_seed, seeds.subtracted)
-    result = TrainResult({"weight": np.array(VALUES)}, SAMPLE_COUNT, {"loss": LOSS})
     binding = get_self_mask_binding(b"\x0f", ENCODING_DIGEST)
-    with mock.patch("os.urandom", lambda size: b"\x01" * size):
+    with (
+        mock.patch("os.urandom", lambda size: b"\x01" * size),
+        mock.patch("secagg.protocol.vector.bound_report.draw_integer", lambda stop: stop // 2),
+        mock.patch("secagg.protocol.vector.trailer.draw_integer", lambda stop: stop // 2),
+    ):
+        sizes = create_size_report(model, update, 4)
+        bounds = create_bound_report(model, update, 4)
+        report_bundles = {
+            sender: reports.create_report_bundle(context, sender, sizes, bounds, {2: OTHER_SECRET})
+            for sender in (0, 1, 3)
+        }
         bundle = create_upload_bundle(context, POSITION, SECRET, {2: OTHER_SECRET}, binding)
-        upload_format, update = UploadFormat(context, ENCODING, model), TrainedUpdate(model, result)
-        assert update.norms == [pytest.approx(NORM)]
-        update.norms = [NORM]  # Its last bit depends on the order of summation.
-        trailer_format = upload_format.trailer
+        upload_format = UploadFormat(context, ENCODING, model)
 
         def create_ending(checksum):
-            trailer = trailer_format.encode_update(update, checksum, LIMITS, group_key=GROUP_KEY)
-            return trailer_format.mask_trailer(trailer, trailer_seeds) + bundle
+            fields = upload_format.trailer.encode_update(update, checksum, group_key=GROUP_KEY)
+            return upload_format.trailer.mask_trailer(fields, trailer_seeds) + bundle
 
         upload = MaskedUpload(
             upload_format,
@@ -112,14 +141,27 @@ def compute_production_values():
             private_seed=SECRET,
         )
         upload_bytes = bytes(read_upload(upload))
+    sum_statement = reports.SumStatement(RUN, reports.SumKind.BOUND, b"\x0b")
+    layout = reports.ReportLayout(context.parameters, len(sizes), len(bounds))
+    table_data = reports.encode_report_table(layout, list(report_bundles.values()))
+    ciphertexts = reports.ReportTable(layout, table_data, [0, 1, 3]).get_ciphertexts(
+        sum_statement.kind, context.committee.index(2), [0, 1, 3]
+    )
+    secrets = dict.fromkeys(report_bundles, OTHER_SECRET)
     statement = Statement(RUN, b"\x0f", ENCODING_DIGEST, b"\x07")
     return {
         "descriptor": DESCRIPTOR,
         "encoding": ENCODING,
-        "withdrawal": encode(Withdrawal(RUN, WithdrawalReason.RESTARTED)),
+        "limits_request": encode(LimitsRequest(RUN, {Size.FLOAT_NORM: 2.0})),
+        "withdrawal": encode(Withdrawal(RUN, WithdrawalReason.OUTLIER, Size.FLOAT_NORM)),
         "run": context.digest,
         "committee": bytes(context.committee),
         "keys_signature": keys.signature,
+        "size_report": pack_elements(sizes),
+        "bound_report": pack_elements(bounds),
+        "report_bundle": report_bundles[POSITION],
+        "sum_signature": sign_payload(identity_key, "sum", sum_statement.payload),
+        "summed_share": reports.add_report_shares(context, sum_statement, 2, ciphertexts, secrets),
         "statement_signature": sign_payload(identity_key, "statement", statement.payload),
         "self_seed": seeds.added,
         "trailer_seed": trailer_seed,
@@ -127,6 +169,10 @@ def compute_production_values():
         "self_mask_bundle": bundle,
         "upload": upload_bytes,
     }
+
+
+def pack_elements(elements):
+    return struct.pack(f"<{len(elements)}I", *elements)
 
 
 def derive_reference_key(secret, label, *positions):
@@ -155,17 +201,77 @@ def create_reference_entries(committee, secret, kind):
     return b"".join(entry if member == 2 else bytes(60) for member in committee)
 
 
-def list_reference_size_fields(size, fraction_bits=1074, byte_count=265, *, has_noisy_value=False):
-    noise_bits = 0.25 * (0x01010101 / 2**31 - 1)
-    # Only the norm of the whole update is below a 64th of its limit.
-    factor = 1 if size == NORM and not has_noisy_value else 1 / 16
-    root = math.sqrt(math.sqrt(math.sqrt(size))) * math.exp2(factor * noise_bits / 8)
-    value = size * math.exp2(factor * (noise_bits + 0.25)) if has_noisy_value else size
+def list_tensor_values():
+    """Return each tensor's flat values, and its fraction bits f and integer bits g."""
     return [
-        (int(size > 0), 3),
-        (math.ceil(root * 2 ** (fraction_bits // 8 + 34)), byte_count // 8 + 7),
-        (math.ceil(Fraction(value) * 2**fraction_bits), byte_count),
+        (values.ravel().tolist(), *((0, 65) if values.dtype == np.int64 else (149, 129)))
+        for values in TRAINED.values()
     ]
+
+
+def create_reference_size_report():
+    """`bias` is a small vector. `batch_count` is none, because it holds all integers."""
+    norm = math.hypot(*TRAINED["weight"].ravel().tolist())
+    half_powers = [2 ** (index // 2) * math.sqrt(2) ** (index % 2) for index in range(161)]
+    integer_edges = [0, *half_powers, math.inf]
+    float_edges = [0, *(4.0**exponent for exponent in range(-80, 81)), math.inf]
+    counters = []
+    for size, edges in (
+        (SAMPLE_COUNT, half_powers[:97]),
+        (3, integer_edges),
+        (3, integer_edges),
+        (norm, float_edges),
+        (norm, float_edges),
+        (norm / math.sqrt(6), float_edges),
+    ):
+        bin_index = sum(edge < size for edge in edges)
+        counters += [int(index == bin_index) for index in range(len(edges))]
+    # bit_length(n) is 3, so an element holds 10 counters.
+    return [
+        sum(counter << 3 * lane for lane, counter in enumerate(counters[start : start + 10]))
+        for start in range(0, len(counters), 10)
+    ]
+
+
+def create_reference_bound_report():
+    tensors, elements = list_tensor_values(), []
+    weight = SAMPLE_COUNT * (2**16 + 2**16 // 2)
+    for values, fraction_bits, integer_bits in [([1], 0, 0), *tensors]:
+        value = weight * math.ceil(Fraction(max(map(abs, values))) * 2**fraction_bits)
+        value += value // 2**16 // 2
+        limb_count = math.ceil((fraction_bits + integer_bits + 66) / 28)
+        elements += [value >> 28 * index & 2**28 - 1 for index in range(limb_count)]
+    flags = [min(values) < 0 for values, *_ in tensors] + [any(values) for values, *_ in tensors]
+    return elements + [flag * (RANDOM_ELEMENT + 1) for flag in flags]
+
+
+def create_reference_packed_share(report, member_index):
+    column_count = len(report) // 2 + 1
+    elements = report + [0] * (2 * column_count - 1 - len(report))
+    stream = blake3(b"secagg/4/report-checksum\0" + RUN).digest(4 * len(elements))
+    weights = (word % (FIELD_PRIME - 1) + 1 for word in struct.unpack(f"<{len(elements)}I", stream))
+    elements.append(sum(map(operator.mul, elements, weights)) % FIELD_PRIME)
+    x = 2 + member_index
+    # The Lagrange basis of the points 0, 1 and 2.
+    basis = ((x - 1) * (x - 2) // 2, -x * (x - 2), x * (x - 1) // 2)
+    return [
+        sum(map(operator.mul, basis, (first, second, RANDOM_ELEMENT))) % FIELD_PRIME
+        for first, second in zip(elements[:column_count], elements[column_count:], strict=True)
+    ]
+
+
+def create_reference_report_bundle(committee, size_report, bound_report):
+    body = b""
+    for kind, report in (
+        (b"size-report-share", size_report),
+        (b"bound-report-share", bound_report),
+    ):
+        share = pack_elements(create_reference_packed_share(report, committee.index(2)))
+        cipher = AESGCM(derive_reference_key(OTHER_SECRET, kind, POSITION, 2))
+        entry = cipher.encrypt(bytes(12), share, RUN + kind + struct.pack("<2I", POSITION, 2))
+        body += b"".join(entry if member == 2 else bytes(len(entry)) for member in committee)
+    prefix = b"secagg/4/report-bundle\0" + RUN + struct.pack("<I", POSITION)
+    return body + blake3(prefix + body).digest(16)
 
 
 def create_reference_flag(is_set):
@@ -181,38 +287,51 @@ def compute_reference_metric_weight():
     return weight + weight * int.from_bytes(b"\x01" * 168, "little") // 2**1396
 
 
+def create_reference_vector(added_seed, subtracted_seed, checksum_seed):
+    """Return the packed vector and its checksum."""
+    added, subtracted = (
+        struct.unpack("<9I", read_keystream(seed, 0, 36)) for seed in (added_seed, subtracted_seed)
+    )
+    coefficients = struct.unpack("<9Q", read_keystream(checksum_seed, 0, 72))
+    vector, checksum, index = b"", 0, 0
+    for (values, *_), step, width, dropped_bits in zip(
+        list_tensor_values(), STEPS, WIDTHS, (0, 0, DROPPED_BITS), strict=True
+    ):
+        half, packed = 2**dropped_bits // 2, 0
+        for offset, value in enumerate(values):
+            integer = round(value * (SAMPLE_COUNT / step))  # Integral, so no offset changes it.
+            word = (integer + half + added[index] - subtracted[index]) % 2**width
+            packed |= word >> dropped_bits << (width - dropped_bits) * offset
+            checksum += coefficients[index] % 2**61 * (integer + half - word % 2**dropped_bits)
+            index += 1
+        vector += packed.to_bytes(math.ceil(len(values) * (width - dropped_bits) / 8), "little")
+    return vector, checksum % PRIME
+
+
 def create_reference_upload(added_seed, trailer_seed, subtracted_seed, bundle):
     seeds = blake3(b"secagg/1/checksum\0" + RUN + ENCODING_DIGEST).digest()
-    added, subtracted = (
-        struct.unpack("<4I", read_keystream(seed, 0, 16)) for seed in (added_seed, subtracted_seed)
-    )
-    coefficients = struct.unpack("<4Q", read_keystream(seeds[:16], 0, 32))
-    width, half, vector, checksum = MODULUS_BITS - DROPPED_BITS, 2 ** (DROPPED_BITS - 1), 0, 0
-    for index, value in enumerate(VALUES):
-        integer = round(value * (SAMPLE_COUNT / STEP))  # Integral, so no offset changes it.
-        word = (integer + added[index] - subtracted[index] + half) % 2**MODULUS_BITS
-        vector |= word >> DROPPED_BITS << width * index
-        checksum += coefficients[index] % 2**61 * (integer + half - word % 2**DROPPED_BITS)
-
+    body, checksum = create_reference_vector(added_seed, subtracted_seed, seeds[:16])
+    tensors, fields = list_tensor_values(), [(SAMPLE_COUNT, 10)]
+    for values, fraction_bits, integer_bits in tensors:
+        value = SAMPLE_COUNT * math.ceil(
+            Fraction(max(map(abs, values))) * 2 ** (fraction_bits + 16)
+        )
+        fields.append(
+            (value - value // 2**8 // 2, math.ceil((fraction_bits + integer_bits) / 8) + 12)
+        )
     blinding = PRIME * int.from_bytes(b"\x01" * 16, "little")
-    fields = [
-        (SAMPLE_COUNT, 10),
-        (SAMPLE_COUNT * 1000 * 2**149, 45),
+    fields += [
+        (1, 3),
+        *((int(any(values)), 3) for values, *_ in tensors),
         (1, 3),
         (weight := compute_reference_metric_weight(), 168),
         (weight * int((Fraction(LOSS) + 2**1024) * 2**1074), 431),
         *(
-            create_reference_flag(size > fraction * limit)
-            for size, limit in zip((SAMPLE_COUNT, NORM, 0, NORM, NORM), LIMITS, strict=True)
-            for fraction in LIMIT_FRACTIONS
+            create_reference_flag(flag)
+            for values, *_ in tensors
+            for flag in (min(values) < 0, min(values) <= 0 <= max(values), max(values) > 0)
         ),
-        *list_reference_size_fields(SAMPLE_COUNT),
-        *list_reference_size_fields(NORM),
-        *list_reference_size_fields(0),
-        *list_reference_size_fields(NORM, has_noisy_value=True),
-        *list_reference_size_fields(NORM, 149, 45, has_noisy_value=True),
-        *[create_reference_flag(True)] * 3,
-        (checksum % PRIME + blinding, 26),
+        (checksum + blinding, 26),
     ]
     factors = struct.unpack(f"<{len(fields)}Q", blake3(seeds[16:]).digest(8 * len(fields)))
     own_checksum = sum(factor * value for factor, (value, _) in zip(factors, fields, strict=True))
@@ -223,7 +342,6 @@ def create_reference_upload(added_seed, trailer_seed, subtracted_seed, bundle):
     trailer_size = 4 * math.ceil(sum(size for _, size in fields) / 4)
     for sign, seed in ((1, trailer_seed), (-1, subtracted_seed)):
         trailer += sign * int.from_bytes(read_keystream(seed, 2**46, trailer_size), "little")
-    body = vector.to_bytes(math.ceil(4 * width / 8), "little")
     body += (trailer % 2 ** (8 * trailer_size)).to_bytes(trailer_size, "little") + bundle
     return body + xxh3_128(RUN + ENCODING_DIGEST + struct.pack("<I", POSITION) + body).digest()
 
@@ -252,10 +370,20 @@ def test_specification_matches_vectors(vectors):
     bundle += create_reference_entries(committee, trailer_secret, b"trailer-mask-share")
     bundle += create_reference_entries(committee, SECRET, b"self-mask-share")
 
+    size_report, bound_report = create_reference_size_report(), create_reference_bound_report()
+    bound_share = create_reference_packed_share(bound_report, committee.index(2))
+
     expected = {
         "run": blake3(vectors["descriptor"]).digest(),
-        "withdrawal": b"\x03\x83\xa4type\xaaWithdrawal\xa3run\xc4\x20%b\xa6reason\xa9restarted"
-        % RUN,
+        "limits_request": b"\x04\x83\xa4type\xadLimitsRequest\xa3run\xc4\x20%b\xa6limits"
+        b"\x81\xaafloat_norm\xcb%b" % (RUN, struct.pack(">d", 2.0)),
+        "withdrawal": b"\x04\x84\xa4type\xaaWithdrawal\xa3run\xc4\x20%b\xa6reason\xa7outlier"
+        b"\xa9size_name\xaafloat_norm" % RUN,
+        "size_report": pack_elements(size_report),
+        "bound_report": pack_elements(bound_report),
+        "report_bundle": create_reference_report_bundle(committee, size_report, bound_report),
+        "sum_signature": sign(b"secagg/1/sum\0%bbound\0\x0b" % RUN),
+        "summed_share": pack_elements([3 * element % FIELD_PRIME for element in bound_share]),
         "keys_signature": sign(b"secagg/1/keys\0" + RUN + key.public_key().public_bytes_raw() * 2),
         "statement_signature": sign(b"secagg/1/statement\0%b\x0f%b\x07" % (RUN, ENCODING_DIGEST)),
         "self_seed": self_seed,

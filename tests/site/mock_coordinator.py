@@ -11,6 +11,7 @@ import time
 import numpy as np
 from aiohttp import WSMsgType, web
 from msgspec.structs import replace
+from safetensors.numpy import save_file
 
 from secagg.administration.authority import Authority
 from secagg.configuration import Genesis
@@ -18,6 +19,7 @@ from secagg.identity.certificates import load_identity_key
 from secagg.protocol import messages
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_roster
+from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import compute_digest, decode, encode
 from secagg.site.agent import SiteAgent
 from tests.protocol.membership_fixtures import Membership
@@ -55,10 +57,14 @@ def _load_membership(federation, node):
 
 class MockCoordinator:
     def __init__(self, path):
-        federation = create_small_federation(path, model={"weight": np.zeros(4, np.float32)})
+        # The metadata makes the model larger than a delta of its four values, as real models are.
+        model_path = path.with_name(f"{path.name}.safetensors")
+        save_file({"weight": np.zeros(4, np.float32)}, model_path, {"padding": "0" * 64})
+        federation = create_small_federation(path, model=model_path)
         self._node = federation.get_node_directory("replica-1")
         self._directory = federation.get_site_directory(federation.site_ids[0])
         self.membership = _load_membership(federation, self._node)
+        self.membership.model = Model(model_path.read_bytes())
         self.rounds = MemoryCoordinator(self.membership)
         self.heartbeat_seconds = 3.0
         self.transform_blob = lambda part, data: data

@@ -164,7 +164,7 @@ def test_model_that_grows_without_a_signed_base_is_refused(scenario, has_verifie
             await scenario.exchange_phase()
         await scenario.stop_site()
         scenario.rounds.complete_round()
-        model = save({"weight": np.zeros(1000, np.float32)})
+        model = save({"weight": np.zeros(4, np.float32)}, {"padding": "0" * 4000})
         scenario.change_head(model=store_blob(scenario.rounds.blobs, 2, model))
         await scenario.start_site()
 

@@ -46,7 +46,8 @@ def test_site_without_an_index_counts_as_absent(tmp_path):
     rule = load_roster(tmp_path, 2, "abcd")
 
     assert rule.list_exposed_sites({0, 1, 2}) == ["d", "(not in the roster)"]
-    assert rule.is_permitted({0, 1})
+    assert not rule.is_permitted({0, 1, 2, 3})
+    assert load_roster(tmp_path, 3, "abcdfgh").is_permitted({0, 1, 2, 3, 4, 5, 6})
 
 
 def test_reused_index_does_not_make_two_sets_equal(tmp_path):

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from secagg.concurrency import get_monotonic_time
-from secagg.protocol.rounds.requests import build_requests
+from secagg.protocol.messages import KeysRequest
 from secagg.protocol.vector.encoding import estimate_upload_size
 from secagg.site import link
 from secagg.site.trainer_deadline import TrainerDeadline
@@ -19,7 +19,10 @@ FAST_RATE = 125_000_000
 
 
 def read_training_seconds(scenario, monkeypatch, rate, upload_bytes, probe_seconds=0.0):
-    """Return the time from the agent's call of the trainer until `context.deadline`."""
+    """Return the time from the agent's call of the trainer until `context.deadline`.
+
+    The report deadline is the latest possible, so that the site's own reserves decide.
+    """
 
     async def set_rate(direction, transfer_size, settings):
         await asyncio.sleep(probe_seconds)
@@ -27,7 +30,8 @@ def read_training_seconds(scenario, monkeypatch, rate, upload_bytes, probe_secon
 
     async def script():
         await wait_until(lambda: probe_seconds or (scenario.report and scenario.report.upload_rate))
-        await scenario.send_requests(*build_requests(scenario.rounds.run, 0, 0.0))
+        request = replace(scenario.get_request(KeysRequest), report_seconds_left=WINDOW_SECONDS)
+        await scenario.send_requests(request)
         await wait_until(lambda: scenario.training_seconds_left)
 
     monkeypatch.setattr(link.Direction, "_send_probes", set_rate)

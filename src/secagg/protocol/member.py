@@ -98,7 +98,7 @@ class CommitteeMember:
     def answer_reveal(self, request: RevealRequest) -> RevealAnswer:
         """The certified survivor set alone decides whether a site's mask key is opened."""
         context, statement = self._context, request.statement
-        if not self._reveals:
+        if not self._reveals or statement != self.accepted_statement:
             verify_certificate(context, statement, request.certificate, self._verify)
         self._accept_statement(statement)
         if request.opens_vector not in self._reveals:
