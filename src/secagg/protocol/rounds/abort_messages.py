@@ -30,7 +30,8 @@ def describe_phase_failure(phase: Phase, cause: str) -> str:
 
 def describe_outliers(run: RunView, sizes: Mapping[int, Size], set_error: str) -> str:
     """`sizes` has the exceeded size for each outlier's position."""
-    causes, remedies = [], {}
+    causes: list[str] = []
+    remedies: dict[str, None] = {}
     for size in sorted(set(sizes.values())):
         positions = [position for position, item in sizes.items() if item is size]
         # A site checks the signed maximum before it reports, and the measured limits afterward.

@@ -3,6 +3,7 @@
 import random
 
 from secagg.protocol.messages import ReportAnswer
+from secagg.protocol.operations import Exclusion
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.phases.planner import PhasePlanner
 from secagg.protocol.rounds.presence import Presence
@@ -66,7 +67,7 @@ class ReportPlanner(PhasePlanner):
 
     def _select_exclusions(
         self, view: StateView, positions: set[int]
-    ) -> transitions.Exclusions | None:
+    ) -> dict[int, Exclusion] | None:
         context = self.collection.view.context
         if (inputs := (view.state.revealed_sets, positions)) == self._refused_inputs:
             return None
