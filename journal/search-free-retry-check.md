@@ -35,9 +35,10 @@ the check covers one round, and the commands that repeat a model need a signed a
 | Always exclude a quarter if sites are spare | It omits healthy sites when the opened set is available, which discloses nothing new. |
 | **Choose among the reporters** | The sites that are left out have trained in vain. |
 
-The leader takes the larger of a new set and the latest opened set that is available. It avoids a
-repetition that depends on a site that failed in the previous attempt, because a site that keeps
-failing after its report would otherwise fail every repetition. A new set removes sites in one greedy
+The leader takes the larger of a new set and the latest opened set that is available. It prefers a
+set that stays permitted without the sites that have failed after their reports. Random schedules
+showed why: a persistent outlier kept being counted as an added site, and later two outliers took
+turns while only the last attempt's failures were remembered. A new set removes sites in one greedy
 pass, new organizations first. On 3,600 random choices among 3 to 11 sites, it found a set whenever
 any subset was permitted (`tests/protocol/test_retry_rule.py`).
 

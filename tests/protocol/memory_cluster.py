@@ -4,6 +4,7 @@ Every commit is checked: the state survives its serialization, no committed deci
 each version is the weighted mean of its survivors.
 """
 
+import itertools
 import random
 
 import numpy as np
@@ -93,7 +94,6 @@ class MemoryCluster:
     def run_attempt(self):
         record_count = len(self.records)
         while len(self.records) == record_count:
-            assert self.now < 10**5, self.leader.scheduler.waiting_reason
             self.run_step()
         return self.records[-1]
 
@@ -105,8 +105,9 @@ class MemoryCluster:
         return records
 
     def run_step(self):
+        assert self.now < 10**4, self.leader.scheduler.waiting_reason
         if self.view.run is not None:
-            self._deliver_requests()
+            self.deliver_requests()
         step = self.leader.plan_step(self.now)
         if isinstance(step, UnmaskJob):
             step = self._unmask(step)
@@ -155,7 +156,7 @@ class MemoryCluster:
         is_training = phase is Phase.REPORT and self.now < trained_at
         return index in self._connected and not is_hung and not is_training
 
-    def _deliver_requests(self):
+    def deliver_requests(self):
         run, uploads = self._worker_view.run, {}
         for position, index in enumerate(run.context.sample):
             if self._answered_steps.get(index) == run.step or not self._is_ready(index, run):
@@ -216,5 +217,5 @@ def _assert_decisions_are_kept(previous, run):
     if previous.uploaders.any():
         assert (run.uploaders == previous.uploaders).all()
     chain = (run.key_holders, run.participants, run.reporters, run.uploaders, run.committed)
-    for outer, inner in zip(chain, chain[1:], strict=False):
+    for outer, inner in itertools.pairwise(chain):
         assert not (inner & ~outer).any()

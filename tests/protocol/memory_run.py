@@ -41,7 +41,7 @@ from secagg.protocol.sharing.recovery import (
 )
 from secagg.protocol.sharing.reports import SumKind, UndecryptableShareError
 from secagg.protocol.sharing.shares import encode_share_table
-from secagg.protocol.vector.decoding import DecodedVersion
+from secagg.protocol.vector.decoding import DecodedVersion, plan_decoding
 from secagg.protocol.vector.outliers import OutlierError
 from secagg.protocol.vector.summation import PartialSum
 from secagg.protocol.wire import (
@@ -167,15 +167,11 @@ def unmask_sum(view, reveals):
     )
     add_masks(total.words, 0, seeds.added, seeds.subtracted)
     trailer = run.upload_format.trailer.apply_masks(total.trailer, trailer_seeds)
-    return decode_version(
-        run.upload_format,
-        total.words,
-        trailer,
-        run.base_model,
-        run.context.policy,
-        survivor_positions=list_positions(survivors),
-        has_slow_downloads=False,
-    )
+    arguments = (trailer, run.base_model, run.context.policy)
+    options = {"survivor_positions": list_positions(survivors), "has_slow_downloads": False}
+    if opens_vector:
+        return decode_version(run.upload_format, total.words, *arguments, **options)
+    return plan_decoding(run.upload_format, *arguments, **options)
 
 
 def propose_publication(view, blobs, version, now):

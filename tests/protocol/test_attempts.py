@@ -66,8 +66,8 @@ def get_duration(record):
     return record.ended_at - record.opened_at
 
 
-def encrypt_bad_shares(monkeypatch, sender):
-    """The bundle has a correct digest, but no member can decrypt its shares."""
+def corrupt_report_shares(monkeypatch, sender, *, is_decryptable):
+    """The site's bundle keeps a correct digest."""
 
     class BadCipher(reports.ShareCipher):
         def __init__(self, secret, run, kind, position, recipient):
@@ -75,8 +75,8 @@ def encrypt_bad_shares(monkeypatch, sender):
             self._is_bad = position == sender
 
         def encrypt_share(self, share):
-            ciphertext = super().encrypt_share(share)
-            return bytes(len(ciphertext)) if self._is_bad else ciphertext
+            ciphertext = super().encrypt_share(share[::-1] if self._is_bad else share)
+            return bytes(len(ciphertext)) if self._is_bad and not is_decryptable else ciphertext
 
     monkeypatch.setattr(reports, "ShareCipher", BadCipher)
 
@@ -107,7 +107,7 @@ class TestHealthySites:
         while cluster.view.run is None or cluster.view.run.state.phase is not phase:
             cluster.run_step()
         if has_answers:
-            cluster._deliver_requests()
+            cluster.deliver_requests()
 
         cluster.replace_leader()
 
@@ -168,7 +168,9 @@ class TestReportBarrier:
     def test_new_leader_waits_beyond_the_deadline_for_the_reports_that_it_has_lost(self):
         cluster = create_cluster(6, 4)
         cluster.training_seconds = {5: 10**4}
-        while cluster.view.run is None or cluster.now < cluster.view.run.attempt.report_deadline - 1:
+        while (
+            cluster.view.run is None or cluster.now < cluster.view.run.attempt.report_deadline - 1
+        ):
             cluster.run_step()
         cluster.training_seconds[4] = REPORT_DEADLINE + 6  # It reconnects late.
 
@@ -268,7 +270,7 @@ class TestOneFaultySite:
 
     @pytest.mark.parametrize("sizes", SMALL_SIZES)
     def test_sender_of_undecryptable_shares_is_named_and_omitted(self, monkeypatch, sizes):
-        encrypt_bad_shares(monkeypatch, 1)
+        corrupt_report_shares(monkeypatch, 1, is_decryptable=False)
         cluster = create_cluster(*sizes)
 
         for _ in range(2):
@@ -301,15 +303,7 @@ class TestOneFaultySite:
     def test_retries_isolate_a_site_whose_shares_are_inconsistent(
         self, monkeypatch, sizes, sender, is_hung
     ):
-        class BadCipher(reports.ShareCipher):
-            def __init__(self, secret, run, kind, position, recipient):
-                super().__init__(secret, run, kind, position, recipient)
-                self._is_bad = position == sender
-
-            def encrypt_share(self, share):
-                return super().encrypt_share(share[::-1] if self._is_bad else share)
-
-        monkeypatch.setattr(reports, "ShareCipher", BadCipher)
+        corrupt_report_shares(monkeypatch, sender, is_decryptable=True)
         cluster = create_cluster(*sizes)
         cluster.hung_from = {sender: Phase.SIZE_CONFIRM} if is_hung else {}
 
@@ -469,7 +463,7 @@ class TestRetryAfterAnOpenedVector:
         assert cluster.run_attempt().version == 1
 
 
-@pytest.mark.parametrize("seed", range(40))
+@pytest.mark.parametrize("seed", [*range(40), 68])
 def test_random_faults_break_no_invariant_and_training_resumes_without_them(seed):
     """`MemoryCluster` checks each commit and each version."""
     generator = random.Random(seed)

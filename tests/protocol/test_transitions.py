@@ -15,12 +15,12 @@ from secagg.protocol.rounds.leader import Leader
 from secagg.protocol.rounds.requests import accept_answer
 from secagg.protocol.rounds.retry_rule import RetryRule
 from secagg.protocol.rounds.scheduling import get_opening_time
+from secagg.protocol.rounds.state import Phase
 from secagg.protocol.rounds.transitions import CheckpointRejectedError
 from secagg.protocol.rounds.waivers import create_waiver, sign_waiver
+from secagg.protocol.sharing.reports import SumKind
 from secagg.protocol.signatures import sign_payload
 from secagg.protocol.signed_base import sign_base
-from secagg.protocol.rounds.state import Phase
-from secagg.protocol.sharing.reports import SumKind
 from secagg.protocol.wire import create_blob_ref, encode, pack_indexes, pack_positions
 from tests.protocol.membership_fixtures import derive_signing_key, get_membership
 from tests.protocol.memory_run import MemoryCoordinator, create_checkpoint

@@ -13,11 +13,8 @@ from secagg.protocol.descriptor import RunContext
 from secagg.protocol.operations import Exclusion
 from secagg.protocol.rounds.retry_rule import RetryRule
 from secagg.protocol.rounds.state import ClusterState
-from secagg.protocol.wire import unpack_indexes
 
 _MAX_PREFERRED_DIFFERENCE = 60
-_LEADER_EXCLUSIONS = (Exclusion.RETRY_RULE, Exclusion.FAULT_ISOLATION)
-"""The leader chose these, so they say nothing about the site."""
 
 
 class ReporterSelection:
@@ -25,14 +22,7 @@ class ReporterSelection:
         self._context, self._generator = context, generator
         self._rule = RetryRule(context, state.known_sums)
         self._omitted_sites = state.retry.omitted_sites
-        record = state.last_attempt if state.abort_count else None
-        self._failed_sites = {
-            index
-            for reason, indexes in (record.exclusions if record else {}).items()
-            if reason not in _LEADER_EXCLUSIONS
-            for index in unpack_indexes(indexes)
-        }
-        """They missed the previous attempt, so a retry should not depend on them."""
+        self._failed_sites = frozenset(state.retry.failed_sites)
 
     def select_exclusions(self, available: Set[int]) -> dict[int, Exclusion] | None:
         """Return the sites to leave out, or None if no subset is admissible and permitted."""
@@ -40,7 +30,7 @@ class ReporterSelection:
             return None
         remaining = set(available)
         for index in self._omitted_sites:
-            if index in remaining and self._is_admissible(remaining - {index}):
+            if index in remaining and self._is_admissible(remaining - self._failed_sites - {index}):
                 remaining.remove(index)
         for candidates in (remaining, available):
             if reporters := self._select_permitted_set(candidates):
@@ -55,24 +45,27 @@ class ReporterSelection:
         return self._context.find_set_error(positions) is None
 
     def _select_permitted_set(self, available: Set[int]) -> Set[int] | None:
-        """Choose between a new set and the repetition of an opened one."""
+        """Choose between a new set and the repetition of an opened one.
+
+        The largest wins, unless it would fail together with the sites that failed last time.
+        """
         rule = self._rule
         if not rule.revealed_sets:
             return available
-        new_set = self._create_new_set(available)
-        options = [new_set] if rule.is_permitted(new_set) else []
+        options = [
+            self._create_new_set(item) for item in (available, available - self._failed_sites)
+        ]
         # Every member permits the latest set. One that missed a sum may refuse an earlier set.
-        for item in reversed(rule.revealed_sets):
-            if item <= available and self._is_admissible(item):
-                options.append(item)
-                break
+        options += [item for item in rule.revealed_sets if item <= available][-1:]
 
-        def rank_option(option: Set[int]) -> tuple[bool, int]:
-            # A repetition fails if any of its sites does, whereas a new set may lose more sites.
-            is_fragile = option in rule.revealed_sets and not self._failed_sites.isdisjoint(option)
-            return not is_fragile, len(option)
+        def can_publish(indexes: Set[int]) -> bool:
+            return self._is_admissible(indexes) and rule.is_permitted(indexes)
 
-        return max(options, key=rank_option, default=None)
+        return max(
+            filter(can_publish, options),
+            key=lambda option: (can_publish(option - self._failed_sites), len(option)),
+            default=None,
+        )
 
     def _create_new_set(self, available: Set[int]) -> Set[int]:
         """Remove sites that were in every opened set, until the difference is large enough.

@@ -31,11 +31,12 @@ def derive_retry_state(
         # An equal set shows only how these sites' results changed together.
         retry = replace(retry, accepts_changed_results=True)
 
-    senders = [
-        sample[position]
-        for position in list_positions(run.reporters)
-        if exclusions.get(position) is Exclusion.BAD_SHARES
-    ]
+    failures = {sample[item]: cause for item, cause in exclusions.items() if run.reporters[item]}
+    if run.reporters.any():
+        # Under the retry check, two failing sites would otherwise take turns to abort the retries.
+        earlier_sites = retry.failed_sites if reason is AbortReason.RETRY_RULE else ()
+        retry = replace(retry, failed_sites=tuple(sorted({*earlier_sites, *failures})))
+    senders = [index for index, cause in failures.items() if cause is Exclusion.BAD_SHARES]
     if reason is AbortReason.MISSED_FLOOR:
         vanished = (sample[item] for item in list_positions(run.uploaders & ~run.committed))
         retry = replace(retry, missed_floor_count=retry.missed_floor_count + 1)

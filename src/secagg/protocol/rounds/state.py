@@ -170,6 +170,8 @@ class RetryState(Document, frozen=True, kw_only=True):
 
     omitted_sites: dict[int, Exclusion] = {}  # noqa: RUF012 - msgspec copies the default
     """By roster index. They stay out of the reporter set, as far as sites can be spared."""
+    failed_sites: tuple[int, ...] = ()
+    """The latest reporters that then left or withdrew. The retry avoids depending on them."""
     missed_floor_count: int = 0
     """The plan spends further bits after such an abort."""
     failed_sum_count: int = 0
