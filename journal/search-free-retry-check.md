@@ -38,7 +38,9 @@ the check covers one round, and the commands that repeat a model need a signed a
 The leader takes the larger of a new set and the latest opened set that is available. It prefers a
 set that stays permitted without the sites that have failed after their reports. Random schedules
 showed why: a persistent outlier kept being counted as an added site, and later two outliers took
-turns while only the last attempt's failures were remembered. A new set removes sites in one greedy
+turns while only the last attempt's failures were remembered. One accumulated set of failed sites
+was worse: once it held a site that had recovered, no option tolerated it, and about 3% of the
+schedules stalled. The last four attempts' failures are now ranked by age. A new set removes sites in one greedy
 pass, new organizations first. On 3,600 random choices among 3 to 11 sites, it found a set whenever
 any subset was permitted (`tests/protocol/test_retry_rule.py`).
 

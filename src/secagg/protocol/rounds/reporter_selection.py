@@ -5,6 +5,8 @@ those that the retry check requires. This precedes the size sum, so no sum of th
 report of such a site. Sites are identified by roster index.
 """
 
+import itertools
+import operator
 import random
 from collections import Counter
 from collections.abc import Set
@@ -13,6 +15,7 @@ from secagg.protocol.descriptor import RunContext
 from secagg.protocol.operations import Exclusion
 from secagg.protocol.rounds.retry_rule import RetryRule
 from secagg.protocol.rounds.state import ClusterState
+from secagg.protocol.wire import unpack_indexes
 
 _MAX_PREFERRED_DIFFERENCE = 60
 
@@ -22,7 +25,11 @@ class ReporterSelection:
         self._context, self._generator = context, generator
         self._rule = RetryRule(context, state.known_sums)
         self._omitted_sites = state.retry.omitted_sites
-        self._failed_sites = frozenset(state.retry.failed_sites)
+        failed_sets = (frozenset(unpack_indexes(item)) for item in state.retry.failed_sets or [b""])
+        self._recent_failures: list[Set[int]] = list(
+            itertools.accumulate(failed_sets, operator.or_)
+        )
+        """The sites that failed in the last attempt, in the last two, and so on."""
 
     def select_exclusions(self, available: Set[int]) -> dict[int, Exclusion] | None:
         """Return the sites to leave out, or None if no subset is admissible and permitted."""
@@ -30,8 +37,8 @@ class ReporterSelection:
             return None
         remaining = set(available)
         for index in self._omitted_sites:
-            if index in remaining and self._is_admissible(remaining - self._failed_sites - {index}):
-                remaining.remove(index)
+            if self._is_admissible(remaining - self._recent_failures[0] - {index}):
+                remaining.discard(index)
         for candidates in (remaining, available):
             if reporters := self._select_permitted_set(candidates):
                 return {
@@ -47,13 +54,14 @@ class ReporterSelection:
     def _select_permitted_set(self, available: Set[int]) -> Set[int] | None:
         """Choose between a new set and the repetition of an opened one.
 
-        The largest wins, unless it would fail together with the sites that failed last time.
+        The largest wins, among those that best tolerate a repetition of the recent failures.
         """
         rule = self._rule
         if not rule.revealed_sets:
             return available
         options = [
-            self._create_new_set(item) for item in (available, available - self._failed_sites)
+            self._create_new_set(item)
+            for item in (available, *(available - failed for failed in self._recent_failures))
         ]
         # Every member permits the latest set. One that missed a sum may refuse an earlier set.
         options += [item for item in rule.revealed_sets if item <= available][-1:]
@@ -61,11 +69,10 @@ class ReporterSelection:
         def can_publish(indexes: Set[int]) -> bool:
             return self._is_admissible(indexes) and rule.is_permitted(indexes)
 
-        return max(
-            filter(can_publish, options),
-            key=lambda option: (can_publish(option - self._failed_sites), len(option)),
-            default=None,
-        )
+        def rank_option(option: Set[int]) -> tuple[int, ...]:
+            return *(can_publish(option - failed) for failed in self._recent_failures), len(option)
+
+        return max(filter(can_publish, options), key=rank_option, default=None)
 
     def _create_new_set(self, available: Set[int]) -> Set[int]:
         """Remove sites that were in every opened set, until the difference is large enough.
@@ -110,6 +117,6 @@ class ReporterSelection:
             candidates,
             key=lambda index: (
                 site_counts[sites[index].organization] == 1,
-                index not in self._failed_sites,
+                index not in self._recent_failures[-1],
             ),
         )

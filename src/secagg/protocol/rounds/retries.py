@@ -9,8 +9,10 @@ from secagg.protocol.rounds.known_sums import KnownSums
 from secagg.protocol.rounds.retry_rule import RetryRule
 from secagg.protocol.rounds.state import Phase, RetryState
 from secagg.protocol.rounds.view import RunView
-from secagg.protocol.wire import list_positions
+from secagg.protocol.wire import list_positions, pack_indexes
 
+_MAX_FAILED_SET_COUNT = 4
+"""With only one, two failing sites could take turns to abort the retries."""
 _CORRUPTION_REASONS = (AbortReason.CHECKSUM_MISMATCH, AbortReason.BAD_SHARES)
 
 
@@ -33,9 +35,8 @@ def derive_retry_state(
 
     failures = {sample[item]: cause for item, cause in exclusions.items() if run.reporters[item]}
     if run.reporters.any():
-        # Under the retry check, two failing sites would otherwise take turns to abort the retries.
-        earlier_sites = retry.failed_sites if reason is AbortReason.RETRY_RULE else ()
-        retry = replace(retry, failed_sites=tuple(sorted({*earlier_sites, *failures})))
+        failed_sets = (pack_indexes(sorted(failures)), *retry.failed_sets)
+        retry = replace(retry, failed_sets=failed_sets[:_MAX_FAILED_SET_COUNT])
     senders = [index for index, cause in failures.items() if cause is Exclusion.BAD_SHARES]
     if reason is AbortReason.MISSED_FLOOR:
         vanished = (sample[item] for item in list_positions(run.uploaders & ~run.committed))

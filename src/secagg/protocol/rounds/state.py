@@ -170,8 +170,9 @@ class RetryState(Document, frozen=True, kw_only=True):
 
     omitted_sites: dict[int, Exclusion] = {}  # noqa: RUF012 - msgspec copies the default
     """By roster index. They stay out of the reporter set, as far as sites can be spared."""
-    failed_sites: tuple[int, ...] = ()
-    """The latest reporters that then left or withdrew. The retry avoids depending on them."""
+    failed_sets: tuple[bytes, ...] = ()
+    """For the latest attempts, newest first: the packed roster indexes of the reporters that then
+    left or withdrew. The retry avoids depending on them."""
     missed_floor_count: int = 0
     """The plan spends further bits after such an abort."""
     failed_sum_count: int = 0
