@@ -92,6 +92,50 @@ def test_abort_names_the_sites_with_the_most_frequent_reason(reason):
     assert f"as {reason}: organization-of-site-4 (1)" in problem.cause
 
 
+def test_wait_for_an_outlier_names_it_beside_a_more_frequent_exclusion():
+    exclusions = {Exclusion.DISCONNECTED: [0, 1, 2], Exclusion.OUTLIER: [4]}
+    record = create_record(
+        1, exclusions, abort_reason=AbortReason.OUTLIERS, abort_message="sign a higher limit"
+    )
+
+    [problem] = list_problems(last_attempt=record, abort_count=1)
+
+    assert "training waits for 1 outlier(s): organization-of-site-4 (1)" in problem.cause
+    assert (problem.site_ids, problem.remedy) == (("site-4",), "sign a higher limit")
+
+
+@pytest.mark.parametrize(
+    ("values", "expected_code", "expected_text"),
+    [
+        ({"version": 4, "changed_site_count": 0}, "model_unchanged", "5 sites of version 4"),
+        (
+            {"version": 4, "changed_site_count": 5, "exposed_tensors": ("head.0", "head.1")},
+            "tensors_exposed",
+            "head.0, head.1",
+        ),
+    ],
+)
+def test_version_with_few_changes_is_a_warning(values, expected_code, expected_text):
+    [problem] = diagnosis.list_change_problems(create_record(1, {}, **values))
+
+    assert (problem.code, problem.severity) == (expected_code, "warning")
+    assert expected_text in problem.cause
+
+
+@pytest.mark.parametrize(
+    "record",
+    [
+        None,
+        create_record(1, {}, version=4, changed_site_count=3),
+        create_record(1, {}, version=4),
+        create_record(1, {}, abort_reason=AbortReason.TOO_FEW_MEMBERS, changed_site_count=0),
+    ],
+    ids=["no_attempt", "changed", "earlier_format", "aborted"],
+)
+def test_other_attempts_cause_no_warning_about_changes(record):
+    assert not list(diagnosis.list_change_problems(record))
+
+
 def test_nodes_that_are_down_or_run_different_releases_are_named():
     nodes = [
         NodeStatus(

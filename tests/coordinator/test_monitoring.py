@@ -192,7 +192,6 @@ def test_each_abort_after_the_first_state_is_counted_once():
             sampled_count=4,
             survivor_count=2,
             exclusions={Exclusion.MISSED_DEADLINE: pack_indexes([0, 3])},
-            modulus_bits=32,
             mask_degree=3,
         )
         roster = create_blob_ref(0, b"")

@@ -2,6 +2,8 @@
 
 import pytest
 
+from secagg.protocol.operations import Exclusion
+from tests.deterministic.checker import parse_indexes
 from tests.deterministic.federation import Layout
 from tests.deterministic.world import open_world
 
@@ -10,10 +12,13 @@ from tests.deterministic.world import open_world
 def test_first_attempt_ends_within_round_seconds(seed):
     layout = Layout(parameter_count=2**19, round_seconds=60)
     with open_world(seed, layout) as world:
-        world.checker.max_error, world.checker.faulty_sites = 2e-4, {0}
+        world.checker.max_error, world.checker.is_exclusion_allowed = 2e-4, True
         world.workload.max_training_seconds = 45
         world.sites[0].uplink.bytes_per_second = 4 * layout.parameter_count / 40
         world.wait_for_version(1, 3 * layout.round_seconds)
 
     [record] = world.checker.attempts
     assert record.ended_at - record.opened_at <= layout.round_seconds
+    # The slow uplink moves the report deadline forward, which the longest trainers then miss.
+    for reason, indexes in record.exclusions.items():
+        assert reason is Exclusion.TRAINING_TIMED_OUT or parse_indexes(indexes) == [0]

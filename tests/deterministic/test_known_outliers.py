@@ -2,11 +2,15 @@
 
 import contextlib
 import dataclasses
+import functools
 
 import pytest
 
+from secagg.administration.membership import change_policy
+from secagg.administration.synchronization import commit_decision
+from secagg.protocol.operations import AbortReason
 from tests.deterministic.federation import Layout
-from tests.deterministic.test_base_changes import list_abort_reasons, set_base
+from tests.deterministic.test_base_changes import call_client, list_abort_reasons, set_base
 from tests.deterministic.world import open_world
 
 BUGS = [
@@ -16,7 +20,7 @@ BUGS = [
 
 
 @contextlib.contextmanager
-def open_scaled_world(site_count, scaled_sites, norm_factor, count_factor):
+def open_scaled_world(site_count, scaled_sites, norm_factor, count_factor, head_version=3):
     """From base version 2 on, the results of `scaled_sites` have these factors."""
     layout = Layout(
         replica_count=1,
@@ -39,7 +43,7 @@ def open_scaled_world(site_count, scaled_sites, norm_factor, count_factor):
 
         world.workload.create_result = create_scaled_result
         world.checker.is_exclusion_allowed = world.checker.is_abort_allowed = True
-        world.wait_for_version(3, 600)
+        world.wait_for_version(head_version, 600)
         yield world
 
 
@@ -62,6 +66,20 @@ def test_outliers_stay_out(site_count, buggy_sites, norm_factor, count_factor, i
         assert world.checker.survivor_sets[2:] == [set(range(site_count)) - buggy_sites] * 4
 
 
-def test_half_of_the_sites_may_grow_5000_fold():
-    with open_scaled_world(4, {0, 1}, 5000, 1) as world:
+def test_half_of_the_sites_may_grow_2000_fold():
+    with open_scaled_world(4, {0, 1}, 2000, 1) as world:
+        assert world.checker.survivor_sets[-1] == {0, 1, 2, 3}
+
+
+def test_signed_limit_admits_half_of_the_sites_at_5000_fold():
+    """Between 2,500 and 10,000 times the median, the rounding of the limit decides."""
+    with open_scaled_world(4, {0, 1}, 5000, 1, head_version=2) as world:
+        assert world.run_for(200, lambda: list_abort_reasons(world))
+        assert list_abort_reasons(world) == [AbortReason.OUTLIERS]
+        assert "admitted_update_norm" in world.checker.attempts[-1].abort_message
+
+        decide = functools.partial(change_policy, policy_changes={"admitted_update_norm": 1e5})
+        call_client(world, lambda _: commit_decision(world.federation, decide, 60))
+        world.wait_for_version(3, 200)
+
         assert world.checker.survivor_sets[-1] == {0, 1, 2, 3}

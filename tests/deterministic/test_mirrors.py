@@ -65,7 +65,7 @@ def test_corrupt_file_is_copied_from_its_mirror(undisturbed_seconds, corrupt_fil
     assert seconds < undisturbed_seconds + 3
 
 
-def test_round_is_delayed_and_loses_the_site_without_a_mirror(undisturbed_seconds, monkeypatch):
+def test_round_is_delayed_without_a_mirror(undisturbed_seconds, monkeypatch):
     monkeypatch.setattr(IngestState, "plan_mirrors", lambda *arguments, **options: [])
     # The leader may otherwise cut the site off early, depending on its random training time.
     monkeypatch.setattr(PhaseCollection, "_update_lateness", lambda *arguments: None)
@@ -77,4 +77,3 @@ def test_round_is_delayed_and_loses_the_site_without_a_mirror(undisturbed_second
         world.wait_for_version(2, LAYOUT.round_seconds)
 
         assert world.now - started_at > undisturbed_seconds + 15
-        assert 0 not in world.checker.survivor_sets[-1]

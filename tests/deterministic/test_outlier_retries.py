@@ -22,7 +22,7 @@ def set_sample_counts(world, ratios_by_version):
 
 
 def fail_one_attempt(world):
-    world.workload.bugs_by_site = dict.fromkeys(range(3), raise_error)
+    world.workload.bugs_by_site = dict.fromkeys(range(len(world.sites)), raise_error)
     assert world.run_for(600, lambda: world.checker.state.abort_count == 1)
     world.workload.bugs_by_site.clear()
 
@@ -46,6 +46,18 @@ def test_retry_excludes_listed_outliers_beside_large_sites(healthy_ratios, outli
         world.wait_for_version(5, 900)
 
         assert set().union(*world.checker.survivor_sets[2:]) == set(range(len(healthy_ratios)))
+
+
+def test_medians_are_those_of_the_reporters():
+    """Without three small sites, the largest ones are only 40 times the median, and count."""
+    with open_world_with_norms([[1] * 9]) as world:
+        set_sample_counts(world, [[1] * 4 + [500] * 2 + [20_000] * 3])
+        world.wait_for_version(1, 600)
+        world.workload.bugs_by_site = dict.fromkeys(range(3), raise_error)
+
+        world.wait_for_version(2, 600)
+
+        assert world.checker.survivor_sets == [set(range(6)), set(range(3, 9))]
 
 
 def test_listed_outlier_does_not_abort_the_retry():

@@ -1,6 +1,7 @@
 """Cases in which a promise holds only in a narrower form than its wording."""
 
 import contextlib
+import dataclasses
 
 import numpy as np
 import pytest
@@ -20,8 +21,8 @@ def mark_known_failure(reason):
 
 
 @contextlib.contextmanager
-def open_world_at_version_1():
-    with open_world(0, LAYOUT) as world:
+def open_world_at_version_1(layout=LAYOUT):
+    with open_world(0, layout) as world:
         world.wait_for_version(1, 100)
         world.checker.is_abort_allowed = world.checker.is_exclusion_allowed = True
         yield world
@@ -50,7 +51,7 @@ def test_site_that_masks_incorrectly_is_named(monkeypatch):
 
 @mark_known_failure("PROM-25: P3 covers one run, not a round")
 def test_round_reveals_one_kind_of_share_of_each_site():
-    with open_world_at_version_1() as world:
+    with open_world_at_version_1(dataclasses.replace(LAYOUT, parameter_count=2**16)) as world:
         revealed_kinds = world.checker.shares._revealed_kinds
         earlier_runs = {run for _, run in revealed_kinds}
         world.workload.scales_by_site[0], world.workload.sample_counts_by_site[0] = 1000, 50_000
@@ -59,6 +60,9 @@ def test_round_reveals_one_kind_of_share_of_each_site():
         assert world.run_for(300, lambda: len(world.checker.attempts) == 2)
         assert world.checker.head_version == 1
         world.workload.scales_by_site.clear()
+        world.sites[1].crash()  # Without a spare site, the retry cannot omit site 0.
+        world.sites[2].crash()
+        world.sites[3].crash()
         world.sites[0].boot()
         world.wait_for_version(2, 600)
 

@@ -15,9 +15,7 @@ from secagg.coordinator.ingest.staging import Staging
 from secagg.errors import ConfigurationError
 from secagg.protocol.operations import AbortReason, Exclusion
 from secagg.protocol.rounds.phases.reveal import RevealPlanner
-from secagg.protocol.rounds.state import STATE_KEY
 from secagg.protocol.rounds.transitions import abort_for_deadline
-from secagg.protocol.wire import encode
 from tests.deterministic import faults
 from tests.deterministic.checker import parse_bitmap, parse_indexes
 from tests.deterministic.federation import Layout
@@ -186,13 +184,30 @@ def change_results(world, indexes):
     world.workload.create_result = create_changed_result
 
 
-def test_leader_learns_a_forgotten_sum_from_the_sites():
-    with open_world_with_aborted_vector() as world:
-        state = replace(world.checker.state, revealed_sets=())
-        world.store.apply_transaction(world.leader, {}, {STATE_KEY: encode(state)}, ())
+@contextlib.contextmanager
+def open_world_with_forgotten_vector(monkeypatch):
+    """The members opened the vector of attempt 2, and the state lost that, as in a restore."""
+    plan_step = RevealPlanner.plan_step
+
+    def abort_and_forget(planner, view, now):
+        step = plan_step(planner, view, now)
+        if step is None or view.run.state.phase != "publish" or view.state.abort_count:
+            return step
+        proposal = abort_for_deadline(view.state, view.run, now)
+        return dataclasses.replace(proposal, state=replace(proposal.state, revealed_sets=()))
+
+    with open_world(0, LAYOUT) as world:
+        world.wait_for_version(1, 100)
+        world.checker.is_abort_allowed = world.checker.is_exclusion_allowed = True
+        monkeypatch.setattr(RevealPlanner, "plan_step", abort_and_forget)
+        assert world.run_for(200, lambda: list_abort_reasons(world))
+        yield world
+
+
+def test_leader_learns_a_forgotten_sum_from_the_sites(monkeypatch):
+    with open_world_with_forgotten_vector(monkeypatch) as world:
+        world.sites[0].crash()
         faults.crash(world, world.leader, 10)
-        for site in world.sites[1:]:
-            site.boot()
 
         world.wait_for_version(2, 200)
 
@@ -255,21 +270,7 @@ def test_result_that_no_opened_vector_holds_may_change():
 
 
 def test_result_must_not_change_after_a_vector_that_only_the_sites_remember(monkeypatch):
-    with open_world(0, LAYOUT) as world:
-        world.wait_for_version(1, 100)
-        world.checker.is_abort_allowed = world.checker.is_exclusion_allowed = True
-        plan_step = RevealPlanner.plan_step
-
-        def abort_and_forget(planner, view, now):
-            step = plan_step(planner, view, now)
-            if step is None or view.run.state.phase != "publish" or view.state.abort_count:
-                return step
-            proposal = abort_for_deadline(view.state, view.run, now)
-            state = replace(proposal.state, revealed_sets=())
-            return dataclasses.replace(proposal, state=state)
-
-        monkeypatch.setattr(RevealPlanner, "plan_step", abort_and_forget)
-        assert world.run_for(200, lambda: list_abort_reasons(world))
+    with open_world_with_forgotten_vector(monkeypatch) as world:
         world.sites[3].crash()
         change_results(world, {3})
         world.sites[3].boot()

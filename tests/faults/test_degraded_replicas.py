@@ -7,7 +7,7 @@ from secagg.administration.report import collect_report
 from secagg.cluster.etcd_process import create_local_gateway_context, get_local_gateway_url
 from secagg.errors import UnavailableError
 from secagg.storage.etcd_gateway import EtcdGateway
-from tests.support.fault_scripts import check_script, wait_for_upload_phase
+from tests.support.fault_scripts import check_script, wait_for_training
 from tests.support.monitoring import fetch_page
 
 
@@ -35,7 +35,7 @@ def test_leader_with_a_slow_disk_is_named_and_gets_its_sites_back(tmp_path):
         name = await control.get_leader_name()
         node = control.cluster.nodes[name]
         await control.train_until(2)
-        await wait_for_upload_phase(control)
+        await wait_for_training(control)
         with control.record_fault(name, is_degradation=True):
             control.cluster.set_fsync_delay(name, 2)
             await control.wait_for_status(
@@ -64,7 +64,7 @@ def test_etcd_leader_that_drops_large_packets_resigns(tmp_path):
         await control.publish_until(1)
         await control.wait_for_recovery()
         await control.train_until(3)
-        await wait_for_upload_phase(control)
+        await wait_for_training(control)
         name = await find_etcd_leader(control)
         with control.record_fault(name, is_degradation=True):
             control.cluster.drop_large_packets(name)

@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from secagg.simulation.records import history as events
-from tests.support.fault_scripts import check_script, wait_for_upload_phase
+from tests.support.fault_scripts import check_script, wait_for_training
 
 BLOB_WRITERS = ("core", "worker")
 ALL_PROCESSES = (*BLOB_WRITERS, "etcd", "supervisor")
@@ -69,7 +69,7 @@ def test_rounds_continue_on_the_other_replicas(tmp_path, inject_failure, roles, 
         await control.publish_until(1)
         name = await control.select_replica(target)
         await control.train_until(3)
-        await wait_for_upload_phase(control)
+        await wait_for_training(control)
         with control.record_fault(name):
             async with inject_failure(control, [name], roles):
                 await control.wait_for_version(3)
@@ -88,7 +88,7 @@ def test_nothing_is_acknowledged_without_a_writable_majority(
         names = control.names[: replica_count // 2 + 1]
         await control.publish_until(1)
         await control.train_until(2)
-        await wait_for_upload_phase(control)
+        await wait_for_training(control)
 
         def list_new_uploads(event_type):
             items = control.history.list_events(event_type)

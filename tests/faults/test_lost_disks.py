@@ -11,7 +11,7 @@ from secagg.protocol.wire import compute_digest, decode
 from secagg.storage.blobs import BlobStore
 from secagg.transport.client import NodeClient
 from secagg.transport.errors import ErrorCode, RequestError
-from tests.support.fault_scripts import check_script, wait_for_upload_phase
+from tests.support.fault_scripts import check_script, wait_for_training
 
 
 def get_blob_path(control, name, blob):
@@ -154,7 +154,7 @@ def test_base_model_damaged_during_a_round_does_not_reach_the_next_version(tmp_p
             await control.get_leader_name(),
         )
         await control.train_until(2)
-        await wait_for_upload_phase(control)
+        await wait_for_training(control)
         await asyncio.to_thread(corrupt_in_place, get_blob_path(control, leader, model))
         await control.wait_for_version(2)
 

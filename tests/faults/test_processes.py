@@ -8,7 +8,7 @@ import pytest
 
 from benchmarks.cluster_control import PROCESS_ROLES
 from secagg.simulation.nodes.resource_usage import list_group_members
-from tests.support.fault_scripts import check_script, wait_for_upload_phase
+from tests.support.fault_scripts import check_script, wait_for_training
 
 
 @pytest.mark.parametrize("signal_name", ["SIGKILL", "SIGSTOP"])
@@ -20,7 +20,7 @@ def test_process_is_replaced_and_the_round_survives(tmp_path, role, signal_name)
             name = await control.select_replica(target)
             (process,) = control.list_processes(name, role)
             await control.train_until(version)
-            await wait_for_upload_phase(control)
+            await wait_for_training(control)
             with control.record_fault(name):
                 process.send_signal(signal.Signals[signal_name])
                 await control.wait_for_version(version)
@@ -41,7 +41,7 @@ def test_killed_supervisor_leaves_no_process(tmp_path):
         name = await control.get_leader_name()
         group_id = control.cluster.get_process_id(name)
         await control.train_until(2)
-        await wait_for_upload_phase(control)
+        await wait_for_training(control)
         control.list_processes(name, "worker")[0].suspend()
         with control.record_fault(name), control.cluster.expect_exit(name):
             psutil.Process(group_id).kill()

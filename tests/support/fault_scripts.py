@@ -22,8 +22,8 @@ def check_script(log_directory, script, version_count, **options):
     return report
 
 
-async def wait_for_upload_phase(control):
+async def wait_for_training(control):
     await control.wait_for_status(
-        "the upload phase",
-        lambda status: status.attempt and status.attempt.phase == "upload",
+        "the report phase, in which the sites train",
+        lambda status: status.attempt and status.attempt.phase == "report",
     )
