@@ -30,9 +30,10 @@ and a trainer beyond the report deadline is left out.
   all-fast sample leaves trainers 554 s and the alliance about 300 s.
 - **The last upload phase is not used as measured.** One hung upload, or one slow site of the last
   sample, would halve the next round's training time. The state keeps twice the time at which half
-  of the uploads had arrived, which follows the nodes' throughput and no single site.
+  of the uploads had arrived, at most the phase's duration. That follows the nodes' throughput and no single site.
 - **The last plan's size replaces the estimate.** A frozen backbone uploads almost nothing. Judged by
   the parameter count, a slow site would be cut off at the barrier for an upload that it never sends.
+  A first round has no plan yet, so no estimate counts until the reporters suffice for a version.
 - **An extension ends one heartbeat after the reporters suffice.** Closing at exactly `min_survivors`
   would cut off equal trainers that finish milliseconds later.
 - **A failover extends it too,** by at most half of the reserve. Reports are volatile, so a leader

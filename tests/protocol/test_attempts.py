@@ -18,13 +18,14 @@ from secagg.protocol.messages import (
     WithdrawalReason,
 )
 from secagg.protocol.operations import AbortReason, AllowRetry, Exclusion
-from secagg.protocol.rounds.commands import apply_command
+from secagg.protocol.rounds.commands import apply_command, change_base
 from secagg.protocol.rounds.presence import Departure
 from secagg.protocol.rounds.state import Phase
 from secagg.protocol.rounds.waivers import create_waiver, sign_waiver
 from secagg.protocol.sharing import reports
 from secagg.protocol.sharing.reports import SumKind
 from secagg.protocol.sharing.shares import COMMITMENT_BYTES
+from secagg.protocol.signed_base import sign_base
 from secagg.protocol.wire import pack_positions, unpack_indexes
 from secagg.site.training import TrainResult
 from tests.protocol.membership_fixtures import get_membership, seed_urandom
@@ -156,6 +157,16 @@ class TestReportBarrier:
         assert list(get_exclusions(record)) == [5]
         assert get_duration(record) == REPORT_DEADLINE + 4 + 3  # One heartbeat interval later.
 
+    def test_one_hung_upload_does_not_shorten_the_next_training(self):
+        cluster = create_cluster()
+        cluster.hung_from = {0: Phase.UPLOAD}
+        assert cluster.run_attempt().phase_seconds[Phase.UPLOAD] >= 570
+
+        cluster.hung_from = {}
+        cluster.training_seconds = {2: REPORT_DEADLINE - 1}
+
+        assert cluster.run_attempt().survivor_count == 5
+
     def test_too_few_reports_abort_at_the_upload_deadline(self):
         cluster = create_cluster()
         cluster.training_seconds = dict.fromkeys([0, 1], 10**4)
@@ -208,6 +219,13 @@ class TestOutliers:
         assert get_exclusions(record) == {2: Exclusion.OUTLIER}
         assert unpack_indexes(record.outlier_sizes["sample_count"]) == [2]
         assert get_duration(record) == 0
+
+    def test_one_diverged_call_among_diverse_sites_does_not_stop_training(self):
+        cluster = create_cluster(8, 6)
+        for diverged_factor, survivor_count in ((1, 8), (1e6, 7), (1, 8)):
+            cluster.train = scale_changes({0: 300, 1: 500, 7: diverged_factor})
+
+            assert [item.survivor_count for item in cluster.run_round()] == [survivor_count]
 
     def test_silent_outlier_does_not_enter_the_bound_sum(self):
         cluster = create_cluster()
@@ -444,6 +462,16 @@ class TestRetryAfterAnOpenedVector:
         command = AllowRetry(sign_waiver(get_membership(4, 3).signing_key, waiver))
         cluster.commit(apply_command(cluster.view, command))
         assert cluster.run_attempt().version == 1
+
+    def test_revert_with_accepted_disclosure_waits_for_no_site_of_an_earlier_sum(self):
+        cluster = self.open_vector(4, 3)
+        state, key = cluster.view.state, get_membership(4, 3).signing_key
+        model = state.head_manifest.model
+        base = sign_base(key, state.head_digest, model, 0, accepts_disclosure=True)
+        cluster.commit(change_base(cluster.view, base, cluster.now))
+        cluster.vanishes_at = {2: Phase.KEYS}
+
+        assert list_reasons(cluster.run_round()) == [None]
 
     def test_results_are_accepted_once_enough_sites_have_trained_again(self):
         cluster = self.open_vector(4, 3)

@@ -4,7 +4,6 @@ import contextlib
 import functools
 import json
 import math
-import random
 
 import numpy as np
 import pytest
@@ -14,24 +13,41 @@ from msgspec.structs import replace
 
 from secagg.errors import ProtocolError
 from secagg.protocol.chain import verify_evidence
-from secagg.protocol.descriptor import RunContext, RunKind
+from secagg.protocol.descriptor import RunContext
 from secagg.protocol.kernel import CHECKSUM_PRIME
 from secagg.protocol.membership import verify_policy, verify_roster
-from secagg.protocol.messages import NodeMessage, RevealRequest, SiteMessage
-from secagg.protocol.rounds.state import ClusterState
+from secagg.protocol.messages import Answer, NodeMessage, Withdrawal, WithdrawalReason
+from secagg.protocol.rounds.requests import accept_answer, build_requests
+from secagg.protocol.rounds.state import ClusterState, Phase
 from secagg.protocol.vector.delta import apply_delta
-from secagg.protocol.vector.encoding import Encoding, UploadFormat
+from secagg.protocol.vector.encoding import UploadFormat
 from secagg.protocol.vector.model import Model
-from secagg.protocol.vector.trailer import TrailerFormat
-from secagg.protocol.wire import create_blob_ref, decode, encode, pack_indexes
+from secagg.protocol.vector.outliers import Size
+from secagg.protocol.vector.trailer import MAGNITUDE_UNCERTAINTY, TrailerFormat
+from secagg.protocol.wire import FORMAT_VERSION, create_blob_ref, decode, encode, pack_indexes
 from secagg.site.training import TrainedUpdate, TrainResult
 from tests.protocol.membership_fixtures import get_membership, seed_urandom
 from tests.protocol.memory_run import MemoryCoordinator
 
 MEMBERSHIP = get_membership(4, 3, site_count=5)
 MODEL = MEMBERSHIP.model
-ENCODING = Encoding(modulus_bits=32, steps=(1.0,), dropped_bits=bytes(4), metric_names=("loss",))
 seeded = settings(derandomize=True, deadline=None, max_examples=200)
+
+
+def create_message_parsers(coordinator):
+    """Return the parsers of the phase's request, and of its answer with the node's checks."""
+    run, phase = coordinator.run, coordinator.run.state.phase
+    request = build_requests(run, 0, 0.0, has_member_keys=True)[0]
+    answer = coordinator.collect_answers([0]).get(0) or Withdrawal(
+        run.state.digest, WithdrawalReason.OUTLIER, Size.SAMPLE_COUNT
+    )
+    return {
+        f"{phase}_request": (lambda data: decode(data, NodeMessage), encode(request)),
+        f"{phase}_answer": (
+            lambda data: accept_answer(run, 0, decode(data, Answer)),
+            encode(answer),
+        ),
+    }
 
 
 @functools.cache
@@ -39,12 +55,13 @@ def create_parsers():
     """Return each parser with an input that it accepts."""
     with seed_urandom(0):
         coordinator = MemoryCoordinator(MEMBERSHIP)
-        coordinator.advance_to_reveal()
+        message_parsers = create_message_parsers(coordinator)
+        for phase in list(Phase)[1:-1]:
+            coordinator.advance_to_phase(phase)
+            if phase is Phase.LIMITS:
+                coordinator.require_limits()
+            message_parsers |= create_message_parsers(coordinator)
         run, state = coordinator.run, coordinator.state
-        request, answer = (
-            coordinator.get_request(0, RevealRequest),
-            coordinator.collect_answers()[0],
-        )
         coordinator.open_vector()
         coordinator.publish_version(coordinator.collect_reveals())
     manifest, key, roster = (
@@ -59,14 +76,13 @@ def create_parsers():
         )
 
     return {
-        "node_message": (lambda data: decode(data, NodeMessage), encode(request)),
-        "site_message": (lambda data: decode(data, SiteMessage), encode(answer)),
+        **message_parsers,
         "state": (lambda data: decode(data, ClusterState), encode(state)),
         "descriptor": (
             lambda data: RunContext(data, MEMBERSHIP.policy, roster),
             run.state.descriptor,
         ),
-        "encoding": (lambda data: UploadFormat(run.context, data, MODEL), encode(ENCODING)),
+        "encoding": (lambda data: UploadFormat(run.context, data, MODEL), run.state.encoding),
         "model": (lambda data: Model(data).copy_arrays(), bytes(MODEL.data)),
         "delta": (lambda data: apply_delta(MODEL, data), coordinator.blobs[manifest.delta.digest]),
         "evidence": (parse_evidence, coordinator.blobs[manifest.evidence.digest]),
@@ -94,7 +110,11 @@ def test_parser_raises_only_protocol_error(name, data):
 def test_every_truncation_and_another_format_version_are_refused(name):
     parse, valid = create_parsers()[name]
 
-    for data in (b"\x04" + valid[1:], valid + b"\0", *(valid[:size] for size in range(len(valid)))):
+    for data in (
+        bytes([FORMAT_VERSION + 1]) + valid[1:],
+        valid + b"\0",
+        *(valid[:size] for size in range(len(valid))),
+    ):
         with pytest.raises(ProtocolError):
             parse(data)
 
@@ -133,36 +153,10 @@ def test_invalid_header_is_refused(header):
 
 
 @pytest.mark.parametrize(
-    ("changes", "expected_message"),
-    [
-        ({"modulus_bits": 15}, "modulus_bits=15"),
-        ({"modulus_bits": 33}, "modulus_bits=33"),
-        ({"steps": ()}, "0 steps"),
-        *(({"steps": (step,)}, "step outside") for step in (0.0, -1.0, math.nan, math.inf)),
-        ({"dropped_bits": bytes(3)}, "sample_size=4"),
-        ({"dropped_bits": bytes([25] * 4)}, "fewer than 8 bits"),
-        ({"metric_names": ("loss",) * 33}, "33 metrics"),
-        ({"wide": b"\x02"}, "does not encode 1 positions"),
-        ({"wide_shift": -1}, "wide_shift=-1"),
-        ({"wide_shift": 27}, "wide_shift=27, expected 0 to 26"),
-    ],
-)
-def test_invalid_encoding_is_refused(changes, expected_message):
-    with pytest.raises(ProtocolError, match=expected_message):
-        UploadFormat(MEMBERSHIP.create_context(), encode(replace(ENCODING, **changes)), MODEL)
-
-
-def test_calibration_cannot_ask_for_metrics():
-    context = MEMBERSHIP.create_context(kind=RunKind.CALIBRATION)
-
-    with pytest.raises(ProtocolError, match="1 metrics, expected at most 0"):
-        UploadFormat(context, encode(replace(ENCODING, steps=())), MODEL)
-
-
-@pytest.mark.parametrize(
     ("changes", "site_changes", "expected_message"),
     [
         ({"federation_id": "other"}, {}, "different federations"),
+        ({"kind": "calibration"}, {}, "calibration"),
         ({"base_digest": bytes(32)}, {}, "not the initial model"),
         ({"sample": pack_indexes([0, 1, 2])}, {}, "3 distinct sites"),
         ({"sample": pack_indexes([0, 1, 1, 2])}, {}, "3 distinct sites in 4 entries"),
@@ -181,8 +175,7 @@ def test_invalid_descriptor_is_refused(changes, site_changes, expected_message):
         RunContext(MEMBERSHIP.encode_descriptor(**changes), MEMBERSHIP.policy, roster)
 
 
-TRAILER = TrailerFormat(MODEL, ("loss", "accuracy"), bytes(16), (), 65_535, has_count_powers=True)
-SMALL_TRAILER = TrailerFormat(MODEL, ("loss", "accuracy"), bytes(16), (), 4, has_count_powers=True)
+TRAILER = TrailerFormat(MODEL, ("loss", "accuracy"), bytes(16))
 
 
 def create_update(value, sample_count, **metrics):
@@ -191,15 +184,9 @@ def create_update(value, sample_count, **metrics):
 
 
 @seeded
-@given(st.binary(min_size=SMALL_TRAILER.size, max_size=SMALL_TRAILER.size))
+@given(st.binary(min_size=TRAILER.size, max_size=TRAILER.size))
 def test_random_trailer_is_refused(data):
-    assert SMALL_TRAILER.decode_totals(data) is None
-
-
-@pytest.mark.parametrize("seed", range(20))
-def test_random_trailer_with_power_sums_is_refused(seed):
-    """It exceeds the size of a Hypothesis example."""
-    assert TRAILER.decode_totals(random.Random(seed).randbytes(TRAILER.size)) is None
+    assert TRAILER.decode_totals(data) is None
 
 
 def test_trailer_fields_hold_largest_sample_at_largest_values():
@@ -210,7 +197,8 @@ def test_trailer_fields_hold_largest_sample_at_largest_values():
         TRAILER.to_bytes(65_535 * TRAILER.encode_update(update, 5, group_key=b""))
     )
 
-    assert (totals.sample_count, totals.magnitudes) == (65_535 * 2**48, (limit,))
+    assert (totals.sample_count, totals.changed_site_count) == (65_535 * 2**48, 65_535)
+    assert limit / MAGNITUDE_UNCERTAINTY <= totals.magnitudes[0] <= limit
     assert totals.metrics == {"loss": 2.0**62, "accuracy": -(2.0**62)}
 
 

@@ -169,10 +169,12 @@ def test_expected_end_is_that_of_the_last_site_that_can_finish():
     assert round_.leader.collection.expected_upload_end == pytest.approx(round_.now + 300, abs=3)
 
 
-def run_barrier(download_seconds, upload_rate):
+def run_barrier(download_seconds, upload_rate, reporter_count=LATE_SITE):
     """Return the exclusions and the time of the close. The report deadline is at 285 s."""
     round_ = Round(round_seconds=600)
-    round_.start_reports(range(LATE_SITE))
+    round_.start_reports(range(reporter_count))
+    for index in range(reporter_count, LATE_SITE):
+        round_.leader.presence.disconnect_site("own", index, Departure.STOPPED, round_.now)
     round_.coordinator.view.pacing = COLD_PACING
     leader, run = round_.leader, round_.coordinator.run.state.digest
     while (proposal := leader.plan_step(round_.now)) is None:
@@ -209,3 +211,9 @@ def test_site_that_cannot_finish_does_not_hold_the_barrier(download_seconds, upl
 
     assert exclusions == {LATE_SITE: Exclusion.LINK_TOO_SLOW}
     assert ended_at < TAKEOVER_END_SECONDS + 15
+
+
+def test_guessed_upload_size_does_not_exclude_a_site_that_the_version_needs():
+    exclusions, _ = run_barrier(120, SLOW_RATE // 3, reporter_count=2)
+
+    assert LATE_SITE not in exclusions

@@ -29,7 +29,9 @@ class ReportPlanner(PhasePlanner):
         collection, run = self.collection, self.collection.view
         if self._sufficient_since is None and not run.context.find_set_error(collection.answers):
             self._sufficient_since = now
-        collection.update_report_estimates(view, self._get_deadline(), now)
+        # The upload's size is a guess before the plan, so it must not cause an abort.
+        if self._sufficient_since is not None:
+            collection.update_report_estimates(view, self._get_deadline(), now)
         if any(self._is_due(position, now) for position in collection.iterate_awaited(now)):
             self._reset_stall()
             return None

@@ -50,5 +50,6 @@ class UploadPlanner(PhasePlanner):
         all need, if they queue, and all of it, if they share the bandwidth.
         """
         run = self.collection.view
-        seconds = (self._majority_sent_at or now) - run.state.phase_started_at
-        return UploadMeasurement(2 * max(seconds, 0.0), run.upload_sizes[-1])
+        started_at = run.state.phase_started_at
+        seconds = min(2 * ((self._majority_sent_at or now) - started_at), now - started_at)
+        return UploadMeasurement(max(seconds, 0.0), run.upload_sizes[-1])
