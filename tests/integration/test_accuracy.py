@@ -45,7 +45,7 @@ def assert_weighted_mean(deployment, trainer, version):
 
     for name, actual in model.items():
         assert (actual.dtype, actual.shape) == (base[name].dtype, base[name].shape)
-        expected = compute_mean(version - 1, lambda array: array.astype(np.float64))
+        expected = compute_mean(version - 1, lambda array: array.astype(np.longdouble))
         errors = np.abs(actual - expected)
         is_untouched = compute_mean(version - 1, base[name].__ne__) == 0
         assert actual[is_untouched].tobytes() == base[name][is_untouched].tobytes(), name

@@ -86,7 +86,7 @@ def test_outlier_is_left_out_named_and_counted_again(train_versions, caplog, bug
         if BUGGY_SITE in line
     ]
     assert "outlier" in line
-    size_name = "sample_count" if result[0] == 1 else "update norm"
+    size_name = "sample_count" if result[0] == 1 else "float_norm"
     assert f"{BUGGY_SITE} stays out of the sum as an outlier: its {size_name}" in caplog.text
 
 

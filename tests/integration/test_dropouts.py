@@ -57,7 +57,8 @@ def test_deadline_ends_wait_for_site_that_sends_only_heartbeats(create_deploymen
     is_counted = step in ("confirm", "reveal")
     assert_version(deployment, 1, ALL_SITES if is_counted else SITES_WITHOUT_D)
     [record] = deployment.list_attempts()
-    expected_exclusions = {} if is_counted else {SITE_D: Exclusion.MISSED_DEADLINE}
+    reason = Exclusion.TRAINING_TIMED_OUT if step == "report" else Exclusion.MISSED_DEADLINE
+    expected_exclusions = {} if is_counted else {SITE_D: reason}
     assert deployment.list_exclusions(record) == expected_exclusions
 
 

@@ -55,14 +55,16 @@ def test_unshaped_alliance(tmp_path):
     assert list_field(report, "cut_off_count") == [0, 0, 0]
     assert max(list_field(report, "max_relative_error")) <= 1e-5
     assert report["attempts"][0]["download_bytes_per_site"] > 4 * 500_000
-    assert min(list_field(report, "upload_bytes_per_site")) > 4 * 500_000
+    for attempt in report["attempts"]:
+        assert 3 * 500_000 < attempt["upload_bytes"] < attempt["upload_bytes_per_site"]
     assert report["idle_cores"] > 0
     assert min(list_field(report, "stored_bytes")) > 500_000
     from_sites, to_sites, into_replicas, out_of_replicas = (
         sum(list_field(report, f"bytes_{name}"))
         for name in ("from_sites", "to_sites", "into_replicas", "out_of_replicas")
     )
-    assert 100 < from_sites / (4 * 500_000) < 160  # 112 uploads, and their repetition after a kill.
+    # 112 uploads, and their repetition after a kill.
+    assert 100 < from_sites / max(list_field(report, "upload_bytes")) < 160
     assert to_sites > 40 * 4 * 500_000
     assert into_replicas - from_sites == out_of_replicas - to_sites > 3 * 4 * 500_000
 
@@ -82,7 +84,9 @@ def test_every_dropout_phase_and_mode(tmp_path):
         for attempt, mode in enumerate(modes, start=1)
         for phase in DROPOUT_PHASES
     ]
-    report = simulate(tmp_path, format_scenario(3, 1, dropouts=dropouts), "--no-shared-cache")
+    # Seven dropouts exceed a third of the sample.
+    text = format_scenario(3, 1, dropouts=dropouts, extra="settings = {min_survivors = 13}")
+    report = simulate(tmp_path, text, "--no-shared-cache")
 
     assert list_field(report, "version") == [1, 2, 3]
     assert list_field(report, "vanished_count") == [7, 7, 7]
