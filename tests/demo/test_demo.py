@@ -17,12 +17,17 @@ RUN_WITH_SCALED_UPDATES = """
 from secagg.cli.main import main
 from secagg.site.training import TrainedUpdate
 
-read_segment = TrainedUpdate.read_segment
+initialize, read_segment = TrainedUpdate.__init__, TrainedUpdate.read_segment
+
+def initialize_scaled(self, base, result):
+    initialize(self, base, result)
+    self.magnitudes = [0.999 * magnitude for magnitude in self.magnitudes]
 
 def read_scaled_segment(self, segment, output):
     read_segment(self, segment, output)
     output *= 0.999
 
+TrainedUpdate.__init__ = initialize_scaled
 TrainedUpdate.read_segment = read_scaled_segment
 main()
 """

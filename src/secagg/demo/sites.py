@@ -26,7 +26,7 @@ DROPOUT_PERIOD = 10
 
 @dataclass
 class RoundProgress:
-    """The main run that produces one version. Keys and members are site IDs."""
+    """The attempt that produces one version. Keys and members are site IDs."""
 
     updates: dict[str, PlaintextUpdate] = field(default_factory=dict)
     uploading_sites: set[str] = field(default_factory=set)
@@ -35,7 +35,7 @@ class RoundProgress:
 
 
 class SiteGroup:
-    """Half of the sites train for `held_version` only after `release_sites`.
+    """Half of the sites upload for `held_version` only after `release_sites`.
 
     This makes a fault hit the middle of that round on a machine of any speed.
     """
@@ -64,6 +64,10 @@ class SiteGroup:
         committed_sites = self.rounds[self._held_version].committed_sites
         await self.changed.wait_until(lambda: 3 * len(committed_sites) >= len(self._datasets))
 
+    async def wait_for_upload_turn(self, site_id: str, version: int) -> None:
+        if version == self._held_version and self._datasets[site_id].site_index % 2:
+            await self._sites_released.wait()
+
     def release_sites(self) -> None:
         self._sites_released.set()
 
@@ -86,9 +90,6 @@ class SiteGroup:
         runner = TrainerRunner(self._train_model)
 
         async def produce_update(model: StoredModel, context: TrainContext) -> Update:
-            is_in_held_run = observer.version == context.version + 1 == self._held_version
-            if is_in_held_run and self._datasets[site_id].site_index % 2:
-                await self._sites_released.wait()
             async with self._training_lock:
                 return await runner.produce_update(model, context)
 
@@ -140,3 +141,4 @@ class _DropoutObserver(SiteObserver):
     async def before_upload_chunk(self, run: bytes, offset: int, size: int) -> None:
         if run == self._run:
             self._group.rounds[self.version].uploading_sites.add(self._site_id)
+            await self._group.wait_for_upload_turn(self._site_id, self.version)
