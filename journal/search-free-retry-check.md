@@ -39,7 +39,7 @@ The leader takes the larger of a new set and the latest opened set that is avail
 set that stays permitted without the sites that have failed after their reports. Random schedules
 showed why: a persistent outlier kept being counted as an added site, and later two outliers took
 turns while only the last attempt's failures were remembered. One accumulated set of failed sites
-was worse: once it held a site that had recovered, no option tolerated it, and about 3% of the
+was worse: once it held a site that had recovered, no option tolerated it, and about 4% of the
 schedules stalled. The last four attempts' failures are now ranked by age. A new set removes sites in one greedy
 pass, new organizations first. On 3,600 random choices among 3 to 11 sites, it found a set whenever
 any subset was permitted (`tests/protocol/test_retry_rule.py`).

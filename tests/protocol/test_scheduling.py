@@ -3,17 +3,21 @@
 import random
 from collections import Counter
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from secagg.coordinator.leader.diagnosis import list_opening_problems
+from secagg.errors import ConfigurationError
 from secagg.protocol.membership import sign_document
+from secagg.protocol.operations import ChangeMembership
+from secagg.protocol.rounds.commands import apply_command
 from secagg.protocol.rounds.leader import Leader
 from secagg.protocol.rounds.view import StateView
 from secagg.protocol.settings import Settings
 from secagg.protocol.verdict import Verdict
 from secagg.protocol.wire import pack_indexes
-from tests.protocol.membership_fixtures import Membership
+from tests.protocol.membership_fixtures import Membership, create_model
 from tests.protocol.memory_run import create_initial_state
 
 SAMPLE_SIZE, MIN_SURVIVORS, MIN_ORGANIZATIONS = 7, 5, 3
@@ -94,3 +98,20 @@ def test_opening_stays_overdue_until_it_is_committed():
     view = StateView(proposal.state, leader.view.blobs, leader.view.authority_key, None)
 
     assert leader.scheduler.get_overdue_seconds(view, 601.0) == 0.0
+
+
+def test_reports_beyond_the_message_limit_refuse_a_policy_and_open_no_attempt():
+    leader = create_leader("abcdefg", range(7), range(7), 2)
+    membership = Membership(6000, 4000, site_count=7)
+    view = leader.view
+    view.base_model = create_model({str(index): np.zeros(1) for index in range(4096)})
+    signed_policy = sign_document(membership.signing_key, replace(membership.policy, serial=1))
+
+    with pytest.raises(ConfigurationError, match="sample_size=6000 and tensor_count=4096"):
+        apply_command(view, ChangeMembership(signed_policy=signed_policy))
+    view.policy = membership.policy
+    del view.report_size_error
+    for index in range(4000):
+        leader.presence.connect_site("link", index, 0.0)
+    assert leader.plan_step(0.0) is None
+    assert "Use fewer tensors" in leader.scheduler.waiting_reason

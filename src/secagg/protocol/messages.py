@@ -22,6 +22,8 @@ Signature = Annotated[bytes, msgspec.Meta(min_length=64, max_length=64)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
 NODE_BEHIND_CLOSE_CODE = 4000
 """A site closes its session with this if it has seen a version above the node's head."""
+MAX_SITE_MESSAGE_BYTES = 4 * 2**20
+MAX_NODE_MESSAGE_BYTES = 16 * 2**20
 MAX_PROCESS_COUNT = 4
 ProcessIds = Annotated[tuple[Count, ...], msgspec.Meta(max_length=MAX_PROCESS_COUNT)]
 

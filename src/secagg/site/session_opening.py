@@ -11,14 +11,13 @@ import aiohttp
 
 from secagg.concurrency import run_until_first_returns, sleep_excluding_stalls
 from secagg.errors import UnavailableError
-from secagg.protocol.messages import Endpoint
+from secagg.protocol.messages import MAX_NODE_MESSAGE_BYTES, Endpoint
 from secagg.release import SOFTWARE_VERSION
 from secagg.transport.client import NodeClient, translate_network_errors
 from secagg.transport.errors import RequestError
 
 Session = tuple[Endpoint, aiohttp.ClientWebSocketResponse]
 
-_MAX_NODE_MESSAGE_BYTES = 16 * 2**20
 _FIRST_HEDGE_SECONDS = 0.5
 _RESTART_TIMEOUT_FACTOR = 3
 _MAX_TIMEOUT_FACTOR = 4
@@ -64,7 +63,7 @@ class SessionOpener:
                 endpoint,
                 self._path,
                 timeout_seconds=None,
-                max_message_bytes=_MAX_NODE_MESSAGE_BYTES,
+                max_message_bytes=MAX_NODE_MESSAGE_BYTES,
             )
             sessions.append((endpoint, websocket))
 

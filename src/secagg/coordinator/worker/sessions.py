@@ -19,6 +19,7 @@ from secagg.coordinator.link_messages import Hints, SiteEvent
 from secagg.coordinator.worker.admission import Admission, find_site_index, get_connection
 from secagg.errors import SecaggError, UnavailableError
 from secagg.protocol.messages import (
+    MAX_SITE_MESSAGE_BYTES,
     NODE_BEHIND_CLOSE_CODE,
     Credentials,
     Endpoints,
@@ -43,7 +44,6 @@ from secagg.transport.websocket import Watchdog
 
 logger = logging.getLogger(__name__)
 
-MAX_SITE_MESSAGE_BYTES = 4 * 2**20
 _IDLE_HEARTBEAT_FACTOR = 5
 _MAX_MISSED_HEARTBEATS = 5
 _READ_DELAY_FRACTION = 1 / 8

@@ -16,6 +16,7 @@ from secagg.protocol.operations import (
     ChangeSettings,
 )
 from secagg.protocol.rounds import transitions
+from secagg.protocol.rounds.report_layout import describe_oversized_reports
 from secagg.protocol.rounds.state import ClusterState, RetryState, get_roster_key
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import StateView
@@ -110,6 +111,9 @@ def _change_membership(view: StateView, command: ChangeMembership) -> Proposal:
         policy = verify_policy(view.authority_key, command.signed_policy or b"")
         _validate_serial("policy", policy.serial, view.policy.serial)
         _ = policy.parameters  # Raises if the policy is infeasible.
+        size_error = describe_oversized_reports(policy, view.base_model)
+        if size_error and not view.report_size_error:
+            raise ConfigurationError(size_error)
         state = replace(state, signed_policy=command.signed_policy)
     if command.signed_roster and compute_digest(command.signed_roster) != state.roster.digest:
         roster = verify_roster(view.authority_key, command.signed_roster)

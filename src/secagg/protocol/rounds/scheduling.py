@@ -139,6 +139,8 @@ class Scheduler:
         return None
 
     def _draw_when_ready(self, view: StateView, due_seconds: float, now: float) -> list[int] | str:
+        if view.report_size_error:
+            return view.report_size_error
         connected, policy = self._presence.connected, view.policy
         liveness_timeout_seconds = view.state.settings.liveness_timeout_seconds
         kept: Collection[int] = view.next_sample

@@ -8,15 +8,15 @@ import numpy as np
 from secagg.protocol.descriptor import RunContext
 from secagg.protocol.membership import Roster, verify_policy, verify_roster
 from secagg.protocol.rounds.pacing import Pacing
+from secagg.protocol.rounds.report_layout import create_report_layout, describe_oversized_reports
 from secagg.protocol.rounds.state import Attempt, ClusterState, Phase, Run, ShareTableRef
 from secagg.protocol.sharing.group_key import get_key_row
 from secagg.protocol.sharing.reports import ReportLayout, ReportTable, SumKind, SumStatement
 from secagg.protocol.sharing.shares import RevealTables, ShareKind, ShareTable
-from secagg.protocol.vector.bound_report import get_bound_report_length
 from secagg.protocol.vector.encoding import UploadFormat
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.outliers import NO_LIMITS, Limits
-from secagg.protocol.vector.size_report import SizeSummary, get_size_report_length
+from secagg.protocol.vector.size_report import SizeSummary
 from secagg.protocol.wire import BlobRef, BytesLike, Flags, list_positions, unpack_indexes
 
 Blobs = Mapping[bytes, BytesLike]
@@ -114,12 +114,7 @@ class RunView:
 
     @cached_property
     def report_layout(self) -> ReportLayout:
-        size = self.context.size
-        return ReportLayout(
-            self.context.parameters,
-            get_size_report_length(size),
-            get_bound_report_length(self.base_model, size),
-        )
+        return create_report_layout(self.context.policy, self.base_model)
 
     @cached_property
     def report_table(self) -> ReportTable:
@@ -228,6 +223,10 @@ class StateView:
         return Pacing.from_manifest(
             state.base_manifest, self.base_model.parameter_count, state.current_settings
         )
+
+    @cached_property
+    def report_size_error(self) -> str | None:
+        return describe_oversized_reports(self.policy, self.base_model)
 
     @cached_property
     def expected_pacing(self) -> Pacing:

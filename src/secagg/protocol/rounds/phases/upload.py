@@ -51,5 +51,6 @@ class UploadPlanner(PhasePlanner):
         """
         run = self.collection.view
         started_at = run.state.phase_started_at
-        seconds = min(2 * ((self._majority_sent_at or now) - started_at), now - started_at)
+        majority_sent_at = now if self._majority_sent_at is None else self._majority_sent_at
+        seconds = min(2 * (majority_sent_at - started_at), now - started_at)
         return UploadMeasurement(max(seconds, 0.0), run.upload_sizes[-1])
