@@ -9,7 +9,6 @@ Paths are under `tests/protocol/`. "attempts" is the new `test_attempts.py`.
 | retry_rule: `rule_agrees_with_the_independent_check_of_the_simulator` | The simulator's search is deleted. | `no_combination_of_permitted_sums_isolates_two_organizations`, by matrix rank |
 | retry_rule: `sums_that_combine_to_one_site...`, `sums_do_not_combine_to_a_pair_or_an_organization`, `sums_of_one_organization_do_not_combine...` | Merged. The last one's policy with one organization is in `sums_differ_by_three_sites_under_any_policy`. | `sums_that_combine_to_few_sites_are_refused_although_each_pair_differs` |
 | retry_rule: `vectors_differ_by_as_many_sites_as_can_be_spared` | Half of the spare sites stay, because dropouts now follow the choice. | `vectors_differ_by_a_quarter_of_the_sample_or_half_of_the_spare_sites` |
-| retry_rule: `no_set_is_forgotten_when_the_state_is_full` | The rule that is not full has 5 sets instead of 20. After 20 samples too few sites are unseen for the stricter rule to be certain. | |
 | retry_rule: `another_sample_defers_nobody` | Renamed. | `another_sample_leaves_out_nobody` |
 | retry_rule: `only_site_of_an_organization_stays_after_a_trailer`, `trailers_differ_by_every_organization...` | Trailers are not tracked. | `difference_cannot_take_the_only_site_of_a_required_organization`; attempts: `abort_that_opened_only_the_trailer_restricts_no_set` |
 | retry_rule: the three tests of possible sets, `equal_set_is_refused_if_another_revealed_set_differs_by_one_site` | No set of another round or model is imported. | transitions: `new_base_needs_accepted_disclosure...`; attempts: `revert_with_accepted_disclosure...` |

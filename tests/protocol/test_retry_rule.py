@@ -115,7 +115,7 @@ def test_no_set_is_forgotten_when_the_state_is_full():
     generator, sites = random.Random(0), range(2400)
     site_sets = [set(generator.sample(sites, 500)) for _ in range(201)]
     organizations = list(map(str, sites))
-    rule, full_rule = (create_rule(organizations, site_sets[:count]) for count in (5, 200))
+    rule, full_rule = (create_rule(organizations, site_sets[:count]) for count in (20, 200))
 
     assert rule.is_permitted(site_sets[200]) and not full_rule.is_permitted(site_sets[200])
     assert not rule.is_permitted(site_sets[0] - {min(site_sets[0])})

@@ -84,7 +84,7 @@ def test_open_attempt_is_aborted_and_its_survivor_set_counts_as_revealed(
     upgrade = upgrade_state(asyncio.run(read_state_record()))
 
     state = upgrade.state
-    assert (state.attempt, state.scales, state.attempt_count) == (None, None, 41)
+    assert (state.attempt, state.attempt_count) == (None, 41)
     assert state.revealed_sets == (pack_indexes(range(4)),)
     assert upgrade.records == {get_attempt_key(41): encode(state.last_attempt)}
     repeated = upgrade_state(encode(state))
