@@ -274,14 +274,15 @@ def test_grid_functions_have_the_bits_of_the_library(name):
 
 @pytest.mark.parametrize("name", BACKENDS)
 @pytest.mark.parametrize("length", [0, 1, 7, 256, 257, 5000])
-def test_difference_and_rounding_match_python_floats(name, length):
+@pytest.mark.parametrize("max_exponent", [48, 51, 58])
+def test_difference_and_rounding_match_python_floats(name, length, max_exponent):
     generator = np.random.default_rng(length)
     minuends, subtrahends = (
         np.nan_to_num(create_array(generator, length, np.float32), copy=False) for _ in "ab"
     )
     differences, values = (create_array(generator, length, np.float64) for _ in "ab")
     offsets, integers = (create_array(generator, length, dtype) for dtype in (np.int16, np.int64))
-    values[:] = generator.normal(size=length) * 2.0 ** generator.integers(-20, 58, length)
+    values[:] = generator.normal(size=length) * 2.0 ** generator.integers(-20, max_exponent, length)
     values[::2] = generator.integers(-9, 9, length)[::2] + 0.5 - (offsets[::2] + 0.5) / 2**16
 
     BACKENDS[name].subtract_values(differences, minuends, subtrahends)

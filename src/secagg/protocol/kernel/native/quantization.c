@@ -74,8 +74,21 @@ __attribute__((target("avx2"))) void round_values(uint8_t *integers, const uint8
         for (size_t i = 0; i < length; i++)
             sums[i] = ((const UnalignedDouble *)values)[start + i] +
                       (((const UnalignedOffset *)offsets)[start + i] + 0.5) * 0x1p-16;
-        /* AVX2 has no conversion to int64, so this loop alone is scalar. Ties round to even. */
-        for (size_t i = 0; i < length; i++)
-            ((UnalignedValue *)integers)[start + i] = _mm_cvtsd_si64(_mm_set_sd(sums[i]));
+        /* AVX2 has no conversion to int64. Adding 1.5 * 2^52 rounds a sum below 2^51 to even, and
+         * leaves the integer in the low bits. Any other sum changes the sign or the exponent. */
+        UnalignedValue *output = (UnalignedValue *)integers + start;
+        const uint64_t bias_bits = UINT64_C(0x4338) << 48;
+        uint64_t changed_bits = 0;
+        for (size_t i = 0; i < length; i++) {
+            const union {
+                double value;
+                uint64_t bits;
+            } biased = {sums[i] + 0x1.8p52};
+            output[i] = (int64_t)(biased.bits - bias_bits);
+            changed_bits |= biased.bits ^ bias_bits;
+        }
+        if (changed_bits >> 52)
+            for (size_t i = 0; i < length; i++)
+                output[i] = _mm_cvtsd_si64(_mm_set_sd(sums[i]));
     }
 }
