@@ -1,11 +1,15 @@
 """Reverts and replacements on a running federation. The checker computes each mean itself."""
 
+import functools
+
 import numpy as np
 import pytest
 from safetensors.numpy import save_file
 
 from secagg.administration.base_change import change_base
 from secagg.administration.client import ClusterClient
+from secagg.administration.membership import change_policy
+from secagg.administration.synchronization import commit_decision
 from secagg.administration.verification import verify_chain
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.operations import AbortReason
@@ -36,6 +40,11 @@ def set_base(world, source):
     return call_client(
         world, lambda client: change_base(client, world.federation, source, accepts_disclosure=True)
     )
+
+
+def set_policy(world, **changes):
+    decide = functools.partial(change_policy, policy_changes=changes)
+    call_client(world, lambda _: commit_decision(world.federation, decide, 60))
 
 
 def write_model(world, size):

@@ -2,15 +2,12 @@
 
 import contextlib
 import dataclasses
-import functools
 
 import pytest
 
-from secagg.administration.membership import change_policy
-from secagg.administration.synchronization import commit_decision
 from secagg.protocol.operations import AbortReason
 from tests.deterministic.federation import Layout
-from tests.deterministic.test_base_changes import call_client, list_abort_reasons, set_base
+from tests.deterministic.test_base_changes import list_abort_reasons, set_base, set_policy
 from tests.deterministic.world import open_world
 
 BUGS = [
@@ -78,8 +75,7 @@ def test_signed_limit_admits_half_of_the_sites_at_5000_fold():
         assert list_abort_reasons(world) == [AbortReason.OUTLIERS]
         assert "admitted_update_norm" in world.checker.attempts[-1].abort_message
 
-        decide = functools.partial(change_policy, policy_changes={"admitted_update_norm": 1e5})
-        call_client(world, lambda _: commit_decision(world.federation, decide, 60))
+        set_policy(world, admitted_update_norm=1e5)
         world.wait_for_version(3, 200)
 
         assert world.checker.survivor_sets[-1] == {0, 1, 2, 3}

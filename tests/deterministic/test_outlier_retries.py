@@ -5,7 +5,7 @@ import dataclasses
 import pytest
 
 from secagg.protocol.operations import AbortReason
-from tests.deterministic.test_base_changes import list_abort_reasons
+from tests.deterministic.test_base_changes import list_abort_reasons, set_policy
 from tests.deterministic.test_common_jumps import open_world_with_norms, raise_error
 
 
@@ -80,13 +80,31 @@ def test_common_jump_beside_a_listed_outlier_costs_no_attempt(outlier_ratio):
         assert list_abort_reasons(world) == []
 
 
-@pytest.mark.parametrize(("large_norm", "outlier_norm"), [(0.5, 20), (2, 12)])
-def test_outliers_are_excluded_if_they_and_large_sites_are_a_majority(large_norm, outlier_norm):
+@pytest.mark.parametrize(
+    ("large_norm", "outlier_norm", "max_update_norm", "expected_count"),
+    [
+        pytest.param(0.5, 5000, None, 6, id="10000_times_the_median"),
+        pytest.param(2, 20_000, None, 6, id="10000_times_a_higher_median"),
+        pytest.param(0.5, 20, None, 9, id="40_times_the_median"),
+        pytest.param(2, 12, None, 9, id="6_times_the_median"),
+        pytest.param(0.5, 20, 10, 6, id="40_times_with_a_signed_limit"),
+        pytest.param(2, 12, 10, 6, id="6_times_with_a_signed_limit"),
+    ],
+)
+def test_large_sites_and_outliers_that_are_a_majority_set_the_median(
+    large_norm, outlier_norm, max_update_norm, expected_count
+):
+    """Such norms also fit five healthy sites beside four idle ones, so only a policy can tell."""
     norms = [[0.001] * 4 + [large_norm] * 2 + [norm] * 3 for norm in (0.001, 0.001, outlier_norm)]
     with open_world_with_norms(norms) as world:
+        if max_update_norm is not None:
+            world.wait_for_version(1, 900)
+            set_policy(world, max_update_norm=max_update_norm)
+
         world.wait_for_version(4, 900)
 
-        assert set().union(*world.checker.survivor_sets[2:]) == set(range(6))
+        assert world.checker.survivor_sets[2:] == [set(range(expected_count))] * 2
+        assert list_abort_reasons(world) == []
 
 
 def test_training_continues_after_one_diverged_call_in_a_small_sample():

@@ -6,7 +6,7 @@ import dataclasses
 import numpy as np
 import pytest
 
-from secagg.protocol.operations import AbortReason
+from secagg.protocol.operations import AbortReason, Exclusion
 from secagg.protocol.vector import quantization
 from tests.deterministic.checker import parse_indexes
 from tests.deterministic.environment import get_process_loop
@@ -28,25 +28,24 @@ def open_world_at_version_1(layout=LAYOUT):
         yield world
 
 
-@mark_known_failure("PROM-25: a failed checksum names no site")
-def test_site_that_masks_incorrectly_is_named(monkeypatch):
+@pytest.mark.parametrize("index", [0, 7])
+def test_retries_omit_and_name_a_site_that_masks_incorrectly(monkeypatch, index):
+    """Nothing identifies the site, so each retry omits the next three of the eight."""
     add_masks, records = quantization.add_masks, []
 
     def add_corrupt_masks(words, *arguments, **options):
         add_masks(words, *arguments, **options)
-        if get_process_loop().machine is world.sites[0]:
+        if get_process_loop().machine is world.sites[index]:
             words[0] ^= 1 << 10
 
     with open_world_at_version_1() as world:
         world.checker._check_outcome = records.append
         monkeypatch.setattr(quantization, "add_masks", add_corrupt_masks)
-        assert world.run_for(1000, lambda: len(records) >= 3)
+        world.wait_for_version(2, 1000)
 
-    assert records[0].abort_reason in (None, AbortReason.CHECKSUM_MISMATCH)
-    if not any(
-        0 in parse_indexes(item) for record in records for item in record.exclusions.values()
-    ):
-        pytest.fail(f"no attempt names site 0: {[record.abort_reason for record in records]}")
+    assert 1 <= len(records) - 1 <= 4
+    assert {record.abort_reason for record in records[:-1]} == {AbortReason.CHECKSUM_MISMATCH}
+    assert index in parse_indexes(records[-1].exclusions[Exclusion.FAULT_ISOLATION])
 
 
 @mark_known_failure("PROM-25: P3 covers one run, not a round")
