@@ -11,14 +11,14 @@ from secagg.configuration import encode_config
 
 
 class SiteProxy:
-    """Once `trigger_bytes` passed upstream on one connection, `fault` applies, one time only.
+    """Once `get_trigger_bytes()` passed upstream on one connection, `fault` applies, one time.
 
     "cut" closes that connection. "drop_replies" discards all later data from that node.
     """
 
-    def __init__(self, directory, fault, trigger_bytes, bytes_per_second=float("inf")):
+    def __init__(self, directory, fault, get_trigger_bytes, bytes_per_second=float("inf")):
         self.has_triggered, self.upstream_bytes = False, 0
-        self._fault, self._trigger_bytes = fault, trigger_bytes
+        self._fault, self._get_trigger_bytes = fault, get_trigger_bytes
         self._bytes_per_second, self._blocked_endpoint, self._sockets = bytes_per_second, None, []
         endpoints = []
         for endpoint in directory.config.endpoints:
@@ -49,7 +49,7 @@ class SiteProxy:
             while data := site.recv(2**14):
                 size += len(data)
                 self.upstream_bytes += len(data)
-                if size >= self._trigger_bytes and not self.has_triggered:
+                if size >= self._get_trigger_bytes() and not self.has_triggered:
                     self.has_triggered = True
                     if self._fault == "cut":
                         break

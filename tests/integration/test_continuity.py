@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import itertools
 import time
 
@@ -79,8 +80,12 @@ def test_repeated_upload_counts_once(
 ):
     deployment = create_deployment(model=LARGE_MODEL, replica_count=replica_count)
     directory = deployment.get_site_directory(SITE_B)
-    proxy = SiteProxy(directory, fault, fraction * UPLOAD_BYTES, bytes_per_second)
+    observer = StepObserver()
+    proxy = SiteProxy(
+        directory, fault, lambda: fraction * (observer.upload_size or math.inf), bytes_per_second
+    )
     with contextlib.closing(proxy):
+        deployment.start_site_thread(SITE_B, observer=observer)
         deployment.start_training()
 
         assert_version(deployment, 1, ALL_SITES, MEAN_OF_ALL)
@@ -88,7 +93,7 @@ def test_repeated_upload_counts_once(
     assert proxy.has_triggered
     assert len(deployment.list_attempts()) == 1
     if fault == "cut":
-        assert proxy.upstream_bytes < 1.5 * UPLOAD_BYTES  # It resumed at its offset.
+        assert proxy.upstream_bytes < 1.5 * observer.upload_size  # It resumed at its offset.
 
 
 def test_200_rounds_with_random_delays(create_deployment, tmp_path):

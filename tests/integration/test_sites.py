@@ -133,25 +133,26 @@ def test_signal_stops_site_while_its_trainer_blocks(create_deployment, signal_nu
     assert_version(deployment, 1, SITES_WITHOUT_D, MEAN_WITHOUT_D)
 
 
-def test_site_survives_a_version_published_while_it_stores_the_statement(
+def test_site_survives_a_version_published_while_it_stores_the_opened_set(
     create_deployment, monkeypatch
 ):
     deployment = create_deployment(max_versions=2)
-    observer, gate, store_statement = StepObserver(), Gate("confirm"), Guard.store_statement
+    observer, gate, update_record = StepObserver(), Gate("reveal"), Guard.update_base_record
 
     def has_seen_version():
         statuses = (item for item in observer.received_messages if isinstance(item, Status))
         return any(status.head_version for status in statuses)
 
-    async def store_slowly(guard, statement):
-        await store_statement(guard, statement)
-        if SITE_D in guard._path.parts and statement.descriptor_digest == observer.run:
+    async def store_slowly(guard, base, change):
+        await update_record(guard, base, change)
+        is_opening = any(getattr(item, "opens_vector", 0) for item in observer.received_messages)
+        if SITE_D in guard._path.parts and is_opening:
             gate.open()
             while not has_seen_version():
                 await asyncio.sleep(0.05)
             await asyncio.sleep(0.05)
 
-    monkeypatch.setattr(Guard, "store_statement", store_slowly)
+    monkeypatch.setattr(Guard, "update_base_record", store_slowly)
     deployment.start_site_thread(ALL_SITES[0], observer=gate)
     deployment.start_site_thread(SITE_D, observer=observer)
     deployment.start_training()
