@@ -20,3 +20,4 @@ Paths are under `tests/`.
 | `test_evaluate_deadline`: 474 s became 278 s | The remedy must meet the earliest report deadline. | Two added rows |
 | The mock coordinator's model has 64 bytes of metadata | Its delta of four values outgrew it, so sites stopped fetching deltas. | Assertions are unchanged. |
 | `test_model_that_grows_without_a_signed_base_is_refused` | The in-memory sites cannot train 1,000 values. | The file grows by metadata instead; the same assertion |
+| `test_first_reveal_opens_the_trailer_and_leaves_the_vector_masked` | The in-memory coordinator stops after the trailer. | The test decodes the words itself, and expects the same checksum failure. |

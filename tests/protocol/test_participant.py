@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from secagg.errors import ProtocolError
+from secagg.protocol.kernel import add_masks
 from secagg.protocol.manifest import Certificate, Statement
 from secagg.protocol.messages import (
     ConfirmRequest,
@@ -291,13 +292,13 @@ def test_first_reveal_opens_the_trailer_and_leaves_the_vector_masked(coordinator
     trailer_reveals = coordinator.collect_reveals()
     request = coordinator.get_request(0, RevealRequest)
 
-    # The trailer's checksum holds, so the failure is that of the vector's.
-    with mock.patch.object(
-        VersionDecoder, "verify_blocks", return_value=CHECKSUM_FAILURE
-    ) as verify:
-        unmask_sum(coordinator.view, trailer_reveals)
-    assert verify.called
-    assert unmask_sum(coordinator.view, trailer_reveals) is CHECKSUM_FAILURE
+    with mock.patch("tests.protocol.memory_run.add_masks", wraps=add_masks) as remove_masks:
+        decoder = unmask_sum(coordinator.view, trailer_reveals)
+
+    # The trailer's checksum holds, but the same secrets do not unmask the vector's words.
+    assert isinstance(decoder, VersionDecoder)
+    block = decoder.decode_block(remove_masks.call_args.args[0], 0)
+    assert decoder.verify_blocks([block]) is CHECKSUM_FAILURE
     relabelled = (
         coordinator.participants[0].get_member().answer_reveal(replace(request, opens_vector=True))
     )

@@ -242,7 +242,7 @@ def create_reference_bound_report():
         limb_count = math.ceil((fraction_bits + integer_bits + 66) / 28)
         elements += [value >> 28 * index & 2**28 - 1 for index in range(limb_count)]
     flags = [min(values) < 0 for values, *_ in tensors] + [any(values) for values, *_ in tensors]
-    return elements + [flag * (RANDOM_ELEMENT + 1) for flag in flags]
+    return elements + [flag * (1 + (FIELD_PRIME - 1) // 2) for flag in flags]
 
 
 def create_reference_packed_share(report, member_index):

@@ -151,6 +151,25 @@ def test_outlier_trains_again_for_the_retry(scenario):
     assert (len(scenario.trained_models), len(scenario.uploads)) == (2, 1)
 
 
+@pytest.mark.parametrize(("opens_vector", "expected_call_count"), [(False, 2), (True, 1)])
+def test_unchanged_result_is_trained_again_unless_a_vector_holds_it(
+    scenario, opens_vector, expected_call_count
+):
+    async def script():
+        await scenario.close_upload()
+        scenario.rounds.close_confirm(OTHER_SITES)
+        if opens_vector:
+            scenario.rounds.open_vector()
+        await scenario.exchange_phase()
+        open_retry(scenario)
+        set_result(scenario, 1.0)
+        await scenario.close_upload()
+
+    set_result(scenario, 0.0)
+    scenario.run_script(script)
+    assert len(scenario.trained_models) == expected_call_count
+
+
 def test_site_above_a_signed_maximum_shares_no_report(scenario, caplog):
     rounds, membership = scenario.rounds, scenario.membership
 
@@ -309,7 +328,6 @@ def test_retry_reuses_the_update_but_no_mask(scenario):
         open_retry(scenario)
         await scenario.close_upload()
 
-    set_result(scenario, 0.0)
     scenario.run_script(script)
 
     first, second = (np.frombuffer(item, np.uint8)[:200] for item in scenario.uploads)

@@ -244,11 +244,14 @@ class RunHandler:
             "keys", context, sample=descriptor.sample, base_digest=descriptor.base_digest.hex()
         )
         base = manifests[-1].apply_base(descriptor.signed_base)
+        base_id = BaseId(descriptor.base_version, descriptor.base_digest, base.model.digest)
+        # After an opened vector, another result would withdraw with `result_changed`.
+        if not base_records.get_record(self._guard.state.base_records, base_id).sums:
+            self._updates.discard_unchanged_update()
         training = self._updates.start_training(
             base, policy.trainer_config, descriptor.attempt, request, context.size
         )
         participant = Participant(context, position, self._identity_key, self._versions.verify)
-        base_id = BaseId(descriptor.base_version, descriptor.base_digest, base.model.digest)
         self._run = _Run(
             participant,
             base_id,

@@ -94,6 +94,16 @@ class UpdateSource:
         """
         self._is_rejected = self._sent_inputs != self._inputs
 
+    def discard_unchanged_update(self) -> None:
+        """Train again if the result changed nothing, because the trainer may have data by now.
+
+        Otherwise every retry of an attempt in which too few sites changed the model would abort.
+        """
+        if self._task is not None and self._task.done():
+            result = self._task.result()
+            if not isinstance(result, WithdrawalReason) and not any(result[1].magnitudes):
+                self.discard_update()
+
     def discard_update(self, *, before_version: int | None = None) -> None:
         if self._task is not None and (before_version is None or self._version < before_version):
             self._task.cancel()
