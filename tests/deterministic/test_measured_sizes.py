@@ -68,6 +68,27 @@ def test_member_that_vanishes_silently_delays_no_small_sum(phase):
         world.wait_for_version(1, 60)
 
 
+@pytest.mark.parametrize(
+    ("lost_count", "expected_reasons"), [(2, []), (3, [AbortReason.TABLE_LOST])]
+)
+def test_report_table_is_read_from_any_intact_copy(lost_count, expected_reasons):
+    def list_copies():
+        name = world.checker.state.attempt.run.report_table.blob.digest.hex()
+        nodes = sorted(world.nodes, key=lambda node: node is not world.leader)
+        return [path for node in nodes for path in node.disk.list_files() if path.name == name]
+
+    with open_world(0, dataclasses.replace(LAYOUT, round_seconds=120)) as world:
+        world.checker.is_abort_allowed = True
+        assert world.run_for(120, lambda: world.phase == "size_confirm" and len(list_copies()) == 3)
+
+        for path in list_copies()[:lost_count]:
+            path.write_bytes(path.read_bytes()[::-1])
+        world.wait_for_version(1, 240)
+
+        assert list_abort_reasons(world) == expected_reasons
+        assert world.checker.survivor_sets == [set(range(6))]
+
+
 @pytest.mark.parametrize("loses_leader", [False, True])
 def test_unchanged_model_uploads_no_vector_and_is_a_warning(loses_leader):
     layout = dataclasses.replace(LAYOUT, parameter_count=2**16, back_to_back=False)
