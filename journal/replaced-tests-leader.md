@@ -13,6 +13,7 @@ Paths are under `tests/deterministic/` unless they start with `tests/`.
 | `test_schedules.py::test_faults_reach_every_phase` runs `diverging_third` | Only a run with an outlier has the phase `limits`. |
 | `tests/support/fault_scripts.py`: `wait_for_upload_phase` is `wait_for_training`; likewise two waits in `test_base_changes.py` and `test_retries.py` | The faults hit while sites train, as before. That is now the phase `report`. |
 | `injected_bugs.py`: `defer_no_upload` is `exclude_no_reporter` | The same bug in the new mechanism. |
+| `injected_bugs.py`: `ignore_min_survivors` expects the check of the size sum | That check fails first. `publish_too_few_survivors` reaches the check of P4. |
 
 ## Deleted
 
@@ -30,11 +31,12 @@ Paths are under `tests/deterministic/` unless they start with `tests/`.
 
 ## Changed outcomes
 
-The first four follow from limits that have no memory, and from the report deadline. They are losses.
+The first five follow from limits that have no memory, and from the report deadline. They are losses.
 
 | Test | Before | Now |
 | --- | --- | --- |
 | `test_outlier_retries.py::test_outliers_are_excluded_if_they_and_large_sites_are_a_majority` | Sites at 40 times the new median were left out; at 6 times, an expected failure | `test_large_sites_and_outliers_that_are_a_majority_set_the_median`: both count, unless `max_update_norm` is signed; at 10,000 times they are left out |
+| `test_outlier_retries.py::test_retry_excludes_listed_outliers_beside_large_sites`, two cases of 4 small, 2 large and 3 huge counts | The huge counts were left out | They count unless `max_sample_count` is signed: `test_only_a_signed_limit_excludes_counts_near_a_large_median`. The retry test has 5 small sites instead. |
 | `test_outlier_retries.py::fail_one_attempt` | Three small sites fail, which aborted | All sites fail. Without only those three, the large sites are the median and a version holds them: `test_medians_are_those_of_the_reporters` |
 | `test_known_outliers.py::test_limits_are_measured_again_*` | Half of the sites at 5,000 times the norm counted in a retry | They count at once at 2,000 times; at 5,000 times the federation waits until `admitted_update_norm` is signed |
 | `test_calibration_deadline.py`, now `test_first_attempt.py` | Expected failure; the slow site could be left out | Passes; trainers that ignore the report deadline can be left out too |
@@ -43,5 +45,5 @@ The first four follow from limits that have no memory, and from the report deadl
 | `test_promise_limits.py::test_round_reveals_one_kind_*` (still an expected failure) | A scale abort caused the retry | A missed floor causes it |
 | `test_common_jumps.py`, `test_outlier_retries.py` | One or two aborts after a jump | None |
 
-These expected failures are ordinary tests: HANG-83, HANG-99, PROM-48, PROM-73, PROM-83, TEST-5, PROM-54 at 1.3 Mbps,
-and the unnamed site of PROM-25.
+These expected failures are ordinary tests: HANG-83, HANG-99, PROM-48, PROM-73, PROM-83, TEST-5, and PROM-54 at 1.3 Mbps.
+The unnamed site of PROM-25 passes for the first site, and stays an expected failure for the last.

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from secagg.concurrency import wait_until_cancelled
 from secagg.coordinator.follower import Follower
-from secagg.coordinator.leader import leadership, publication
+from secagg.coordinator.leader import driver, leadership, publication
 from secagg.errors import ProtocolError
 from secagg.protocol import member
 from secagg.protocol.descriptor import RunContext
@@ -20,6 +20,7 @@ from secagg.protocol.sharing import shares
 from secagg.protocol.sharing.reports import SumKind
 from secagg.protocol.vector import decoding
 from secagg.protocol.wire import encode, pack_positions
+from tests.deterministic import checker
 from tests.deterministic.store import StoreCluster
 
 
@@ -71,7 +72,14 @@ def ignore_store_revision(monkeypatch):
 
 
 def accept_duplicate_upload(monkeypatch):
-    monkeypatch.setattr(transitions, "list_positions", lambda flags: [])
+    commit_checkpoint = driver.commit_checkpoint
+
+    def commit_without_check(view, checkpoint):
+        with monkeypatch.context() as patch:
+            patch.setattr(transitions, "list_positions", lambda flags: [])
+            return commit_checkpoint(view, checkpoint)
+
+    monkeypatch.setattr(driver, "commit_checkpoint", commit_without_check)
 
 
 def ignore_sample_counts(monkeypatch):
@@ -136,6 +144,14 @@ def discard_plan_on_failover(monkeypatch):
 
 def ignore_min_survivors(monkeypatch):
     monkeypatch.setattr(RunContext, "find_survivor_error", lambda *_: None)
+
+
+def publish_too_few_survivors(monkeypatch):
+    """The earlier checks are off too, which would otherwise stop the run before its version."""
+    ignore_min_survivors(monkeypatch)
+    ignore_changed_site_count(monkeypatch)
+    create_checker = checker.SumChecker
+    monkeypatch.setattr(checker, "SumChecker", lambda min_survivors: create_checker(0))
 
 
 def refuse_valid_statement(monkeypatch):

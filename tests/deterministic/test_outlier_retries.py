@@ -30,9 +30,9 @@ def fail_one_attempt(world):
 @pytest.mark.parametrize(
     ("healthy_ratios", "outlier_ratios"),
     [
-        ([1] * 4 + [500] * 2, [20_000] * 3),
+        ([1] * 5 + [500], [20_000] * 3),
         ([1] * 5 + [500] * 3, [20_000] * 2),
-        ([1] * 4 + [3000] * 2, [20_000] * 3),
+        ([1] * 5 + [3000], [20_000] * 3),
         ([1] * 3 + [3000] * 2, [12_000]),
     ],
 )
@@ -48,16 +48,31 @@ def test_retry_excludes_listed_outliers_beside_large_sites(healthy_ratios, outli
         assert set().union(*world.checker.survivor_sets[2:]) == set(range(len(healthy_ratios)))
 
 
+@pytest.mark.parametrize("large_ratio", [500, 3000])
+@pytest.mark.parametrize("max_sample_count", [None, 10_000_000])
+def test_only_a_signed_limit_excludes_counts_near_a_large_median(large_ratio, max_sample_count):
+    """With the large sites, the largest are a majority, and at most 40 times the median."""
+    with open_world_with_norms([[1] * 9]) as world:
+        set_sample_counts(world, [[1] * 9] * 2 + [[1] * 4 + [large_ratio] * 2 + [20_000] * 3])
+        world.wait_for_version(1, 600)
+        if max_sample_count is not None:
+            set_policy(world, max_sample_count=max_sample_count)
+
+        world.wait_for_version(3, 600)
+
+        assert world.checker.survivor_sets[-1] == set(range(6 if max_sample_count else 9))
+
+
 def test_medians_are_those_of_the_reporters():
     """Without three small sites, the largest ones are only 40 times the median, and count."""
-    with open_world_with_norms([[1] * 9]) as world:
-        set_sample_counts(world, [[1] * 4 + [500] * 2 + [20_000] * 3])
+    with open_world_with_norms([[1] * 10]) as world:
+        set_sample_counts(world, [[1] * 5 + [500] * 3 + [20_000] * 2])
         world.wait_for_version(1, 600)
         world.workload.bugs_by_site = dict.fromkeys(range(3), raise_error)
 
         world.wait_for_version(2, 600)
 
-        assert world.checker.survivor_sets == [set(range(6)), set(range(3, 9))]
+        assert world.checker.survivor_sets == [set(range(8)), set(range(3, 10))]
 
 
 def test_listed_outlier_does_not_abort_the_retry():

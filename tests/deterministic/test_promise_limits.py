@@ -28,7 +28,10 @@ def open_world_at_version_1(layout=LAYOUT):
         yield world
 
 
-@pytest.mark.parametrize("index", [0, 7])
+@pytest.mark.parametrize(
+    "index",
+    [0, pytest.param(7, marks=mark_known_failure("PROM-25: the retry check ends the search"))],
+)
 def test_retries_omit_and_name_a_site_that_masks_incorrectly(monkeypatch, index):
     """Nothing identifies the site, so each retry omits the next three of the eight."""
     add_masks, records = quantization.add_masks, []
@@ -41,10 +44,11 @@ def test_retries_omit_and_name_a_site_that_masks_incorrectly(monkeypatch, index)
     with open_world_at_version_1() as world:
         world.checker._check_outcome = records.append
         monkeypatch.setattr(quantization, "add_masks", add_corrupt_masks)
-        world.wait_for_version(2, 1000)
+        assert world.run_for(1000, lambda: len(records) == 5 or world.checker.head_version == 2)
 
-    assert 1 <= len(records) - 1 <= 4
     assert {record.abort_reason for record in records[:-1]} == {AbortReason.CHECKSUM_MISMATCH}
+    if records[-1].version is None:
+        pytest.fail(f"no attempt omits site {index}")
     assert index in parse_indexes(records[-1].exclusions[Exclusion.FAULT_ISOLATION])
 
 
