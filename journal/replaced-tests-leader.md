@@ -45,5 +45,5 @@ The first five follow from limits that have no memory, and from the report deadl
 | `test_promise_limits.py::test_round_reveals_one_kind_*` (still an expected failure) | A scale abort caused the retry | A missed floor causes it |
 | `test_common_jumps.py`, `test_outlier_retries.py` | One or two aborts after a jump | None |
 
-These expected failures are ordinary tests: HANG-83, HANG-99, PROM-48, PROM-73, PROM-83, TEST-5, and PROM-54 at 1.3 Mbps.
+These expected failures are ordinary tests: HANG-83, HANG-99, PROM-48, PROM-73, PROM-83, TEST-5, and PROM-54 at 1.3 Mbps; it remains at 1.2 Mbps.
 The unnamed site of PROM-25 passes for the first site, and stays an expected failure for the last.

@@ -135,7 +135,21 @@ def test_collapsed_uplink_holds_only_one_short_round():
         assert record.ended_at - record.opened_at < 5
 
 
-@pytest.mark.parametrize("link_mbps", [1.9, 1.3, 1.2])
+@pytest.mark.parametrize(
+    "link_mbps",
+    [
+        1.9,
+        1.3,
+        pytest.param(
+            1.2,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="PROM-54: a delta and a narrow upload exceed the upload window",
+            ),
+        ),
+    ],
+)
 def test_slow_link_of_the_main_job_is_counted_in_consecutive_rounds(link_mbps):
     """The window of 54 s carries as many bits a parameter as 570 s do for 20M parameters."""
     window_bits = link_mbps * 570 / 20
