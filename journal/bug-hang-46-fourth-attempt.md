@@ -13,3 +13,4 @@
 - **Test:** `tests/integration/test_repeated_sample.py`. `test_version_follows_within_three_attempts_if_samples_differ_1e10_fold` in
   `tests/protocol/test_progress.py` is an expected failure.
 - **Cost:** The sites that were announced for that attempt have prefetched in vain.
+- **Later:** [Measured sizes](size-report.md) replaced this mechanism. That entry says what no rule can decide.

@@ -10,3 +10,4 @@
 - **Cost:** In a seeded sweep of 1,600 federations' norms, the totals of the 15 earlier kinds did not change, including wrong versions. Two federations with a 100-fold jump at 2,000-fold skew
   now omit large sites from 4 versions instead of aborting 8 attempts.
 - **Test:** `test_common_jump_beside_large_sites_excludes_no_site` in `tests/protocol/test_outliers.py`. Its case with a tiny norm is an expected failure.
+- **Later:** [Measured sizes](size-report.md) replaced this mechanism. That entry says what no rule can decide.

@@ -9,3 +9,4 @@
 - **Test:** In `tests/deterministic/test_common_jumps.py`, `test_healthy_sites_publish_within_three_attempts_without_an_outlier` and `test_common_jump_is_published_without_an_absent_site`,
   whose case of a 1,500-fold site is an expected failure.
 - **Cost:** A listed outlier takes part in that calibration's scales, which can cost one more attempt.
+- **Later:** [Measured sizes](size-report.md) replaced this mechanism. That entry says what no rule can decide.

@@ -12,3 +12,4 @@
 - **Also tried:** Noise in the magnitudes hides that divisor, but leaves the count known within about 5% (SEC-54). If the count itself diverged by a round factor, the difference of the total counts would still give it.
 - **Ways out:** A restart of the site, after which the finder's run counted all seven, has that leak (SEC-54). So has `secagg retry allow`. A signed `max_update_norm` prevents the abort.
 - **Test:** `test_training_continues_after_one_diverged_call_in_a_small_sample` in `tests/deterministic/test_outlier_retries.py` is an expected failure.
+- **Later:** [Measured sizes](size-report.md) replaced this mechanism. That entry says what no rule can decide.

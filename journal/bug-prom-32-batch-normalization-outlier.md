@@ -14,3 +14,4 @@
 - **Open:** A large buffer with an unknown name can still exclude its only user. A bug in frozen weights sends the same
   result (WRONG-27), and a model file does not mark buffers.
   `test_only_user_of_a_large_buffer_with_an_unknown_name_is_no_outlier` is an expected failure.
+- **Later:** [Measured sizes](size-report.md) replaced this mechanism. That entry says what no rule can decide.

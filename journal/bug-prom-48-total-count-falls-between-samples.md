@@ -12,3 +12,4 @@
   So does a small model whose sample is the whole roster, as a check of clients' records showed.
 - **Test:** `tests/deterministic/test_varying_samples.py`, with an expected failure for a larger model.
 - **Cost:** Up to 128 KiB for each upload.
+- **Later:** [Measured sizes](size-report.md) replaced this mechanism. That entry says what no rule can decide.

@@ -6,3 +6,4 @@
 - **Considered, not built:** Higher limits leave outliers to `possible_outlier`, after which a small federation stops. Aborting a run whose typical size rose beside a listed site
   comes too late: its trailer is open, so the retry rule refuses the same set with that one site added.
 - **Test:** `test_hundredfold_jump_keeps_a_healthy_large_site` in `tests/protocol/test_outliers.py` is an expected failure.
+- **Later:** [Measured sizes](size-report.md) replaced this mechanism. That entry says what no rule can decide.

@@ -8,3 +8,4 @@
 - **Why that fix stays:** Without the calibration, stale limits stopped training for good.
 - **Test:** In `tests/deterministic/test_outlier_retries.py`, `test_listed_outlier_does_not_abort_the_retry` and the second case of
   `test_common_jump_beside_a_listed_outlier_costs_one_attempt` are expected failures.
+- **Later:** [Measured sizes](size-report.md) replaced this mechanism. That entry says what no rule can decide.

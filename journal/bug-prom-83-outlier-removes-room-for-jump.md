@@ -8,3 +8,4 @@
   In 2,850 federations of the [seeded sweep](decision-calibration-under-limits.md) with skewed norms, wrong versions and healthy stalls were unchanged, and one version fewer lacked a healthy site.
   But 9 more buggy federations stalled, all of 6 to 8 sites, the sizes of HANG-99. Not chosen: a stall is worse than a missed version.
 - **Test:** `test_common_jump_beside_a_listed_outlier_excludes_no_healthy_site` in `tests/deterministic/test_outlier_retries.py` is an expected failure.
+- **Later:** [Measured sizes](size-report.md) replaced this mechanism. That entry says what no rule can decide.

@@ -26,3 +26,4 @@
 - **Why it is open:** With those roots, outliers raised their own limits (WRONG-37, WRONG-42), which is worse. Random roots in their place failed too; see the table.
   The number of omitted sizes would have to be opened before the roots, in a further sum that the committee checks.
 - **Test:** `test_calibration_hides_the_count_of_the_only_site_within_the_limit`, in the same file, is an expected failure.
+- **Later:** [Measured sizes](size-report.md) replaced this mechanism. That entry says what no rule can decide.

@@ -17,3 +17,4 @@
   `running_mean` moves from 0 to 1e5. In the second, a bug at that site writes 1e5. Every site's result is identical byte for byte, so even a rule that saw all results
   decides both alike, and the first must be counted. The same holds for an integer tensor that counts a category which only that site has, and for a constant buffer of any name.
   Only outside knowledge separates them, such as a signed `max_update_norm`.
+- **Later:** [Measured sizes](size-report.md) replaced this mechanism. That entry says what no rule can decide.

@@ -18,3 +18,4 @@
   expected failure.
 - **Cost:** 70 bytes for each float32 tensor. The coordinator learns more about the spread of sizes. Several healthy
   sites with updates above 2,500 times the others' no longer keep each other in the sum.
+- **Later:** [Measured sizes](size-report.md) replaced this mechanism. That entry says what no rule can decide.

@@ -19,3 +19,4 @@
   and `test_count_does_not_pass_the_limit_in_two_steps`; both finders' cases pass.
   `test_unequal_minority_is_left_out_if_the_other_counts_fall_in_the_same_round` is an expected failure.
 - **Cost:** A federation with strong skew discloses power sums of counts in every run. The first such run can abort although all sites are healthy.
+- **Later:** [Measured sizes](size-report.md) replaced this mechanism. That entry says what no rule can decide.

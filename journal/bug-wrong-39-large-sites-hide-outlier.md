@@ -38,3 +38,4 @@
   `test_third_of_the_sample_is_left_out_beside_diverse_counts`; the finder's case passes. `test_tiny_and_large_counts_do_not_hide_an_outlier` is an expected failure.
   `test_healthy_counts_near_the_limit_do_not_hide_an_outlier` shows the third fix; its samples of 6, 7 and 9 are expected failures.
 - **Cost:** Such an outlier costs an attempt. Beside mid-sized sites, a healthy count of 6,000 times was left out of 7 of 1,008 versions, instead of none.
+- **Later:** [Measured sizes](size-report.md) replaced this mechanism. That entry says what no rule can decide.

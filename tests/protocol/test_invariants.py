@@ -109,7 +109,7 @@ def test_untouched_values_keep_their_bytes_when_the_narrow_site_drops():
         result.model["embedding"][100:] = 0
     aggregation = Aggregation(base, results, survivors=range(1, 10), narrow_positions=[0])
 
-    aggregation.assert_accurate(aggregation.aggregate(), 1e-4)
+    aggregation.assert_accurate(aggregation.aggregate(), 1e-5)
 
 
 def test_integers_with_large_or_small_changes_are_the_rounded_mean():

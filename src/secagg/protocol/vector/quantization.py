@@ -1,7 +1,7 @@
 """From a site's update to masked words, with a check of every value that is sent.
 
 The checks depend only on the update, never on the encoding, so that a coordinator cannot choose
-which sites withdraw. A site that fails one stays out of the sum instead of spoiling it.
+which sites withdraw. A site that fails one withdraws instead of corrupting the sum.
 """
 
 import numpy as np
@@ -38,7 +38,7 @@ class Quantizer:
         self._position, self._seeds = position, seeds
         self._offset_seed = derive_bytes("offsets", SEED_BYTES)
         self._high_noise_seed = derive_bytes("high word noise", SEED_BYTES)
-        self._spoiled_checksum = int.from_bytes(derive_bytes("checksum", 32), "little")
+        self._checksum_noise = int.from_bytes(derive_bytes("checksum", 32), "little")
         steps = upload_format.encoding.steps
         self._prescales = [2.0**128 if step < _MIN_INVERTIBLE_STEP else 1.0 for step in steps]
         self._scales = [
@@ -46,13 +46,13 @@ class Quantizer:
             for step, prescale in zip(steps, self._prescales, strict=True)
         ]
         self._seen_magnitudes = [0.0] * len(steps)
-        self._is_spoiled = any(
+        self._violates_plan = any(
             update.magnitudes[index] * self._prescales[index] * self._scales[index]
             > 2.0 ** (width - 1)
             for index, width in enumerate(upload_format.encoding.widths)
             if update.magnitudes[index]
         )
-        if self._is_spoiled:
+        if self._violates_plan:
             # No honest plan is too narrow. Values beyond its range could vanish modulo 2^width and
             # expose the sites with smaller updates, so this site sends noise instead.
             self._scales = [0.0] * len(steps)
@@ -74,7 +74,9 @@ class Quantizer:
             if segment in upload_format.uploaded_segments:
                 segments.append(segment)
             elif is_changed:
-                self._is_spoiled = True  # The sum lacks this change, so it must not be published.
+                self._violates_plan = (
+                    True  # The sum lacks this change, so it must not be published.
+                )
         if not segments:
             return words[:0], words[:0], 0
         # Each tile of integers overwrites the values that it was rounded from.
@@ -95,7 +97,7 @@ class Quantizer:
         """Call after every block was masked: the trailer must describe the sent values."""
         if self._seen_magnitudes != list(self._update.magnitudes):
             raise UpdateChangedError
-        return checksum + self._spoiled_checksum * self._is_spoiled
+        return checksum + self._checksum_noise * self._violates_plan
 
     def _read_scaled_values(self, segment: Segment, output: NDArray[np.float64]) -> bool:
         """Return whether the update changes `segment`."""

@@ -132,7 +132,9 @@ class _Budget:
         if has_coarse_delta:
             delta_step = max(delta_step, 2 * delta_budget)
         elif is_large:
-            delta_step = max(delta_step, _round_to_power_of_two(tolerance / 8 * magnitude))
+            full_tolerance = precision.get_tolerance(self.policy, tensor, is_narrow=False)
+            fine_step = min(tolerance, full_tolerance) / 8 * magnitude
+            delta_step = max(delta_step, _round_to_power_of_two(fine_step))
         if delta_step / 2 > spare_error:
             # Four more bits a value in this delta cost less than an abort.
             delta_step = max(_round_to_power_of_two(noise / 32), 2 * dead_zone)
