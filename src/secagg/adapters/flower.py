@@ -10,8 +10,8 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Protocol, cast
 
 from numpy.typing import NDArray
-from safetensors.numpy import save_file
 
+from secagg import model_files
 from secagg.adapters.flower_values import (
     Arrays,
     Config,
@@ -90,13 +90,13 @@ def save_model(client: NumPyClient, path: str | os.PathLike[str]) -> None:
 
 def save_parameters(parameters: Sequence[NDArray[Any]], path: str | os.PathLike[str]) -> None:
     """Like `save_model`, from the `initial_parameters` of a Flower strategy as arrays."""
-    save_file(convert_to_model(index_parameters(parameters)), os.fspath(path))
+    model_files.save_model(convert_to_model(index_parameters(parameters)), path)
 
 
 def save_arrays(record: "ArrayRecord", path: str | os.PathLike[str]) -> None:
     """Like `save_model`, from the `initial_arrays` of a Flower strategy."""
     arrays = {key: array.numpy() for key, array in record.items()}
-    save_file(convert_to_model(arrays), os.fspath(path))
+    model_files.save_model(convert_to_model(arrays), path)
 
 
 def load_parameters(path: str | os.PathLike[str]) -> Parameters:

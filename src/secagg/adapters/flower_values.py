@@ -30,7 +30,7 @@ def index_parameters(parameters: Sequence[NDArray[Any]]) -> Arrays:
 
 
 def convert_to_model(arrays: Arrays) -> dict[str, NDArray[Any]]:
-    """Copy, because clients often return views of live weights and safetensors ignores strides."""
+    """Copy, because clients often return views of live weights."""
     return {
         _format_name(index, key): np.array(array, order="C")
         for index, (key, array) in enumerate(arrays.items())

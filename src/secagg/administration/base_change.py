@@ -7,8 +7,8 @@ from pathlib import Path
 from secagg.administration.authority import lock_authority
 from secagg.administration.client import ClusterClient
 from secagg.administration.directories import FederationDirectory
-from secagg.administration.provisioning import load_model
 from secagg.errors import ConfigurationError, UnavailableError
+from secagg.model_files import load_model
 from secagg.protocol.operations import ChangeBase
 from secagg.protocol.signed_base import sign_base
 from secagg.protocol.wire import BytesLike, create_blob_ref

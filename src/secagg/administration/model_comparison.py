@@ -7,8 +7,8 @@ from pathlib import Path
 import numpy as np
 
 from secagg.administration.client import ClusterClient
-from secagg.administration.provisioning import load_model
 from secagg.errors import SecaggError
+from secagg.model_files import load_model
 from secagg.protocol.vector.model import Model, Tensor
 
 MAX_LISTED_CHANGE_COUNT = 20

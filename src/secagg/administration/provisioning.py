@@ -9,8 +9,6 @@ from types import MappingProxyType
 from typing import Any
 
 import msgspec
-import numpy as np
-import safetensors.numpy
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from numpy.typing import NDArray
 
@@ -30,7 +28,7 @@ from secagg.administration.settings import apply_settings, parse_settings, selec
 from secagg.cluster.etcd_binary import require_etcd
 from secagg.cluster.guarded_disk import prepare_first_boot
 from secagg.configuration import ClientConfig, ClientDirectory, Genesis, NodeAddress, encode_config
-from secagg.errors import ConfigurationError, ProtocolError
+from secagg.errors import ConfigurationError
 from secagg.identity.certificates import (
     PUBLIC_FILE_MODE,
     Role,
@@ -38,15 +36,15 @@ from secagg.identity.certificates import (
     encode_private_key,
 )
 from secagg.identity.issuance import CertificateRequest
+from secagg.model_files import load_model
 from secagg.protocol import wire
 from secagg.protocol.manifest import create_genesis_manifest
 from secagg.protocol.membership import Policy, Roster, RosterEntry, sign_document
 from secagg.protocol.settings import Settings
-from secagg.protocol.vector.model import DTYPE_NAMES, Model
 from secagg.storage.blobs import BlobStore
 from secagg.storage.files import write_durably
 
-__all__ = ["Federation", "RosterRow", "create_federation", "create_numbered_rows", "load_model"]
+__all__ = ["Federation", "RosterRow", "create_federation", "create_numbered_rows"]
 
 REPLICA_COUNTS = (1, 3, 5)
 
@@ -147,47 +145,6 @@ def _create_replica_addresses(count: int, hosts: Sequence[str] | None) -> tuple[
     addresses = tuple(map(parse_address, names, hosts))
     validate_distinct_addresses(addresses)
     return addresses
-
-
-def load_model(source: Path | Mapping[str, NDArray[Any]]) -> bytes:
-    description = f"model {source}" if isinstance(source, Path) else "the model"
-    try:
-        data = source.read_bytes() if isinstance(source, Path) else _serialize_arrays(source)
-        model = Model(data)
-        np.empty(len(data), np.uint8)  # The library panics if it cannot allocate its copy.
-        # Later versions keep this header, and the library's JSON parser is stricter than Python's.
-        safetensors.deserialize(data)  # type: ignore[no-untyped-call]
-    except OSError as error:
-        raise ConfigurationError(f"cannot read {description}: {error.strerror}") from None
-    except MemoryError:
-        raise ConfigurationError(
-            f"{description} does not fit in memory: checking it takes twice its size"
-        ) from None
-    except (ProtocolError, safetensors.SafetensorError) as error:
-        raise ConfigurationError(
-            f"cannot use {description}: {error}; save it with safetensors.numpy.save_file "
-            "or safetensors.torch.save_file"
-        ) from None
-    if model.parameter_count == 0:
-        raise ConfigurationError(f"{description} has 0 parameters, expected at least 1")
-    for index, tensor in enumerate(model.tensors):
-        if not np.isfinite(model.get_values(index)).all():
-            raise ConfigurationError(
-                f"tensor {tensor.name!r} of {description} contains NaN or infinity, "
-                "expected finite values; omit a constant such as an attention mask from the model, "
-                f"in PyTorch with exclude=[{tensor.name!r}]"
-            )
-    return data
-
-
-def _serialize_arrays(arrays: Mapping[str, NDArray[Any]]) -> bytes:
-    contiguous_arrays = {name: np.asarray(array, order="C") for name, array in arrays.items()}
-    for name, array in contiguous_arrays.items():
-        if array.dtype.name not in DTYPE_NAMES.values():
-            raise ConfigurationError(
-                f"tensor {name!r} has dtype {array.dtype}, expected one of {list(DTYPE_NAMES)}"
-            )
-    return safetensors.numpy.save(contiguous_arrays)
 
 
 def _write_operator(

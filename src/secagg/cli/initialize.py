@@ -17,7 +17,10 @@ MAX_SITE_COUNT = 1_000_000
 
 def initialize_federation(
     directory: Annotated[Path, typer.Argument(help="A new or empty directory.")],
-    model: Annotated[Path, typer.Option(help="A safetensors file, which becomes version 0.")],
+    model: Annotated[
+        Path,
+        typer.Option(help="Version 0: a safetensors file, or a checkpoint's directory or index."),
+    ],
     sites: Annotated[
         int | None,
         typer.Option(min=3, max=MAX_SITE_COUNT, help="Create sites, each its own organization."),

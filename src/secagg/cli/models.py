@@ -151,7 +151,12 @@ def revert_model(
 @app.command("replace")
 def replace_model(
     directory: FederationPath,
-    file: Annotated[Path, typer.Argument(metavar="FILE", help="A safetensors file.")],
+    file: Annotated[
+        Path,
+        typer.Argument(
+            metavar="FILE", help="A safetensors file, or a checkpoint's directory or index."
+        ),
+    ],
     dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Only compare FILE with the newest version.")
     ] = False,
