@@ -340,13 +340,21 @@ def _copy_existing_files(source_path: Path, target_path: Path) -> None:
 @contextlib.contextmanager
 def _copy_trainer_directory(directory: ClientDirectory) -> Iterator[Path]:
     """The result of the check is discarded, so the state that its trainer saves must be too."""
-    with tempfile.TemporaryDirectory(prefix="secagg-check-") as copy_path:
-        try:
-            _copy_existing_files(directory.data_directory / TRAINER_DIRECTORY_NAME, Path(copy_path))
-        except OSError as error:
-            remedy = "make data/trainer readable, or set TMPDIR to a directory with room for a copy"
-            raise _CheckFailedError("disk", error, remedy) from None
-        yield Path(copy_path)
+    errors = []
+    # In a container with a read-only root, only the site's directory may be writable.
+    for parent_path in (None, directory.data_directory, directory.path):
+        with contextlib.ExitStack() as stack:
+            try:
+                copy = tempfile.TemporaryDirectory(prefix="secagg-check-", dir=parent_path)
+                copy_path = Path(stack.enter_context(copy)).absolute()
+                _copy_existing_files(directory.data_directory / TRAINER_DIRECTORY_NAME, copy_path)
+            except OSError as error:
+                errors.append(error)
+                continue
+            yield copy_path
+            return
+    remedy = "make data/trainer readable, or set TMPDIR to a directory with room for a copy"
+    raise _CheckFailedError("disk", errors[0], remedy)
 
 
 def evaluate_deadline(estimate: DeadlineEstimate, training_seconds: float) -> Finding:
