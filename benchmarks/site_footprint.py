@@ -1,6 +1,6 @@
 """Measure one site's memory and CPU time in each round, agent and trainer together.
 
-    python -m benchmarks.site_footprint [--parameters COUNT] [--versions COUNT] [--script]
+    python -m benchmarks.site_footprint [--parameters COUNT] [--versions COUNT] [--script] [--hang]
 
 The trainer returns new arrays, so it holds two copies of the model. Memory is the peak of the sum
 of the processes' resident sets, which counts shared pages once for each process that maps them.
@@ -25,13 +25,16 @@ MAX_MODEL_COPIES = 5
 MAX_OVERHEAD_MIB = 150
 TIMEOUT_SECONDS = 3600
 _TRAINER_SOURCE = """
-import logging, sys
+import logging, os, sys, time
 import numpy as np
 from secagg import Site, TrainResult
 
 def train(model, context):
     step = np.float32(1e-3 * int(context.site_id[-1]))
-    return TrainResult({name: values + step for name, values in model.items()}, 1000)
+    result = TrainResult({name: values + step for name, values in model.items()}, 1000)
+    if context.site_id == os.environ.get("HUNG_SITE_ID") and context.version == 1:
+        time.sleep(86400)
+    return result
 
 if __name__ == "__main__":
     logging.basicConfig(level="INFO")
@@ -64,14 +67,18 @@ def measure_rounds(process: psutil.Process, log_path: Path, version_count: int) 
     return rounds[:-1]
 
 
-def run_sites(parameter_count: int, version_count: int, is_script: bool) -> list[RoundUsage]:
+def run_sites(
+    parameter_count: int, version_count: int, is_script: bool, hangs: bool
+) -> list[RoundUsage]:
     values = np.random.default_rng(0).standard_normal(parameter_count, np.float32)
     model = {f"layer_{index}": part for index, part in enumerate(np.array_split(values, 20))}
     settings = {"back_to_back": True, "max_versions": version_count, "worker_count": 1}
+    if hangs:  # The other three sites publish without the measured one.
+        settings |= {"round_seconds": 30, "min_survivors": 3}
     with ProcessGroups() as groups:
         path = groups.temporary_directory / "federation"
         federation = create_federation(
-            path, model, create_numbered_rows(3), replica_count=1, settings=settings
+            path, model, create_numbered_rows(3 + hangs), replica_count=1, settings=settings
         )
         (path / "trainer.py").write_text(_TRAINER_SOURCE)
         for site_id in federation.site_ids:
@@ -80,7 +87,7 @@ def run_sites(parameter_count: int, version_count: int, is_script: bool) -> list
             process = groups.start_process(
                 [sys.executable, *([path / "trainer.py", directory] if is_script else command)],
                 log_path := path / f"{site_id}.log",
-                environment={"PYTHONPATH": str(path)},
+                environment={"PYTHONPATH": str(path), "HUNG_SITE_ID": "site-4"},
             )
         with LocalCluster(path, process_groups=groups) as cluster:
             cluster.start_all_nodes()
@@ -92,8 +99,9 @@ def main() -> int:
     parser.add_argument("--parameters", type=int, default=20_000_000)
     parser.add_argument("--versions", type=int, default=50)
     parser.add_argument("--script", action="store_true", help="Use Site.run, not site run.")
+    parser.add_argument("--hang", action="store_true", help="The second call never returns.")
     arguments = parser.parse_args()
-    rounds = run_sites(arguments.parameters, arguments.versions, arguments.script)
+    rounds = run_sites(arguments.parameters, arguments.versions, arguments.script, arguments.hang)
     limit_mib = MAX_MODEL_COPIES * 4 * arguments.parameters / 2**20 + MAX_OVERHEAD_MIB
     seconds = np.diff([usage.cpu_seconds for usage in rounds])
     print("peak MiB by round:", *(f"{usage.peak_mib:.0f}" for usage in rounds))

@@ -3,9 +3,8 @@
 import functools
 
 import numpy as np
-from safetensors.numpy import save_file
 
-from secagg import TrainResult
+from secagg import TrainResult, save_model
 
 TRUE_WEIGHT = np.array([2.0, -1.0, 0.5])
 
@@ -27,4 +26,4 @@ def train(model, context):
 
 
 if __name__ == "__main__":
-    save_file({"weight": np.zeros(3, np.float32)}, "model.safetensors")
+    save_model({"weight": np.zeros(3, np.float32)}, "model.safetensors")

@@ -4,15 +4,33 @@ import importlib
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
+    from secagg.model_files import save_model
     from secagg.site.api import Site
+    from secagg.site.trainer_state import RestartRequiredError, load_state, save_state
     from secagg.site.training import TrainContext, TrainResult
 
-__all__ = ["Site", "TrainContext", "TrainResult"]
+__all__ = [
+    "RestartRequiredError",
+    "Site",
+    "TrainContext",
+    "TrainResult",
+    "load_state",
+    "save_model",
+    "save_state",
+]
+_MODULE_NAMES = {
+    "RestartRequiredError": "secagg.site.trainer_state",
+    "Site": "secagg.site.api",
+    "TrainContext": "secagg.site.training",
+    "TrainResult": "secagg.site.training",
+    "load_state": "secagg.site.trainer_state",
+    "save_model": "secagg.model_files",
+    "save_state": "secagg.site.trainer_state",
+}
 
 
 def __getattr__(name: str) -> object:
     """Import on first use, which keeps NumPy and aiohttp out of the command's start-up."""
-    if name not in __all__:
+    if name not in _MODULE_NAMES:
         raise AttributeError(f"module 'secagg' has no attribute {name!r}")
-    module_name = "secagg.site.api" if name == "Site" else "secagg.site.training"
-    return getattr(importlib.import_module(module_name), name)
+    return getattr(importlib.import_module(_MODULE_NAMES[name]), name)

@@ -1,6 +1,8 @@
-import contextlib
+import itertools
 import random
 import re
+import shutil
+from pathlib import Path
 from unittest import mock
 
 import ml_dtypes
@@ -10,7 +12,10 @@ import pytest
 from secagg import TrainContext
 from secagg.adapters import flower as adapter
 from secagg.adapters.flower_values import convert_to_model
+from secagg.adapters.state_summary import summarize_state
 from secagg.errors import SecaggError
+from secagg.site.processes.trainer_host import require_finite_model
+from secagg.site.state_generations import StateGenerations
 from tests.support.commands import read_json_output, run_command
 from tests.support.extras import import_extra
 from tests.support.site_runs import run_sites, run_small_cluster
@@ -251,40 +256,54 @@ def test_state_may_cache_records_with_missing_values():
         assert train({"parameter_0000": np.ones(1)}, CONTEXT).sample_count == 2
 
 
-def test_nan_in_a_new_array_does_not_fail_every_later_call():
-    initial_values = [1.0, np.nan]
+def run_site_call(app, directory, version=0):
+    """Return whether the call succeeds. Otherwise undo it, as `site run` does."""
+    generations = StateGenerations(directory / "data")
+    generations.trainer_directory.mkdir(parents=True, exist_ok=True)
+    generations.begin_call(version)
+    context = TrainContext("site-1", version, 0.0, generations.trainer_directory)
+    try:
+        result = adapter.create_trainer(app)({"parameter_0000": np.ones(1)}, context)
+        require_finite_model(result.model)
+    except (SecaggError, OSError):
+        generations.undo_call()
+        return False
+    return True
+
+
+def restore_last_generation_without(array_name, directory):
+    """Do what an operator does with `site state list` and `site state restore`."""
+    generations = StateGenerations(directory / "data")
+    candidates = [
+        item
+        for item in generations.list_generations()
+        if array_name not in (summarize_state(item.path).non_finite_counts or {})
+    ]
+    generations.restore_generation(candidates[-1] if candidates else None)
+
+
+def test_nan_in_a_new_array_does_not_fail_every_later_call(tmp_path):
+    initial_values = [1.0, np.nan, None]
 
     def create_reply(content, context):
+        context.state["setup"] = flower.ArrayRecord([np.zeros(1)])
         arrays = context.state.get("head", content["arrays"])
-        if "head" not in context.state:
-            context.state["head"] = flower.ArrayRecord([np.array([initial_values.pop()])])
+        if "head" not in context.state and (value := initial_values.pop()) is not None:
+            context.state["head"] = flower.ArrayRecord([np.array([value])])
         (array,) = arrays.to_numpy_ndarrays()
         reply = flower.ArrayRecord({key: flower.Array(array) for key in content["arrays"]})
         return create_content(reply, {"num-examples": 2})
 
-    train = adapter.create_trainer(create_app(create_reply))
-    train({"parameter_0000": np.ones(1)}, CONTEXT)
-    for _ in range(2):
-        with pytest.raises(SecaggError, match="NaN"):
-            train({"parameter_0000": np.ones(1)}, CONTEXT)
-    results = [train({"parameter_0000": np.ones(1)}, CONTEXT) for _ in range(2)]
-    assert np.isfinite(results[-1].model["parameter_0000"]).all()
+    app = create_app(create_reply)
+    assert [run_site_call(app, tmp_path) for _ in range(4)] == [True, True, False, False]
+    restore_last_generation_without("head.0", tmp_path)
+    assert [run_site_call(app, tmp_path) for _ in range(2)] == [True, True]
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf])
 @pytest.mark.parametrize("raises", [False, True])
-@pytest.mark.parametrize(
-    ("failed_indexes", "expected_counts"),
-    [
-        ({2}, [0, 1, 2, 3, 4, 5]),
-        ({2, 3}, [0, 1, 1, 2, 3]),
-        ({2, 3, 4}, [0, 1, 2, 3]),
-        ({3, 4}, [0, 1, 2, 3, 4]),
-    ],
-)
-def test_first_non_finite_values_are_undone_only_if_the_calls_fail_with_them_alone(
-    value, raises, failed_indexes, expected_counts, tmp_path
-):
+@pytest.mark.parametrize("failed_indexes", [{2}, {2, 3}, {2, 3, 4}, {3, 4}])
+def test_failed_calls_never_undo_a_successful_one(value, raises, failed_indexes, tmp_path):
     seen_counts, call_indexes = [], iter(range(7))
 
     def create_reply(content, context):
@@ -301,11 +320,28 @@ def test_first_non_finite_values_are_undone_only_if_the_calls_fail_with_them_alo
         return create_content(content["arrays"], {"num-examples": 2})
 
     for _ in range(7):
-        train = adapter.create_trainer(create_app(create_reply))
-        with contextlib.suppress(SecaggError, OSError):
-            train({"parameter_0000": np.ones(1)}, TrainContext("site-1", 0, 0.0, tmp_path))
-    assert seen_counts == expected_counts
-    assert (tmp_path / "flower-state.undone.bin").exists() == (failed_indexes == {2, 3})
+        run_site_call(create_app(create_reply), tmp_path)
+    assert seen_counts == list(range(7 - len(failed_indexes)))
+
+
+def test_state_file_of_release_0_3_opens_with_its_fallback(tmp_path):
+    """Its first call saved [1, 2], and its second [1, NaN]."""
+    seen_heads = []
+
+    def create_reply(content, context):
+        assert list(context.state) == ["head"]
+        seen_heads.extend(context.state["head"].to_numpy_ndarrays())
+        return create_content(content["arrays"], {"num-examples": 1})
+
+    (directory := tmp_path / "data/trainer").mkdir(parents=True)
+    path = directory / "flower-state.bin"
+    shutil.copy(Path(__file__).with_name("format-3-flower-state.bin"), path)
+    for _ in range(2):
+        run_site_call(create_app(create_reply), tmp_path)
+    (directory / "flower-state.fallback.bin").replace(path)
+    run_site_call(create_app(create_reply), tmp_path)
+
+    np.testing.assert_array_equal(seen_heads, [[1, np.nan], [1, np.nan], [1, 2]])
 
 
 def test_cache_of_fixed_size_may_gain_missing_values():
@@ -324,31 +360,12 @@ def test_cache_of_fixed_size_may_gain_missing_values():
     np.testing.assert_array_equal(seen_windows, windows[:-1])
 
 
-@pytest.mark.parametrize("last_value", [0.0, np.nan])
-def test_nan_in_a_part_of_an_array_is_undone_if_the_next_calls_fail(last_value):
-    steps = [1, np.nan, 1]
-
-    def create_reply(content, context):
-        initial_head = flower.ArrayRecord([np.array([0, 0, last_value])])
-        [head] = context.state.get("head", initial_head).to_numpy_ndarrays()
-        if np.isnan(head[0]):
-            raise OSError
-        context.state["head"] = flower.ArrayRecord([head + np.array([steps.pop(0), 0, 0])])
-        return create_content(content["arrays"], {"num-examples": 1, "loss": head[0].item()})
-
-    train, model = adapter.create_trainer(create_app(create_reply)), {"parameter_0000": np.ones(1)}
-    for _ in range(2):
-        train(model, CONTEXT)
-    for _ in range(2):
-        with pytest.raises(OSError):
-            train(model, CONTEXT)
-
-    assert train(model, CONTEXT).metrics == {"loss": 1}
-
-
 def train_rows(directory, diverged_index, *, accepts_nan=False, failed_indexes=(), has_cache=False):
-    """Each call increments the next of 4 rows. Return the rows before each successful call."""
-    call_indexes, seen_rows, results = iter(range(24)), [], []
+    """Each call increments the next of 4 rows. Return the rows before each successful call.
+
+    The operator restores the last finite rows after 16 calls, unless the app `accepts_nan`.
+    """
+    call_indexes, seen_rows, results = itertools.count(), [], []
 
     def create_reply(content, context):
         initial = flower.ArrayRecord([np.zeros(4), np.zeros(1, int), np.zeros(30)])
@@ -362,22 +379,30 @@ def train_rows(directory, diverged_index, *, accepts_nan=False, failed_indexes=(
         context.state["private"] = flower.ArrayRecord([rows, cursor + 1, cache])
         return create_content(content["arrays"], {"num-examples": 1})
 
-    for _ in range(24):
-        train = adapter.create_trainer(create_app(create_reply))
-        with contextlib.suppress(SecaggError, OSError):
-            train({"parameter_0000": np.ones(1)}, TrainContext("site-1", 0, 0.0, directory))
+    for version in range(24):
+        if version == 16 and not accepts_nan:
+            restore_last_generation_without("private.0", directory)
+        if run_site_call(create_app(create_reply), directory, version):
             results.append(seen_rows[-1].tolist())
     return results
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="LOSS-64: the NaN outlives the fallback"
-)
-@pytest.mark.parametrize(("diverged_index", "has_cache"), [(0, False), (5, False), (5, True)])
+@pytest.mark.parametrize(("diverged_index", "has_cache"), [(1, False), (5, False), (5, True)])
 def test_site_recovers_from_a_diverged_row_that_a_later_call_reads(
     diverged_index, has_cache, tmp_path
 ):
-    assert np.isfinite(train_rows(tmp_path, diverged_index, has_cache=has_cache)[-1]).all()
+    results = train_rows(tmp_path, diverged_index, has_cache=has_cache)
+
+    assert len(results) == diverged_index + 4 + 8
+    assert results[-8] == results[diverged_index]
+    assert sum(results[-1]) == diverged_index + 7
+
+
+def test_site_recovers_from_a_row_that_diverged_in_its_first_call(tmp_path):
+    results = train_rows(tmp_path, 0)
+
+    assert results[-8] == [0, 0, 0, 0]
+    assert sum(results[-1]) == 7
 
 
 @pytest.mark.parametrize("failed_indexes", [(8, 9, 11), *(range(8, stop) for stop in range(9, 17))])
@@ -386,4 +411,3 @@ def test_outage_replaces_no_missing_value(failed_indexes, tmp_path):
 
     assert np.isnan([rows[1] for rows in results[6:]]).all()
     assert len(results) == 24 - len(failed_indexes)
-    assert not (tmp_path / "flower-state.undone.bin").exists()

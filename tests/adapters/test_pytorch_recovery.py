@@ -1,9 +1,16 @@
 """A site that restarts, or whose call fails, computes what an uninterrupted site does."""
 
+import itertools
+
 import pytest
 
 from secagg.errors import ConfigurationError, SecaggError
-from tests.adapters.test_pytorch_state import create_network, describe_state, start_trainer
+from tests.adapters.test_pytorch_state import (
+    RestartingScript,
+    create_network,
+    describe_state,
+    start_trainer,
+)
 from tests.support.extras import import_extra
 
 torch = import_extra("torch")
@@ -70,29 +77,18 @@ CHANGES = {
     "parametrized": lambda local: nn.utils.parametrizations.weight_norm(local.table),
     "added_key": lambda local: local.offsets.setdefault("a", nn.Parameter(torch.zeros(1))),
 }
-UNSAVED_KINDS = {"added_layer", "weight_norm", "parametrized"}
-NEEDS_CODE = pytest.mark.xfail(
-    strict=True, raises=ConfigurationError, reason="PROM-58: submodules and hooks are not saved"
-)
-RETAINS_NAN = pytest.mark.xfail(
-    strict=True, raises=SecaggError, reason="PROM-40: the added tensor retains NaN"
-)
+CODE_CHANGES = {"added_layer", "weight_norm", "parametrized"}
+"""The state file holds no code, so the script makes these before it creates the trainer."""
 
 
-def list_marks(kind, fault, fault_index):
-    if fault == "divergence" and fault_index == CHANGE_INDEX:
-        return [RETAINS_NAN] * (kind in ("lazy", "added_layer", "added_key"))
-    return [NEEDS_CODE] * (fault == "restart" and kind in UNSAVED_KINDS)
-
-
-def run_calls(kind, directory, fault=None, fault_index=None):
+def run_calls(kind, directory, fault=None, fault_index=None, is_replaced=False):
     """Return the loss and the excluded state after each successful call."""
     pending_faults, results = [], []
 
     def fit(module, context):
         local, current_fault = module["local"], pending_faults and pending_faults.pop()
         torch.manual_seed(0)
-        if local.call_index == CHANGE_INDEX:
+        if local.call_index == CHANGE_INDEX and kind not in CODE_CHANGES:
             CHANGES[kind](local)
         torch.manual_seed(0)
         module.zero_grad()
@@ -104,17 +100,27 @@ def run_calls(kind, directory, fault=None, fault_index=None):
         local.call_index += 1
         return 1, {"loss": loss.item()}
 
+    def create_module():
+        torch.manual_seed(next(seeds))
+        module = create_network(LocalLayers(kind == "lazy"))
+        if kind in CODE_CHANGES:
+            CHANGES[kind](module["local"])
+        return module
+
     directory.mkdir()
+    seeds = itertools.count()
+    script = RestartingScript(create_module, directory, fit)
     for index in range(CALL_COUNT):
-        if index == 0 or (fault == "restart" and index >= fault_index):
-            torch.manual_seed(index)
-            module = create_network(LocalLayers(kind == "lazy"))
-            train = start_trainer(module, directory, fit)
-        if index == fault_index and fault != "restart":
+        if fault == "restart" and index >= fault_index:
+            script.restart()
+        elif index == fault_index:
             pending_faults.append(fault)
             with pytest.raises(OSError if fault == "exception" else SecaggError):
-                train()
-        results.append((train().metrics["loss"], describe_initialized_state(module["local"])))
+                script.train()
+            if is_replaced:
+                script.restart()
+        loss = script.train().metrics["loss"]
+        results.append((loss, describe_initialized_state(script.module["local"])))
     return results
 
 
@@ -123,19 +129,39 @@ def describe_initialized_state(module):
     return describe_state({name: item for name, item in state if not nn.parameter.is_lazy(item)})
 
 
+@pytest.mark.parametrize("kind", CHANGES)
+@pytest.mark.parametrize("fault_index", [CHANGE_INDEX, CHANGE_INDEX + 1])
 @pytest.mark.parametrize(
-    ("kind", "fault", "fault_index"),
-    [
-        pytest.param(kind, fault, index, marks=list_marks(kind, fault, index))
-        for kind in CHANGES
-        for fault in ("restart", "exception", "divergence")
-        for index in (CHANGE_INDEX, CHANGE_INDEX + 1)
-    ],
+    ("fault", "is_replaced"),
+    [("restart", True), *itertools.product(["exception", "divergence"], [False, True])],
 )
-def test_fault_changes_no_later_result(kind, fault, fault_index, tmp_path):
+def test_fault_changes_no_later_result(kind, fault, fault_index, is_replaced, tmp_path):
+    """`is_replaced` stands for `site run`. Otherwise the adapter decides, as under `Site.run`."""
     expected = run_calls(kind, tmp_path / "control")
 
-    assert run_calls(kind, tmp_path / "fault", fault, fault_index) == expected
+    assert run_calls(kind, tmp_path / "fault", fault, fault_index, is_replaced) == expected
+
+
+UNRESTORABLE_CHANGES = {
+    **{kind: CHANGES[kind] for kind in sorted(CODE_CHANGES)},
+    "deleted_layer": lambda local: delattr(local, "norm"),
+    "other_class": lambda local: setattr(local, "norm", nn.GroupNorm(1, 2)),
+    "spectral_norm": lambda local: nn.utils.spectral_norm(local.table),
+}
+
+
+@pytest.mark.parametrize("kind", UNRESTORABLE_CHANGES)
+def test_change_that_a_restart_could_not_restore_fails_its_own_call(kind, tmp_path):
+    def fit(module, context):
+        UNRESTORABLE_CHANGES[kind](module["local"])
+        return 1
+
+    start_trainer(trained := create_network(LocalLayers(False)), tmp_path)()
+    with pytest.raises(ConfigurationError, match=r"of \['local\..*before create_trainer"):
+        start_trainer(create_network(LocalLayers(False)), tmp_path, fit)()
+    start_trainer(restarted := create_network(LocalLayers(False)), tmp_path)()
+
+    assert describe_state(restarted.state_dict()) == describe_state(trained.state_dict())
 
 
 SUBMODULE_CHANGES = {
@@ -143,31 +169,34 @@ SUBMODULE_CHANGES = {
     "deleted": lambda layers: layers.__delitem__(0),
     "wrapped": lambda layers: layers.__setitem__(0, nn.Sequential(layers[0])),
     "unparametrized": lambda layers: layers.__setitem__(2, nn.Linear(2, 2)),
+    "shared_memory": lambda layers: setattr(layers[0].weight, "data", layers[1].weight.data),
 }
 
 
 @pytest.mark.parametrize("kind", SUBMODULE_CHANGES)
 def test_submodule_returns_after_a_failed_call(kind, tmp_path):
-    layers = nn.ModuleList(nn.Linear(2, 2) for _ in range(3))
-    nn.utils.parametrizations.weight_norm(layers[2])
-    changes, expected = (
-        [SUBMODULE_CHANGES[kind]],
-        (list(layers), describe_state(layers.state_dict())),
-    )
+    changes = [None, SUBMODULE_CHANGES[kind], None]
+
+    def create_module():
+        layers = nn.ModuleList(nn.Linear(2, 2) for _ in range(3))
+        nn.utils.parametrizations.weight_norm(layers[2])
+        return create_network(layers)
 
     def fit(module, context):
-        if changes:
-            layers[0].bias.data += 1
-            changes.pop()(layers)
+        if change := changes.pop():
+            module["local"][0].bias.data += 1
+            change(module["local"])
             raise OSError
         return 1
 
-    train = start_trainer(create_network(layers), tmp_path, fit)
+    script = RestartingScript(create_module, tmp_path, fit)
+    script.train()
+    expected = describe_state(script.module.state_dict())
     with pytest.raises(OSError):
-        train()
-    train()
+        script.train()
+    script.train()
 
-    assert (list(layers), describe_state(layers.state_dict())) == expected
+    assert describe_state(script.module.state_dict()) == expected
 
 
 def test_pruned_weight_is_restored_before_the_first_forward_pass(tmp_path):
@@ -190,20 +219,24 @@ def test_federated_buffer_from_inference_mode_receives_the_model(tmp_path):
     assert [train().model["running_mean"].item() for _ in range(3)] == [1, 1, 1]
 
 
-def test_setup_of_a_diverged_first_call_stays(tmp_path):
-    losses = [2.0, torch.nan]
+def test_site_is_not_counted_without_the_setup_of_a_diverged_first_call(tmp_path):
+    losses, process_state = [2.0, torch.nan], {}
+
+    def create_module():
+        process_state["needs_setup"] = True
+        return create_network(nn.Linear(1, 1))
 
     def fit(module, context):
-        if len(losses) == 2:
+        if process_state.pop("needs_setup", False):
             module["local"].mean = 3
         module["local"].register_buffer("loss_sum", torch.tensor(losses.pop()))
         return getattr(module["local"], "mean", 1)
 
-    train = start_trainer(create_network(nn.Linear(1, 1)), tmp_path, fit)
+    script = RestartingScript(create_module, tmp_path, fit)
     with pytest.raises(SecaggError, match="NaN"):
-        train()
+        script.train()
 
-    assert train().sample_count == 3
+    assert script.train().sample_count == 3
 
 
 @pytest.mark.parametrize("has_gradient", [False, True])
@@ -242,16 +275,19 @@ def test_pruning_of_a_federated_layer_is_undone_after_a_failed_call(tmp_path):
         prune.remove(module, "weight")
         return 1
 
-    train = start_trainer(nn.Linear(2, 1), tmp_path, fit, exclude=())
+    script = RestartingScript(lambda: nn.Linear(2, 1), tmp_path, fit, exclude=())
     with pytest.raises(OSError):
-        train()
+        script.train()
 
-    assert (train().model["weight"] == 0).sum() == 1
+    assert (script.train().model["weight"] == 0).sum() == 1
 
 
-@pytest.mark.xfail(strict=True, raises=SecaggError, reason="PROM-40: an optimizer retains the NaN")
 def test_added_parameter_of_a_persistent_optimizer_is_trained_after_divergence(tmp_path):
     optimizers, factors = [], [1.0, torch.nan]
+
+    def create_module():
+        optimizers.clear()
+        return create_network(nn.Linear(1, 1))
 
     def fit(module, context):
         if not hasattr(module["local"], "added"):
@@ -263,41 +299,9 @@ def test_added_parameter_of_a_persistent_optimizer_is_trained_after_divergence(t
         optimizers[0].step()
         return 1
 
-    train = start_trainer(module := create_network(nn.Linear(1, 1)), tmp_path, fit)
+    script = RestartingScript(create_module, tmp_path, fit)
     with pytest.raises(SecaggError, match="NaN"):
-        train()
-    train()
+        script.train()
+    script.train()
 
-    assert module["local"].added == -1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PROM-58: submodules are not saved")
-def test_deleted_submodule_stays_deleted_after_a_restart(tmp_path):
-    def fit(module, context):
-        del module["local"]["south"]
-        return 1
-
-    heads = [nn.ModuleDict({"north": nn.Linear(1, 1), "south": nn.Linear(1, 1)}) for _ in range(2)]
-    start_trainer(create_network(heads[0]), tmp_path, fit)()
-    start_trainer(create_network(heads[1]), tmp_path, lambda *_: 1)()
-
-    assert list(heads[1]) == ["north"]
-
-
-@pytest.mark.xfail(strict=True, raises=SecaggError, reason="PROM-58: the memory stays shared")
-def test_memory_that_a_failed_call_shared_is_separated(tmp_path):
-    layers, errors = nn.ModuleList(nn.Linear(2, 2) for _ in range(2)), [OSError]
-    expected = describe_state(layers.state_dict())
-
-    def fit(module, context):
-        if errors:
-            layers[0].weight.data = layers[1].weight.data
-            raise errors.pop()
-        return 1
-
-    train = start_trainer(create_network(layers), tmp_path, fit)
-    with pytest.raises(OSError):
-        train()
-    train()
-
-    assert describe_state(layers.state_dict()) == expected
+    assert script.module["local"].added == -1

@@ -12,9 +12,10 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from secagg import TrainContext
+from secagg import RestartRequiredError, TrainContext
 from secagg.errors import SecaggError
 from secagg.protocol.vector.model import Model
+from secagg.site.trainer_state import record_call_start
 from tests.support.commands import read_json_output
 from tests.support.extras import import_extra
 from tests.support.site_runs import run_sites, run_small_cluster
@@ -78,6 +79,31 @@ def start_trainer(module, directory, fit=lambda *_: 1, exclude=EXCLUDE):
     train = adapter.create_trainer(module, fit, exclude=exclude)
     context = TrainContext("site-1", 0, 0.0, directory)
     return lambda: train(Model(path.read_bytes()).copy_arrays(), context)
+
+
+def announce_call(directory, *, previous_call_failed):
+    """Do what the trainer's process does before each call."""
+    record_call_start(TrainContext("site-1", 0, 0.0, directory, {}, previous_call_failed))
+
+
+class RestartingScript:
+    """Builds its module again if the adapter requires a restart, as a supervised script does."""
+
+    def __init__(self, create_module, directory, fit, exclude=EXCLUDE):
+        self._create_module, self._arguments = create_module, (directory, fit, exclude)
+        self.restart_count = -1
+        self.restart()
+
+    def restart(self):
+        self.restart_count += 1
+        self.module = self._create_module()
+        self._train = start_trainer(self.module, *self._arguments)
+
+    def train(self):
+        with contextlib.suppress(RestartRequiredError):
+            return self._train()
+        self.restart()
+        return self._train()
 
 
 def increment_bias(module, context):
@@ -390,63 +416,27 @@ def test_entry_whose_layout_fit_changes_survives_restarts(kind, tmp_path):
         assert dict(restarted.named_parameters()).keys() == dict(trained.named_parameters()).keys()
 
 
-@pytest.mark.parametrize(
-    "kind", ["grown_buffer", "cast_buffer", "removed_buffer", "grown_parameter"]
-)
-def test_layout_change_of_a_failed_call_is_undone(kind, tmp_path):
-    changes = [LAYOUT_CHANGES[kind]]
-
+@pytest.mark.parametrize("kind", LAYOUT_CHANGES)
+def test_layout_change_of_a_failed_call_requires_a_restart_and_is_not_saved(kind, tmp_path):
     def fit(module, context):
-        if changes:
-            changes.pop()(module["local"])
-            raise OSError
-        return 1
+        LAYOUT_CHANGES[kind](module["local"])
+        module["local"].weight.data += 1
+        raise OSError
 
+    start_trainer(create_changeable_network(), tmp_path)()
     train = start_trainer(module := create_changeable_network(), tmp_path, fit)
+    start_trainer(module, tmp_path)()
     expected = describe_state(module.state_dict())
     with pytest.raises(OSError):
         train()
-    train()
-    assert describe_state(module.state_dict()) == expected
-
-
-@pytest.mark.parametrize("kind", ["assigned_buffer", "new_buffer", "new_parameter"])
-def test_tensor_that_a_failed_call_added_stays_in_memory_and_is_not_saved(kind, tmp_path):
-    def fit(module, context):
-        LAYOUT_CHANGES[kind](module["local"])
-        raise OSError
-
-    train = start_trainer(module := create_changeable_network(), tmp_path, fit)
-    expected = describe_state(module.state_dict())
     for _ in range(2):
-        with pytest.raises(OSError):
+        with pytest.raises(RestartRequiredError, match=r"changed \['local\..*restart the script"):
             train()
-    assert describe_state(module.state_dict()) != expected
+
     start_trainer(restarted := create_changeable_network(), tmp_path)()
     assert describe_state(restarted.state_dict()) == expected
 
 
-@pytest.mark.parametrize("kind", ["assigned_buffer", "new_buffer", "new_parameter"])
-def test_saved_entries_are_undone_beside_a_tensor_that_the_failed_call_added(kind, tmp_path):
-    changes = [LAYOUT_CHANGES[kind]]
-
-    def fit(module, context):
-        if changes:
-            changes.pop()(module["local"])
-            module["local"].bank += 1
-            raise OSError
-        return 1
-
-    train = start_trainer(module := create_changeable_network(), tmp_path, fit)
-    expected = describe_state(module.state_dict())
-    with pytest.raises(OSError):
-        train()
-    train()
-    actual = describe_state(module.state_dict())
-    assert {name: actual[name] for name in expected} == expected
-
-
-@pytest.mark.xfail(strict=True, raises=SecaggError, reason="PROM-40: the added tensor retains NaN")
 def test_nan_in_an_added_tensor_fails_only_one_call(tmp_path):
     initial_values = [1.0, torch.nan]
 
@@ -455,10 +445,25 @@ def test_nan_in_an_added_tensor_fails_only_one_call(tmp_path):
             module["local"].unset = torch.tensor([initial_values.pop()])
         return 1
 
-    train = start_trainer(create_changeable_network(), tmp_path, fit)
+    script = RestartingScript(create_changeable_network, tmp_path, fit)
     with pytest.raises(SecaggError, match="NaN"):
-        train()
-    assert train().sample_count == 1
+        script.train()
+    assert script.train().sample_count == 1
+    assert script.module["local"].unset == 1
+
+
+def test_state_file_of_release_0_3_is_restored(tmp_path):
+    """Its `fit` set the head to 1, 5 and 7, pruned it, and grew the table."""
+    fixture_path = Path(__file__).with_name("format-3-pytorch-state.bin")
+    shutil.copy(fixture_path, tmp_path / "pytorch-state.bin")
+
+    for _ in range(2):
+        local = nn.ModuleDict({"head": nn.Linear(2, 1), "table": nn.Embedding(1, 2)})
+        start_trainer(create_network(local), tmp_path)()
+
+        assert local.head(torch.ones(2)) == 12
+        assert local.table.weight.tolist() == [[0, 1], [2, 3], [4, 5]]
+        assert local.table.num_embeddings == 3
 
 
 def test_state_file_of_release_0_2_is_restored(tmp_path):
@@ -518,19 +523,17 @@ def test_load_hook_that_resets_an_excluded_tensor_is_refused(tmp_path):
 
 
 @pytest.mark.parametrize("value", [1.0, torch.nan])
-def test_layer_that_a_failed_call_added_is_saved_only_with_a_valid_result(value, tmp_path):
+def test_layer_that_a_failed_call_added_is_never_saved(value, tmp_path):
     def fit(module, context):
-        if not hasattr(module["local"], "added"):
-            module["local"].added = create_buffers(value=torch.tensor([value]))
-            raise OSError
-        return len(module["local"].added.value)
+        module["local"].added = create_buffers(value=torch.tensor([value]))
+        raise OSError
 
-    train, path = start_trainer(create_counter(), tmp_path, fit), tmp_path / "pytorch-state.bin"
-    with pytest.raises(OSError):
-        train()
-    with contextlib.nullcontext() if value == 1 else pytest.raises(SecaggError, match="NaN"):
-        train()
-    assert (b"added" in path.read_bytes()) == (value == 1)
+    start_trainer(create_counter(), tmp_path)()
+    train = start_trainer(create_counter(), tmp_path, fit)
+    for expected_error in (OSError, RestartRequiredError):
+        with pytest.raises(expected_error):
+            train()
+    assert b"added" not in (tmp_path / "pytorch-state.bin").read_bytes()
 
 
 def test_added_parameters_stay_frozen_and_tied(tmp_path):
@@ -596,8 +599,11 @@ def test_further_non_finite_value_is_not_saved(before, after, tmp_path):
 def test_further_rank_discards_a_call_that_failed_in_rank_0(tmp_path, monkeypatch):
     start_trainer(create_counter(), tmp_path, increment_bias)()
     monkeypatch.setattr("secagg.site.processes.ranks._is_further_rank", True)
-    train = start_trainer(create_counter(), tmp_path, increment_bias)
-    assert [train().metrics["loss"] for _ in range(3)] == [2, 2, 2]
+    train, losses = start_trainer(create_counter(), tmp_path, increment_bias), []
+    for _ in range(3):
+        announce_call(tmp_path, previous_call_failed=True)
+        losses.append(train().metrics["loss"])
+    assert losses == [2, 2, 2]
 
 
 @pytest.mark.parametrize("container_type", [nn.ParameterDict, nn.ParameterList])
@@ -668,15 +674,15 @@ def test_removed_parameter_returns_after_a_failure_and_not_after_a_restart(kind,
             raise OSError
         return 1
 
-    train = start_trainer(module := create_containers(), tmp_path, fit)
-    train()
-    expected = describe_containers(module)
+    script = RestartingScript(create_containers, tmp_path, fit)
+    script.train()
+    expected = describe_containers(script.module)
     with pytest.raises(OSError):
-        train()
-    train()
-    assert describe_containers(module) == expected
+        script.train()
+    script.train()
+    assert describe_containers(module := script.module) == expected
 
-    train()
+    script.train()
     for _ in range(2):
         start_trainer(restarted := create_containers(), tmp_path)()
         assert describe_containers(restarted) == describe_containers(module)
@@ -764,25 +770,28 @@ def create_network_with_heads(keys="zyx"):
 
 @pytest.mark.parametrize("kind", TIE_AND_ORDER_CHANGES)
 def test_failed_call_changes_no_tie_and_no_key_order(kind, tmp_path):
-    changes = [TIE_AND_ORDER_CHANGES[kind]]
+    changes = [None, TIE_AND_ORDER_CHANGES[kind], None]
 
     def fit(module, context):
-        if changes:
-            changes.pop()(module["local"])
+        if change := changes.pop():
+            change(module["local"])
             raise OSError
         return 1
 
     def describe_parameters():
-        parameters = module["local"].named_parameters(remove_duplicate=False)
-        return {name: (id(tensor), tensor.tolist()) for name, tensor in parameters}
+        items = list(script.module["local"].named_parameters(remove_duplicate=False))
+        return [
+            (name, value.tolist(), [value is other for _, other in items]) for name, value in items
+        ]
 
-    train = start_trainer(module := create_network_with_heads(), tmp_path, fit)
+    script = RestartingScript(create_network_with_heads, tmp_path, fit)
+    script.train()
     expected = describe_parameters()
     with pytest.raises(OSError):
-        train()
-    train()
+        script.train()
+    script.train()
 
-    assert list(module["local"].heads) == list("zyxt")
+    assert list(script.module["local"].heads) == list("zyxt")
     assert describe_parameters() == expected
 
 
@@ -876,7 +885,9 @@ def test_normalized_layer_is_refused_by_name_until_the_code_adds_its_hook(tmp_pa
         nn.utils.weight_norm(module["local"])
         return 1
 
-    start_trainer(trained := create_network(nn.Linear(2, 1)), tmp_path, normalize_layer)()
+    with pytest.MonkeyPatch.context() as patch:  # Release 0.3.0 saved such a state.
+        patch.setattr(adapter.ExcludedState, "_require_restorable_layers", lambda *_: None)
+        start_trainer(trained := create_network(nn.Linear(2, 1)), tmp_path, normalize_layer)()
     train = start_trainer(create_network(nn.Linear(2, 1)), tmp_path)
     for _ in range(2):
         with pytest.raises(SecaggError, match=r"hook that computes 'local\.weight'"):

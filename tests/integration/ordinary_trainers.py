@@ -14,19 +14,21 @@ import subprocess
 import sys
 import threading
 import time
+import traceback
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import numpy as np
 
 from secagg import Site
-from secagg.adapters.local_state import StateFile
+from secagg.site.trainer_state import StateFile
 from secagg.site.training import InvalidResultError
 from secagg.storage.files import write_durably
 from tests.integration.base_case import train
 
 executor = ProcessPoolExecutor(1, multiprocessing.get_context("fork"))
 ranks = []
+leaked_files = []
 
 
 def record_call(context):
@@ -114,12 +116,19 @@ def fail_in_rank_0(model, context):
     return train(model, context)
 
 
+def format_exception_lazily(error, format_exception=traceback.format_exception):
+    """From Python 3.15 on, the first call imports a module, for which it opens a file."""
+    open(os.devnull).close()
+    return format_exception(error)
+
+
 def exhaust_descriptors(model, context):
     if context.version == 0:
+        traceback.format_exception = format_exception_lazily
         resource.setrlimit(resource.RLIMIT_NOFILE, (256, 256))
-        files = []
         for _ in range(256):
-            files.append(open(os.devnull))  # noqa: SIM115
+            leaked_files.append(open(os.devnull))  # noqa: SIM115
+    leaked_files.clear()
     return train(model, context)
 
 

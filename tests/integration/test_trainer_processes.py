@@ -13,10 +13,10 @@ import psutil
 import pytest
 
 from secagg import Site
-from secagg.adapters.local_state import StateFile
 from secagg.errors import SecaggError
 from secagg.protocol.operations import Exclusion
 from secagg.site.guard import open_guard
+from secagg.site.trainer_state import StateFile
 from tests.integration import ordinary_trainers
 from tests.integration.base_case import (
     ALL_SITES,

@@ -202,8 +202,11 @@ class HungProcess:
         await self.may_return.wait()
         return Packet(Returned(7, {}), shared_memory.map_file(descriptor))
 
-    async def kill(self):
+    async def kill_process(self):
         self.lifetimes.append(asyncio.get_running_loop().time() - self._started_at)
+
+    async def wait_until_ready(self, timeout_seconds):
+        return False
 
 
 async def assert_times_out(client):
@@ -223,9 +226,7 @@ async def abandon_call(client, process):
 def test_each_replacement_doubles_the_time_until_the_next():
     async def script():
         process, timeout_seconds = HungProcess(), 0.02
-        client = TrainerClient(
-            TrainerProcess(process.exchange, process.kill), lambda: timeout_seconds
-        )
+        client = TrainerClient(TrainerProcess(process.exchange, process), lambda: timeout_seconds)
         for factor in (1, 2, 4, 8):
             await assert_times_out(client)
             assert process.lifetimes[-1] >= (factor - 0.5) * timeout_seconds
@@ -310,3 +311,19 @@ def test_exception_whose_str_raises_fails_only_its_call():
             send_call(channel, Call(CONTEXT), BASE.data)
             message = channel.receive().message
             assert isinstance(message, Failed) and "__str__ raised AttributeError" in repr(message)
+
+
+def test_memory_is_released_in_each_round_while_a_call_hangs(monkeypatch):
+    release_memory = mock.Mock()
+    monkeypatch.setattr("secagg.site.processes.trainer_client.release_free_memory", release_memory)
+
+    async def script():
+        process = HungProcess()
+        client = TrainerClient(TrainerProcess(process.exchange), lambda: 0.02)
+        await abandon_call(client, process)
+        for _ in range(3):
+            await assert_times_out(client)
+        await client.aclose()
+
+    asyncio.run(script())
+    assert release_memory.call_count == 4

@@ -22,10 +22,8 @@ from secagg.adapters.flower_values import (
     convert_trained_list,
     create_round_config,
 )
-from secagg.adapters.local_state import (
-    StateFile,
-)
 from secagg.errors import ConfigurationError
+from secagg.site.trainer_state import FLOWER_STATE_NAME, StateFile
 from secagg.site.training import InvalidResultError, TrainContext, Trainer, TrainResult
 
 UserConfig = Mapping[str, bool | float | int | str]
@@ -48,7 +46,7 @@ def create_app_trainer(
         else ClientApp(client_fn=app_or_client_fn)
     )
     uses_client_fn = app._call is not None  # Flower has no public accessor.
-    state_file = StateFile("flower-state.bin")
+    state_file = StateFile(FLOWER_STATE_NAME)
 
     def train(model: dict[str, NDArray[Any]], context: TrainContext) -> TrainResult:
         base = convert_to_arrays(model)

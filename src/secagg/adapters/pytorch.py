@@ -16,12 +16,13 @@ import torch
 from numpy.typing import NDArray
 from safetensors.torch import load_file, save_file
 
-from secagg.adapters.local_state import require_finite_model
 from secagg.adapters.pytorch_entries import ModuleEntries
 from secagg.adapters.pytorch_loading import load_tensors
-from secagg.adapters.pytorch_state import STATE_FILE_NAME, ExcludedState
+from secagg.adapters.pytorch_reuse import ReuseGuard
+from secagg.adapters.pytorch_state import ExcludedState
 from secagg.errors import ConfigurationError
-from secagg.site.processes.ranks import is_further_rank
+from secagg.site.processes.trainer_host import require_finite_model
+from secagg.site.trainer_state import PYTORCH_STATE_NAME, get_call_outcome
 from secagg.site.training import InvalidResultError, TrainContext, Trainer, TrainResult
 
 ModuleT = TypeVar("ModuleT", bound=torch.nn.Module)
@@ -41,31 +42,23 @@ def create_trainer(
     federated. They are restored from `context.data_directory` after a restart or a failed call.
     """
     state = ExcludedState(module, exclude)
-    last_completed: TrainContext | None = None
+    guard = ReuseGuard(module)
 
     def train(model: dict[str, NDArray[Any]], context: TrainContext) -> TrainResult:
-        nonlocal last_completed
-        directory = context.data_directory
-        needs_restore = last_completed is None or last_completed.data_directory != directory
-        last_completed = None
+        has_failed = guard.prepare_call()
         tensors = {name: _view_as_tensor(array) for name, array in model.items()}
-        state.undo_structure_changes()
         load_tensors(module, tensors, exclude)
-        needs_restore |= is_further_rank() and state.has_first_rank_failed(directory)
-        state.begin_call(directory, needs_restore=needs_restore)
-
-        sample_count, metrics = _unpack_fit_result(fit(module, context))
-
-        entries = ModuleEntries(module, exclude)
-        entries.validate_model(tensors)
-        # The copy lets the caller use `module` while the site uploads.
-        for name, tensor in tensors.items():
-            tensor.copy_(entries.federated[name].detach())
-        if entries.excluded:
-            require_finite_model(model)
-            state.save_result(directory, entries.excluded)
-        state.accept_structure_changes()
-        last_completed = context
+        start = state.begin_call(context.data_directory, has_failed=has_failed)
+        with guard.monitor_call(get_call_outcome(context)):
+            sample_count, metrics = _unpack_fit_result(fit(module, context))
+            entries = ModuleEntries(module, exclude)
+            entries.validate_model(tensors)
+            # The copy lets the caller use `module` while the site uploads.
+            for name, tensor in tensors.items():
+                tensor.copy_(entries.federated[name].detach())
+            if entries.excluded:
+                require_finite_model(model)
+                state.save_result(start, entries.excluded)
         return TrainResult(model, sample_count, metrics)
 
     return train
@@ -98,7 +91,7 @@ def load_model(
     if data_directory is not None:
         directory = Path(data_directory)
         if ExcludedState(module, exclude).restore_entries(directory) is None:
-            raise ConfigurationError(f"data_directory={directory} holds no {STATE_FILE_NAME}")
+            raise ConfigurationError(f"data_directory={directory} holds no {PYTORCH_STATE_NAME}")
 
 
 def _unpack_fit_result(result: Any) -> tuple[int, Mapping[str, Any]]:

@@ -11,6 +11,29 @@ from torch.nn.utils import prune
 from secagg.adapters.pytorch_entries import identify_storage, is_dense_tensor
 
 
+def get_named_tensors(module: torch.nn.Module) -> dict[str, torch.Tensor]:
+    parameters = module.named_parameters(remove_duplicate=False)
+    return dict([*parameters, *module.named_buffers(remove_duplicate=False)])
+
+
+def list_layer_types(module: torch.nn.Module) -> dict[str, type]:
+    """Return the class of each submodule by name. A lazy one has the class that it will become."""
+    return {
+        name: getattr(owner, "cls_to_become", None) or type(owner)
+        for name, owner in module.named_modules(remove_duplicate=False)
+    }
+
+
+def list_computed_names(module: torch.nn.Module) -> set[str]:
+    """Return the tensors that a hook other than pruning may compute, as `weight_norm` does."""
+    return {
+        f"{owner_name}.{attribute}".removeprefix(".")
+        for owner_name, owner in module.named_modules(remove_duplicate=False)
+        for attribute, value in vars(owner).items()
+        if owner._forward_pre_hooks and isinstance(value, torch.Tensor)
+    } - list_pruned_names(module)
+
+
 def list_pruned_names(module: torch.nn.Module) -> set[str]:
     """Return the names of the tensors that a hook computes as `NAME_orig * NAME_mask`."""
     return {

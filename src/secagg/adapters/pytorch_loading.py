@@ -2,10 +2,12 @@
 
 import contextlib
 import copy
+import ctypes
 from collections.abc import Mapping, Sequence
 from typing import Any, TypeVar
 
 import torch
+import xxhash
 
 from secagg.adapters.pytorch_entries import ModuleEntries, is_dense_tensor
 from secagg.errors import ConfigurationError
@@ -42,12 +44,10 @@ def load_tensors(
 ) -> ModuleEntries:
     entries = ModuleEntries(module, exclude)
     entries.validate_model(tensors)
-    retained = {
-        name: value.clone() for name, value in entries.excluded.items() if is_dense_tensor(value)
-    }
+    checksums = {name: _compute_checksum(value) for name, value in entries.excluded.items()}
     entries = replace_entries(module, entries, tensors, exclude)
-    for name, expected in retained.items():
-        if not is_equal_tensor(entries.state.get(name), expected):
+    for name, expected in checksums.items():
+        if expected is not None and _compute_checksum(entries.state.get(name)) != expected:
             raise ConfigurationError(
                 f"a hook or an override of load_state_dict changes the excluded tensor {name!r}"
             )
@@ -55,6 +55,16 @@ def load_tensors(
         if not is_equal_tensor(entries.state[name], expected):
             _require_rounding_difference(entries, tensors, name)
     return entries
+
+
+def _compute_checksum(value: Any) -> object:
+    """Return None unless `value` is a dense tensor. A copy would double a frozen base's memory."""
+    if not is_dense_tensor(value):
+        return None
+    values = value.detach().cpu().resolve_conj().resolve_neg().contiguous()
+    # `Tensor.numpy` would keep the trainer from ever resizing this storage.
+    data = memoryview((ctypes.c_ubyte * values.nbytes).from_address(values.data_ptr()))
+    return value.dtype, value.shape, xxhash.xxh3_128_digest(data if values.nbytes else b"")
 
 
 def _require_rounding_difference(

@@ -10,27 +10,27 @@ tensor, to which an optimizer may refer. The dictionary's attribute `layers` hol
 import copy
 import io
 import logging
+import tempfile
+import weakref
 from collections import OrderedDict
 from collections.abc import Container, Iterable, Iterator, Mapping, Sequence, Set
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import IO, Any, NamedTuple
 
 import numpy as np
 import torch
 from torch.nn.utils.parametrize import is_parametrized
 
-from secagg.adapters.local_state import (
-    StateFile,
-    ValueCounts,
-    count_array_values,
-    require_no_divergence,
-)
+from secagg.adapters.divergence import ValueCounts, count_array_values, require_no_divergence
 from secagg.adapters.pytorch_entries import ModuleEntries, is_dense_tensor
 from secagg.adapters.pytorch_layers import (
     get_layer_sizes,
+    get_named_tensors,
     is_expanded,
     list_aliased_names,
+    list_computed_names,
     list_detached_names,
+    list_layer_types,
     list_pruned_names,
     separate_memory,
     set_pruning,
@@ -42,12 +42,11 @@ from secagg.adapters.pytorch_loading import (
     replace_entries,
     widen_tensor,
 )
-from secagg.adapters.pytorch_rollback import StructureRollback
 from secagg.errors import ConfigurationError
+from secagg.site.trainer_state import PYTORCH_STATE_NAME, StateFile
 
 logger = logging.getLogger(__name__)
 
-STATE_FILE_NAME = "pytorch-state.bin"
 _DYNAMIC_KEY = ""
 _Registration = tuple[bool | None, str]
 """`requires_grad`, or None for a buffer, and the tensor's first name."""
@@ -60,6 +59,21 @@ _COMPUTED: _Registration = False, ""
 class _Summary(NamedTuple):
     layouts: dict[str, object]
     counts: dict[str, ValueCounts]
+
+
+class CallStart(NamedTuple):
+    """The excluded entries before `fit`, against which its changes are determined."""
+
+    summary: _Summary
+    registrations: dict[str, _Registration]
+    tensors: dict[str, torch.Tensor]
+    layer_types: dict[str, type]
+    computed_names: set[str]
+    names: set[str]
+
+
+def count_saved_values(data: bytes) -> dict[str, ValueCounts]:
+    return _summarize_entries(_load_bytes(data)).counts
 
 
 def _summarize_entries(entries: Mapping[str, Any]) -> _Summary:
@@ -87,8 +101,13 @@ def _count_values(
     name: str, value: Any, parent_ids: tuple[int, ...] = ()
 ) -> Iterator[tuple[str, ValueCounts]]:
     if is_dense_tensor(value):
-        value = widen_tensor(value)
-        yield name, ValueCounts(value.numel(), int(value.isnan().sum()), int(value.isinf().sum()))
+        if value.is_floating_point() or value.is_complex():
+            value = widen_tensor(value.detach())
+            magnitude = float(value.abs().nan_to_num_(0, 0).max()) if value.numel() else 0.0
+            counts = int(value.isnan().sum()), int(value.isinf().sum())
+            yield name, ValueCounts(value.numel(), *counts, magnitude)
+        else:
+            yield name, ValueCounts(value.numel())
     elif isinstance(value, float | np.ndarray | np.inexact):
         if (array := np.asarray(value)).dtype.kind in "fc":
             yield name, count_array_values(array)
@@ -103,93 +122,92 @@ def _count_values(
 class ExcludedState:
     def __init__(self, module: torch.nn.Module, exclude: Sequence[str]) -> None:
         self._module, self._exclude = module, exclude
-        self._file = StateFile(STATE_FILE_NAME)
+        self._file = StateFile(PYTORCH_STATE_NAME)
         self._dynamic_tensors: dict[str, _Registration] = {}
-        self._before_call: _Summary | None = None
-        self._registrations_before_call: dict[str, _Registration] = {}
-        self._tensors_before_call: dict[str, torch.Tensor] = {}
-        self._rank_file_hash: int | None = None
-        self._rollback: StructureRollback | None = None
         self._aliased_names: set[str] = set()
         """Of the tensors that shared memory before any call, as they may after a restart."""
-
-    def has_first_rank_failed(self, directory: Path | None) -> bool:
-        """In a further rank: whether rank 0 may have saved nothing since the previous call."""
-        data, previous_hash = self._file.read_state(directory), self._rank_file_hash
-        self._rank_file_hash = None if data is None else hash(data)
-        return previous_hash in (None, self._rank_file_hash)
-
-    def undo_structure_changes(self) -> None:
-        """Call before the model is loaded, because it can also replace federated tensors."""
-        if self._rollback is not None:
-            self._rollback.undo_failed_call()
-
-    def accept_structure_changes(self) -> None:
-        self._rollback = None
+        self._is_restored = False
+        self._directory: Path | None = None
+        self._initial_file: IO[bytes] | None = None
+        """The state before the last `fit`, if the state file lacked some of its entries."""
 
     def _select_tensors(self, names: Iterable[str]) -> dict[str, torch.Tensor]:
-        tensors = _get_named_tensors(self._module)
+        tensors = get_named_tensors(self._module)
         return {name: tensors[name] for name in names if name in tensors}
 
-    def begin_call(self, directory: Path | None, *, needs_restore: bool) -> None:
+    def begin_call(self, directory: Path | None, *, has_failed: bool) -> CallStart:
+        """Load the saved entries in the first call, and if the last `fit` `has_failed`."""
         entries = ModuleEntries(self._module, self._exclude).excluded
         self._aliased_names |= list_aliased_names(self._select_tensors(entries))
-        if needs_restore and entries:
+        if self._initial_file is not None and not has_failed:
+            self._initial_file.close()
+            self._initial_file = None
+        is_same_site = self._is_restored and directory == self._directory
+        if (entries or self._dynamic_tensors) and (has_failed or not is_same_site):
+            self._is_restored = False
+            if self._initial_file is not None:
+                self._initial_file.seek(0)
+                self._load_entries(directory, self._initial_file.read())
             saved_names = self.restore_entries(directory)
             entries = ModuleEntries(self._module, self._exclude).excluded
-            if saved_names is not None and self._before_call is not None:
-                # What the failed call added stays, and is checked as a result of this one.
-                entries = {name: value for name, value in entries.items() if name in saved_names}
-            elif saved_names != entries.keys():  # A failed call must return to these values.
-                self.save_entries(directory, entries)
-        self._before_call = _summarize_entries(entries)
-        self._registrations_before_call = self._list_registrations(entries.keys(), ())
-        self._tensors_before_call = self._select_tensors(entries)
-        if self._rollback is None:
-            self._rollback = StructureRollback(self._module, self._exclude)
+            if saved_names != entries.keys() and self._initial_file is None:
+                file = tempfile.TemporaryFile(dir=directory)  # noqa: SIM115 - it outlives the call
+                weakref.finalize(self, file.close)
+                torch.save(self._collect_state(entries), file)
+                self._initial_file = file
+        self._is_restored = True
+        self._directory = directory
+        return CallStart(
+            _summarize_entries(entries),
+            self._list_registrations(entries.keys(), ()),
+            self._select_tensors(entries),
+            list_layer_types(self._module),
+            list_computed_names(self._module),
+            set(entries),
+        )
 
-    def save_result(self, directory: Path | None, entries: Mapping[str, Any]) -> None:
-        before, after = self._before_call, _summarize_entries(entries)
-        assert before is not None
+    def save_result(self, start: CallStart, entries: Mapping[str, Any]) -> None:
+        before, after = start.summary, _summarize_entries(entries)
+        self._require_restorable_layers(start, entries.keys())
         require_no_divergence(before.counts, after.counts)
         names = _list_changed_names(before, after) | (self._dynamic_tensors.keys() & after.layouts)
-        names |= self._list_retied_names(after.layouts.keys() & before.layouts)
+        names |= self._list_retied_names(start, after.layouts.keys() & before.layouts)
         names |= _list_reordered_names(before, after)
         aliases = {
             name for name, (_, first_name) in self._dynamic_tensors.items() if name != first_name
         }
-        tensors = _get_named_tensors(self._module)
+        tensors = get_named_tensors(self._module)
         replaced_names = {
-            name for name, old in self._tensors_before_call.items() if tensors.get(name) is not old
+            name for name, old in start.tensors.items() if tensors.get(name) is not old
         }
         defined_names = before.layouts.keys() - aliases - replaced_names
         self._dynamic_tensors |= self._list_registrations(names, defined_names)
         self._dynamic_tensors = dict(
             sorted(self._dynamic_tensors.items(), key=lambda item: item[0] in replaced_names)
         )
-        self.save_entries(directory, entries)
-        self._before_call, self._tensors_before_call = None, {}
+        state = self._collect_state(entries)
+        self._file.serialize_state(self._directory, lambda file: torch.save(state, file))
 
-    def _restore_ties(self) -> None:
-        """Give retied names their tensors from before the call, to which an optimizer refers."""
-        owners = dict(self._module.named_modules(remove_duplicate=False))
-        current = self._select_tensors(self._tensors_before_call)
-        aliased_names = list_aliased_names(current) | list_aliased_names(self._tensors_before_call)
-        replaced_buffer_names = {
-            name
-            for name in aliased_names & current.keys()
-            if current[name] is not self._tensors_before_call[name]
-            and not isinstance(current[name], torch.nn.Parameter)
-        }
-        retied_names = self._list_retied_names(self._tensors_before_call.keys())
-        for name in sorted(retied_names | replaced_buffer_names):
-            owner_name, _, attribute = name.rpartition(".")
-            if owner_name in owners:
-                _register_tensor(owners[owner_name], attribute, self._tensors_before_call[name])
+    def _require_restorable_layers(self, start: CallStart, names: Set[str]) -> None:
+        """The file holds no code, so a new process has only the layers that the script builds."""
+        names = start.names | set(names)
+        layer_types = list_layer_types(self._module)
+        changed_names = {
+            owner_name
+            for owner_name in {name.rpartition(".")[0] for name in names}
+            if layer_types.get(owner_name) is not start.layer_types.get(owner_name)
+        } | (names & (start.computed_names ^ list_computed_names(self._module)))
+        if changed_names:
+            raise ConfigurationError(
+                f"fit added, removed or replaced the excluded submodule, parametrization or hook "
+                f"of {sorted(changed_names)[:5]}, which a new process could not restore; build the "
+                "module that way before create_trainer, or keep that layer outside the module "
+                "and save it with secagg.save_state"
+            )
 
-    def _list_retied_names(self, names: Set[str]) -> set[str]:
+    def _list_retied_names(self, start: CallStart, names: Set[str]) -> set[str]:
         """Return all names of each tensor that has gained or lost a name during the call."""
-        before = {name: self._registrations_before_call[name][1] for name in names}
+        before = {name: start.registrations[name][1] for name in names}
         after = {name: item[1] for name, item in self._list_registrations(names, ()).items()}
         moved_names = [name for name in names if before[name] != after[name]]
         first_names = {ties[name] for name in moved_names for ties in (before, after)}
@@ -200,7 +218,7 @@ class ExcludedState:
     ) -> dict[str, _Registration]:
         """A tied name of `defined_names` comes first, because a restart has its tensor."""
         parameters = dict(self._module.named_parameters(remove_duplicate=False))
-        tensors = _get_named_tensors(self._module)
+        tensors = get_named_tensors(self._module)
         owners = dict(self._module.named_modules(remove_duplicate=False))
         first_names: dict[int, str] = {}
         for name in sorted(tensors, key=lambda item: (item not in defined_names, item)):
@@ -217,7 +235,7 @@ class ExcludedState:
             registrations[name] = registration
         return registrations
 
-    def save_entries(self, directory: Path | None, entries: Mapping[str, Any]) -> None:
+    def _collect_state(self, entries: Mapping[str, Any]) -> dict[str, Any]:
         """Refuse an entry now if it would fail to load after a restart."""
         state: dict[str, Any] = OrderedDict()
         for name, value in entries.items():
@@ -225,7 +243,7 @@ class ExcludedState:
                 continue
             try:
                 # torch.save writes a view's whole storage, which may hold federated tensors.
-                state[name] = copy_entry(value)
+                state[name] = value if _fills_storage(value) else copy_entry(value)
                 if type(value) is not torch.Tensor:
                     _load_bytes(_save_bytes(state[name]))
             except Exception:  # Serialization runs the entry's own code.
@@ -236,7 +254,7 @@ class ExcludedState:
         if self._dynamic_tensors:
             state[_DYNAMIC_KEY] = self._dynamic_tensors
         vars(state)["layers"] = self._describe_layers(entries.keys())
-        self._file.write_state(directory, _save_bytes(state))
+        return state
 
     def _describe_layers(self, names: Set[str]) -> dict[str, Any]:
         owner_names = {name.rpartition(".")[0] for name in names}
@@ -262,18 +280,16 @@ class ExcludedState:
         """Return the names of the saved entries, or None if there is no file."""
         if (data := self._file.read_state(directory)) is None:
             return None
+        return self._load_entries(directory, data)
+
+    def _load_entries(self, directory: Path | None, data: bytes) -> set[str]:
         saved = _load_bytes(data)
         self._dynamic_tensors = saved.pop(_DYNAMIC_KEY, {})
         layers = getattr(saved, "layers", {})
-        self._restore_ties()
         self._restore_pruning(saved.keys(), set(layers.get("pruned_names", ())))
         entries = ModuleEntries(self._module, self._exclude)
         dynamic_names = set(self._dynamic_tensors)
         registrations = self._dynamic_tensors
-        if (before := self._before_call) is not None:  # The last call failed.
-            registrations = self._registrations_before_call | registrations
-            changed_names = _list_changed_names(before, _summarize_entries(entries.excluded))
-            dynamic_names |= changed_names & before.layouts.keys()
         owners = dict(self._module.named_modules(remove_duplicate=False))
         if not isinstance(saved, OrderedDict):  # Release 0.2.0 named none, so any buffer may be.
             for name, layout in _summarize_entries(saved).layouts.items():
@@ -306,7 +322,7 @@ class ExcludedState:
                     vars(owner).update(layers.get("sizes", {}).get(name.rpartition(".")[0], {}))
                 self._restore_layout(owner, name, saved.get(name), registration, tensors)
         if isinstance(saved, OrderedDict):
-            _restore_key_order(owners, list(saved), dynamic_names if before is None else saved)
+            _restore_key_order(owners, list(saved), dynamic_names)
         entries = ModuleEntries(self._module, self._exclude)
         if unknown_names := sorted(saved.keys() - entries.excluded.keys()):
             raise self._file.create_mismatch_error(
@@ -382,6 +398,14 @@ class ExcludedState:
             current.data, current.grad = saved.to(current.device, copy=True), None
 
 
+def _fills_storage(value: Any) -> bool:
+    return (
+        is_dense_tensor(value)
+        and value.is_contiguous()
+        and value.nbytes == value.untyped_storage().nbytes()
+    )
+
+
 def _needs_resize(current: Any, saved: Any) -> bool:
     return is_dense_tensor(saved) and not (
         is_dense_tensor(current) and current.shape == saved.shape
@@ -429,11 +453,6 @@ def _restore_key_order(
             unsaved_keys, ordered_keys = set(owner) - set(saved_keys), iter(saved_keys)
             for key in [item if item in unsaved_keys else next(ordered_keys) for item in owner]:
                 owner[key] = owner.pop(key)
-
-
-def _get_named_tensors(module: torch.nn.Module) -> dict[str, torch.Tensor]:
-    parameters = module.named_parameters(remove_duplicate=False)
-    return dict([*parameters, *module.named_buffers(remove_duplicate=False)])
 
 
 def _register_tensor(owner: torch.nn.Module, attribute: str, tensor: torch.Tensor) -> None:

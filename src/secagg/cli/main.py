@@ -20,6 +20,7 @@ from secagg.cli import (
     models,
     nodes,
     simulate,
+    site_state,
     sites,
     status,
     trainer_config,
@@ -30,8 +31,9 @@ from secagg.cli.options import LogFormat, LogLevel, create_group
 from secagg.cli.output import print_error
 from secagg.cli.site_check import check_site
 from secagg.errors import SecaggError
+from secagg.init_process import fork_if_init_process
 from secagg.logs import configure_logging
-from secagg.signal_exits import SignalExitGuard
+from secagg.signal_exits import preserve_keyboard_interrupt
 
 app = create_group("Replicated, dropout-tolerant secure aggregation for federated training.")
 app.command("demo")(demo.start_demo)
@@ -49,6 +51,7 @@ app.add_typer(nodes.cluster_app, name="cluster")
 app.add_typer(nodes.coordinator_app, name="coordinator")
 app.add_typer(nodes.aggregator_app, name="aggregator")
 sites.app.command("check")(check_site)
+sites.app.add_typer(site_state.app, name="state")
 app.add_typer(sites.app, name="site")
 app.add_typer(models.app, name="model")
 app.add_typer(control.settings_app, name="settings")
@@ -77,7 +80,7 @@ def apply_global_options(
         ),
     ] = False,
 ) -> None:
-    context.with_resource(SignalExitGuard().preserve_exit())
+    context.with_resource(preserve_keyboard_interrupt())
     configure_logging(log_format=log_format, log_level=log_level)
     if context.invoked_subcommand != "site":
         # Only users' trainers gain from BLAS. Its idle threads would spin on every core.
@@ -85,6 +88,7 @@ def apply_global_options(
 
 
 def main() -> None:
+    fork_if_init_process()
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")
     try:

@@ -37,6 +37,8 @@ class TrainContext:
     """A private directory of this site that outlives a restart. `site check` passes a copy."""
     config: Mapping[str, bool | int | float | str] = field(default_factory=dict)
     """The federation's values for all trainers, such as a learning rate."""
+    previous_call_failed: bool = False
+    """Whether the site's previous call failed, or its update was withdrawn as an outlier."""
 
 
 @dataclass(frozen=True, repr=False)

@@ -15,10 +15,10 @@ import msgspec
 from secagg.errors import SecaggError
 from secagg.site.processes.agent_messages import AgentFailure, AgentOptions, AgentOutput
 from secagg.site.processes.channel import Channel
-from secagg.site.processes.interruption import InterruptibleTrainer
+from secagg.site.processes.interruption import CallInterrupter
 from secagg.site.processes.lifetime import STOP_TIMEOUT_SECONDS, describe_exit, get_python_command
 from secagg.site.processes.ranks import BUSY_RANKS_ATTRIBUTE
-from secagg.site.processes.trainer_host import CallInterrupted, serve_calls
+from secagg.site.processes.trainer_host import serve_calls
 from secagg.site.training import Trainer
 
 _busy_rank_ids: dict[Path, list[int]] = {}
@@ -33,7 +33,8 @@ class AgentChild:
     ) -> None:
         self.outcome: Future[None] = Future()
         self.outcome.set_running_or_notify_cancel()
-        self._trainer = InterruptibleTrainer(trainer)
+        self._trainer = trainer
+        self._interrupter = CallInterrupter()
         self._channel, self._child_socket = Channel.create_pair()
         self._process: subprocess.Popen[bytes] | None = None
         self._options = AgentOptions(
@@ -53,10 +54,9 @@ class AgentChild:
 
         An exception stops the agent. It is raised, or first passed to `report_error` instead.
         """
-        with self._channel.socket, self._trainer.handle_interrupt_signal():
+        with self._channel.socket:
             try:
-                with contextlib.suppress(CallInterrupted):
-                    serve_calls(self._channel, self._trainer.call)
+                serve_calls(self._channel, self._trainer, self._interrupter)
             except BaseException as error:
                 if report_error is None:
                     raise
@@ -83,7 +83,7 @@ class AgentChild:
         else:
             self.outcome.set_result(None)
         self._channel.shut_down()
-        self._trainer.interrupt()
+        self._interrupter.interrupt_call()
 
     def _run_agent(self) -> None:
         environment = os.environ | {

@@ -7,12 +7,26 @@ from collections.abc import Awaitable, Callable
 
 from secagg.configuration import ClientDirectory
 from secagg.core_dumps import disable_core_dumps
+from secagg.protocol.messages import SiteMessage, Withdrawal, WithdrawalReason
 from secagg.site.agent import SiteAgent
 from secagg.site.processes.allocator import configure_allocator
 from secagg.site.processes.trainer_child import TrainerChild, TrainerCommand
 from secagg.site.processes.trainer_client import TrainerClient, TrainerProcess, get_call_timeout
 from secagg.site.round_log import RoundLog
+from secagg.site.state_generations import StateGenerations
 from secagg.transport.event_loop import run_event_loop
+
+
+class _OutlierObserver(RoundLog):
+    """Also tells the trainer's client when the site withdraws its update as an outlier."""
+
+    def __init__(self, client: TrainerClient) -> None:
+        super().__init__(client.produce_update)
+        self._client = client
+
+    async def before_send(self, message: SiteMessage) -> None:
+        if isinstance(message, Withdrawal) and message.reason is WithdrawalReason.OUTLIER:
+            self._client.reject_last_call()
 
 
 async def run_agent(
@@ -22,8 +36,9 @@ async def run_agent(
     until_version: int | None,
 ) -> None:
     configure_allocator()
-    client = TrainerClient(trainer, lambda: get_call_timeout(log.round_seconds))
-    log: RoundLog = RoundLog(client.produce_update)
+    generations = StateGenerations(directory.data_directory.absolute())
+    client = TrainerClient(trainer, lambda: get_call_timeout(log.round_seconds), generations)
+    log: RoundLog = _OutlierObserver(client)
     async with contextlib.aclosing(client):
         await SiteAgent(directory, log.produce_update, observer=log, proxy=proxy).run(until_version)
 

@@ -147,19 +147,13 @@ class RankServer:
             self._answer_deadline = get_monotonic_time() + STOP_TIMEOUT_SECONDS
         self._sent_counts: dict[int, int] = {}
         """The value of `_call_count` for the last call that each rank got."""
-        self._has_rank_exited = False
-        self.has_raised_with_ranks = False
-        """Whether rank 0 raised in the last call while a further rank was connected."""
+        self.has_rank_raised = False
+        """Whether the trainer has raised an exception in a further rank."""
         self._changed = Notifier()
 
     @property
-    def has_failed_after_exit(self) -> bool:
-        """Whether a rank has exited, and the last call failed."""
-        return self._has_rank_exited and self._answer_deadline is not None
-
-    def reset_ranks(self) -> None:
-        """The trainer's process group has ended."""
-        self._busy_ranks, self._has_rank_exited = set(), False
+    def has_busy_rank(self) -> bool:
+        return bool(self._busy_ranks)
 
     async def wait_for_previous_call(self) -> bool:
         """Return False if a rank stays in a call that rank 0 left with a failure."""
@@ -179,7 +173,7 @@ class RankServer:
         receive_answer: Callable[[], Awaitable[Packet]],
     ) -> Packet:
         """Send `call` to every rank. `channel` and `receive_answer` are those of rank 0."""
-        self._answer_deadline, self.has_raised_with_ranks = None, False
+        self._answer_deadline = None
         self._call = (call, map_file(descriptor))
         self._call_count += 1
         self._changed.notify()
@@ -194,7 +188,6 @@ class RankServer:
             self._call = None
         if isinstance(packet.message, Failed):
             self._answer_deadline = get_monotonic_time() + STOP_TIMEOUT_SECONDS
-            self.has_raised_with_ranks = bool(packet.message.traceback and self._sent_counts)
         return packet
 
     async def serve_ranks(self, trainer_process_id: int) -> NoReturn:
@@ -224,6 +217,7 @@ class RankServer:
                 self._set_busy(process_id, False)
                 if isinstance(packet.message, Failed) and packet.message.traceback:
                     logger.error("a further rank failed: %s", packet.message.description)
+                    self.has_rank_raised = True
                 del packet  # It may hold a trained model.
                 self._sent_counts[process_id] = served_count
                 if (call := await self._wait_for_next_call(channel, served_count)) is None:
@@ -237,7 +231,8 @@ class RankServer:
         self._record_exit(process_id)  # Not after a cancellation, which ends only the agent.
 
     def _record_exit(self, process_id: int) -> None:
-        self._has_rank_exited = True
+        if process_id in self._busy_ranks:
+            logger.error("a further rank has exited during a call")
         self._sent_counts.pop(process_id, None)
         self._set_busy(process_id, False)
 

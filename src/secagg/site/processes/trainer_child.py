@@ -1,19 +1,26 @@
-"""The trainer as a child of the agent, which replaces it after a crash or a hung call."""
+"""The trainer as a child of the agent, which replaces it after every failed call.
+
+The replacement starts at once, so that its import overlaps the rest of the round. An import is no
+part of a call: it has its own timeout, and continues when a round ends without it.
+"""
 
 import asyncio
 import contextlib
 import logging
 import os
 import signal
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Coroutine, Sequence
 from dataclasses import dataclass
+from typing import Any, TypeVar
 
 import msgspec
+import psutil
 
+from secagg.concurrency import get_monotonic_time
 from secagg.configuration import ClientDirectory
 from secagg.errors import ConfigurationError
 from secagg.protocol.messages import WithdrawalReason
-from secagg.site.processes.channel import Call, Channel, Failed, Packet
+from secagg.site.processes.channel import Call, Channel, Failed, Packet, Returned
 from secagg.site.processes.lifetime import (
     STACK_DUMP_SIGNAL,
     STOP_TIMEOUT_SECONDS,
@@ -21,12 +28,16 @@ from secagg.site.processes.lifetime import (
     get_python_command,
 )
 from secagg.site.processes.ranks import RankServer
-from secagg.site.processes.trainer_client import TrainerProcess
+from secagg.site.processes.trainer_client import MAX_TIMEOUT_FACTOR, TrainerProcess
 from secagg.site.processes.trainer_options import OPTIONS_VARIABLE, TrainerOptions
 from secagg.site.training import TRAINER_DIRECTORY_NAME, TrainerError
 from secagg.storage.files import delete_temporary_files
 
 logger = logging.getLogger(__name__)
+
+ResultT = TypeVar("ResultT")
+_STANDBY_MEMORY_FACTOR = 4
+"""A standby starts only if the available memory holds this many imported processes."""
 
 
 @dataclass(frozen=True)
@@ -46,6 +57,10 @@ class _Process:
         self, process: asyncio.subprocess.Process, channel: Channel, ranks: RankServer
     ) -> None:
         self._process, self.channel = process, channel
+        self.ranks = ranks
+        self.is_busy = True
+        """Whether it is importing the trainer or in a call."""
+        self.has_returned_result = False
         self._is_terminating = False
         self._rank_task = asyncio.create_task(ranks.serve_ranks(process.pid))
         self._exit_task = asyncio.create_task(self._wait_for_exit())
@@ -53,6 +68,11 @@ class _Process:
     @property
     def has_exited(self) -> bool:
         return self._exit_task.done()
+
+    def measure_memory(self) -> int:
+        with contextlib.suppress(psutil.Error):
+            return psutil.Process(self._process.pid).memory_info().rss
+        return 0
 
     async def receive(self) -> Packet:
         if (packet := await self.channel.receive_async()) is None:
@@ -96,14 +116,35 @@ class _Process:
 
 
 class TrainerChild:
-    """The next call starts the replacement of a process that has ended."""
+    """Implements `ProcessControl`. No process gets a call after one of its calls has failed.
+
+    If an import takes most of a round and new processes fail in their first call, one process at
+    a time may never contribute. A standby is then imported beside the replacement, and takes over
+    if that one fails too. It is discarded at the first result, because it may have read files
+    during its import that a successful call makes outdated.
+    """
 
     def __init__(self, directory: ClientDirectory, command: TrainerCommand) -> None:
-        self._directory, self._command = directory, command
-        self._ranks = RankServer(directory.path)
+        self._directory = directory
+        self._command = command
         self._process: _Process | None = None
-        self._is_idle = False
+        """The process that gets the next call. None during a replacement, or if that failed."""
+        self._replacement: asyncio.Task[None] | None = None
+        self._standby: asyncio.Task[_Process] | None = None
+        self._needs_standby = False
+        self._live_processes: set[_Process] = set()
+        self._tasks: set[asyncio.Task[object]] = set()
         self._lifetime_descriptor = -1
+        self._call_timeout_seconds = 0.0
+        self._import_seconds = 0.0
+        """Of the slowest successful import."""
+        self._import_memory = 0
+        """In bytes, after the last successful import."""
+        self._import_timeout_factor = 1
+        """Doubles with each import that is killed, like the timeout of a call."""
+        self._import_overdue_at = 0.0
+        """From this monotonic time on, no round waits for the replacement."""
+        self._replacement_count = 0
 
     @contextlib.asynccontextmanager
     async def start(self) -> AsyncIterator[TrainerProcess]:
@@ -111,59 +152,136 @@ class TrainerChild:
         self._lifetime_descriptor, write_descriptor = os.pipe()
         try:
             try:
-                await self._start_process()
+                self._process = await self._import_trainer(None)
             except TrainerError as error:
                 raise ConfigurationError(str(error)) from None
-            yield TrainerProcess(self._exchange, self._kill)
+            yield TrainerProcess(self._exchange, self)
         except BaseException:
-            self._is_idle = False
+            if self._process is not None:
+                self._process.is_busy = True  # A stopped site passes SIGTERM on in any case.
             raise
         finally:
-            if self._process is not None:
-                if not self._is_idle:
-                    self._process.terminate_group()
-                await self._process.stop()
+            for task in self._tasks:
+                task.cancel()
+            await asyncio.gather(*self._tasks, return_exceptions=True)
+            await asyncio.gather(*map(self._stop_process, list(self._live_processes)))
             os.close(self._lifetime_descriptor)
             os.close(write_descriptor)
 
-    async def _exchange(self, call: Call, descriptor: int) -> Packet:
-        process = self._process
-        if self._is_idle and not await self._ranks.wait_for_previous_call():
-            logger.error("a further rank has not returned from the call that failed in rank 0")
-            self._is_idle = False
-        elif self._is_idle and self._ranks.has_failed_after_exit:
-            logger.error("a further rank has exited, and the last call failed")
-            self._is_idle = False
-        elif self._is_idle and self._ranks.has_raised_with_ranks:
-            # A failed collective operation closes the connections between the ranks permanently.
-            logger.error("rank 0 raised an exception, so its process group may be unusable")
-            self._is_idle = False
-        if process is None or process.has_exited or not self._is_idle:
-            logger.warning("starting a new process for the trainer")
-            process = await self._start_process()
-        self._is_idle = False
-        packet = await self._ranks.run_call(call, descriptor, process.channel, process.receive)
-        self._is_idle = True
-        return packet
-
-    async def _kill(self) -> None:
+    async def kill_process(self) -> None:
         """The process first writes the stacks of its threads to standard error."""
         if self._process is not None:
             self._process.send_signal(STACK_DUMP_SIGNAL)
             await self._process.stop()
 
-    async def _start_process(self) -> _Process:
-        self._is_idle = False
-        if self._process is not None:
-            await self._process.stop()
-            self._ranks.reset_ranks()
+    def replace_process(self, timeout_seconds: float) -> None:
+        if self._replacement is not None:
+            return
+        process, self._process = self._process, None
+        if process is not None and self._replacement_count and not process.has_returned_result:
+            self._needs_standby = self._import_seconds > timeout_seconds / 2
+        self._replacement_count += 1
+        timeout_seconds = max(timeout_seconds, 2 * self._import_seconds)
+        self._import_overdue_at = get_monotonic_time() + STOP_TIMEOUT_SECONDS + timeout_seconds
+        self._replacement = self._start_task(
+            self._replace_process(process, self._import_timeout_factor * timeout_seconds)
+        )
+
+    async def wait_until_ready(self, timeout_seconds: float) -> bool:
+        self._call_timeout_seconds = timeout_seconds
+        if self._process is None or self._process.has_exited:
+            self.replace_process(timeout_seconds)
+        if (replacement := self._replacement) is None:
+            return False
+        seconds_left = max(0.0, self._import_overdue_at - get_monotonic_time())
+        await asyncio.wait([replacement], timeout=seconds_left)
+        if not replacement.done():
+            description = "the trainer's import in its new process has not returned"
+            raise TrainerError(WithdrawalReason.TRAINING_TIMED_OUT, description)
+        replacement.result()
+        return True
+
+    async def _exchange(self, call: Call, descriptor: int) -> Packet:
+        if (process := self._process) is not None:
+            await process.ranks.wait_for_previous_call()
+            if process.ranks.has_rank_raised:
+                self.replace_process(self._call_timeout_seconds)
+        await self.wait_until_ready(self._call_timeout_seconds)
+        process = self._process
+        assert process is not None
+        process.is_busy = True
+        packet = await process.ranks.run_call(call, descriptor, process.channel, process.receive)
+        process.is_busy = False
+        if isinstance(packet.message, Returned):
+            process.has_returned_result = True
+            if (standby := self._standby) is not None:
+                self._standby = None
+                self._needs_standby = False
+                self._start_task(self._discard_standby(standby))
+        return packet
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, ResultT]) -> asyncio.Task[ResultT]:
+        def release_task(task: asyncio.Task[ResultT]) -> None:
+            self._tasks.discard(task)
+            if not task.cancelled() and (error := task.exception()):
+                logger.error("cannot start a new process for the trainer: %s", error)
+
+        self._tasks.add(task := asyncio.create_task(coroutine))
+        task.add_done_callback(release_task)
+        return task
+
+    async def _replace_process(self, process: _Process | None, timeout_seconds: float) -> None:
+        try:
+            logger.warning("starting a new process for the trainer")
+            if process is not None:
+                if process.ranks.has_busy_rank:
+                    logger.warning("a further rank has not returned from its call, and is stopped")
+                await self._stop_process(process)
+            if (standby := self._standby) is not None:
+                self._standby = None
+                self._process = await standby
+                return
             delete_temporary_files(self._directory.data_directory / TRAINER_DIRECTORY_NAME)
-        self._process = await self._spawn_process()
-        message, _ = await self._process.receive()
-        if isinstance(message, Failed):
-            raise TrainerError(WithdrawalReason.TRAINING_FAILED, message.description)
-        self._is_idle = True
-        return self._process
+            required_memory = _STANDBY_MEMORY_FACTOR * self._import_memory
+            if self._needs_standby and psutil.virtual_memory().available > required_memory:
+                logger.warning("starting a standby too, because the trainer's import is slow")
+                self._standby = self._start_task(self._import_trainer(timeout_seconds))
+            self._process = await self._import_trainer(timeout_seconds)
+        finally:
+            self._replacement = None
+
+    async def _discard_standby(self, standby: asyncio.Task[_Process]) -> None:
+        if not standby.cancel() and standby.exception() is None:
+            await self._stop_process(standby.result())
+
+    async def _stop_process(self, process: _Process) -> None:
+        if process.is_busy:
+            process.terminate_group()
+        await process.stop()
+        self._live_processes.discard(process)
+
+    async def _import_trainer(self, timeout_seconds: float | None) -> _Process:
+        started_at = get_monotonic_time()
+        self._live_processes.add(process := await self._spawn_process())
+        try:
+            try:
+                message, _ = await asyncio.wait_for(process.receive(), timeout_seconds)
+            except TimeoutError:
+                process.send_signal(STACK_DUMP_SIGNAL)
+                factor = min(2 * self._import_timeout_factor, MAX_TIMEOUT_FACTOR)
+                self._import_timeout_factor = factor
+                description = f"the trainer's import has not returned after {timeout_seconds:.0f} s"
+                raise TrainerError(WithdrawalReason.TRAINING_TIMED_OUT, description) from None
+            process.is_busy = False
+            if isinstance(message, Failed):
+                raise TrainerError(WithdrawalReason.TRAINING_FAILED, message.description)
+        except BaseException:
+            await self._stop_process(process)
+            raise
+        self._import_seconds = max(self._import_seconds, get_monotonic_time() - started_at)
+        self._import_memory = process.measure_memory()
+        self._import_timeout_factor = 1
+        return process
 
     async def _spawn_process(self) -> _Process:
         channel, child_socket = Channel.create_pair()
@@ -185,4 +303,4 @@ class TrainerChild:
                 pass_fds=[child_socket.fileno(), self._lifetime_descriptor],
                 start_new_session=True,
             )
-        return _Process(process, channel, self._ranks)
+        return _Process(process, channel, RankServer(self._directory.path))

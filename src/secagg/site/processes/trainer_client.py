@@ -1,4 +1,8 @@
-"""The agent's side of the channel: one call at a time, and what happens to a call that hangs.
+"""The agent's side of the channel: one call at a time, and what happens to a call that fails.
+
+A call has failed if it raised, returned an invalid result, crashed, was killed, or if its update
+was withdrawn as an outlier. The state files then return to what they were before the call, and the
+process is replaced where that is possible. Nothing else can undo arbitrary code.
 
 A call is hung once it has run for so long that no attempt could count its result. The site then
 withdraws from later rounds at once, until the call returns or its process is replaced.
@@ -6,13 +10,15 @@ withdraws from later rounds at once, until the call returns or its process is re
 
 import asyncio
 import contextlib
+import functools
 import logging
 import time
-from collections.abc import Awaitable, Callable, Coroutine
-from dataclasses import dataclass
-from typing import Any, NamedTuple
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass, replace
+from typing import Any, NamedTuple, Protocol
 
 from secagg.concurrency import get_monotonic_time, run_in_thread_to_completion
+from secagg.errors import SecaggError
 from secagg.protocol.messages import WithdrawalReason
 from secagg.protocol.settings import Settings
 from secagg.protocol.vector.model import Model
@@ -20,11 +26,19 @@ from secagg.protocol.vector.update import Update
 from secagg.site.processes.allocator import release_free_memory
 from secagg.site.processes.channel import Call, Failed, Packet, Returned
 from secagg.site.processes.shared_memory import create_file
-from secagg.site.training import TrainContext, TrainedUpdate, TrainerError, TrainResult
+from secagg.site.state_generations import StateGenerations
+from secagg.site.training import (
+    InvalidResultError,
+    TrainContext,
+    TrainedUpdate,
+    TrainerError,
+    TrainResult,
+)
 
 logger = logging.getLogger(__name__)
 
-_MAX_REPLACEMENT_FACTOR = 16
+MAX_TIMEOUT_FACTOR = 16
+_REPEATED_FAILURE_COUNT = 3
 _MIN_TIME_FRACTION = 1 / 8
 """Of the time until `context.deadline`. With less, a trainer would be averaged almost untrained."""
 
@@ -33,10 +47,23 @@ class TrainerTraceback(Exception):  # noqa: N818 - it is logged, never raised
     """The traceback of an exception in the trainer's process."""
 
 
+class ProcessControl(Protocol):
+    """`timeout_seconds` is the timeout of a call, from which that of an import derives."""
+
+    async def kill_process(self) -> None:
+        """Log the stacks of a hung process, and return once it has ended."""
+
+    def replace_process(self, timeout_seconds: float) -> None:
+        """Begin to end the process and to import the trainer in a new one."""
+
+    async def wait_until_ready(self, timeout_seconds: float) -> bool:
+        """Return whether an import was awaited. A cancellation leaves that import running."""
+
+
 class TrainerProcess(NamedTuple):
     exchange: Callable[[Call, int], Coroutine[Any, Any, Packet]]
     """Sends a call with the descriptor of its model's file, and returns the answer."""
-    kill: Callable[[], Awaitable[None]] | None = None
+    control: ProcessControl | None = None
     """None if the process cannot be replaced."""
 
 
@@ -54,9 +81,23 @@ class _RunningCall:
 
 
 class TrainerClient:
-    def __init__(self, process: TrainerProcess, get_timeout_seconds: Callable[[], float]) -> None:
-        self._process, self._get_timeout_seconds = process, get_timeout_seconds
+    """Without `generations`, a failed call is neither undone nor followed by a new process."""
+
+    def __init__(
+        self,
+        process: TrainerProcess,
+        get_timeout_seconds: Callable[[], float],
+        generations: StateGenerations | None = None,
+    ) -> None:
+        self._process = process
+        self._get_timeout_seconds = get_timeout_seconds
+        self._generations = generations
         self._call: _RunningCall | None = None
+        self._undo_task: asyncio.Task[None] | None = None
+        """Restores the state files after the last call. None unless that call has failed."""
+        self._has_called = False
+        self._failure_count = 0
+        """Of consecutive calls."""
         self._replacement_factor = 1
         """Doubles with each replacement, so that a slow first call, which loads data or compiles,
         eventually returns, and so that a trainer that always hangs delays ever fewer rounds."""
@@ -64,15 +105,19 @@ class TrainerClient:
     async def produce_update(self, model: Model, context: TrainContext) -> Update:
         """A cancellation leaves the call running, and discards its result."""
         has_waited, planned_seconds = self._call is not None, context.deadline - time.time()
+        release_free_memory()  # The site needs the most memory during a call, even a hung one.
         await self._wait_for_abandoned_call()
+        if self._undo_task is not None:
+            await asyncio.shield(self._undo_task)
+        if (control := self._process.control) is not None:
+            has_waited |= await control.wait_until_ready(self._get_timeout_seconds())
         seconds_left = max(0.0, context.deadline - time.time())
         if has_waited and seconds_left < _MIN_TIME_FRACTION * planned_seconds:
             raise TrainerError(
                 WithdrawalReason.TRAINING_TIMED_OUT,
-                f"the trainer's previous call left {seconds_left:.1f} s of {planned_seconds:.1f} s "
-                "until context.deadline",
+                f"the trainer's previous call or its import left {seconds_left:.1f} s of "
+                f"{planned_seconds:.1f} s until context.deadline",
             )
-        release_free_memory()  # The site needs the most memory during a call.
         with contextlib.ExitStack() as stack:  # An abandoned call retains the file, not `model`.
             descriptor = await run_in_thread_to_completion(
                 lambda: stack.enter_context(create_file(model.data))
@@ -85,12 +130,55 @@ class TrainerClient:
             raise TrainerError(WithdrawalReason.TRAINING_FAILED, message.description) from cause
         assert isinstance(message, Returned)
         result = TrainResult(Model(data).get_arrays(), message.sample_count, message.metrics)
-        return await asyncio.to_thread(TrainedUpdate, model, result)
+        try:
+            return await asyncio.to_thread(TrainedUpdate, model, result)
+        except InvalidResultError:
+            self.reject_last_call()
+            raise
+
+    def reject_last_call(self) -> None:
+        """Treat the call that has returned as failed. Idempotent."""
+        if self._has_called and self._call is None:
+            self._undo_call()
 
     async def aclose(self) -> None:
         if self._call is not None:
             self._call.task.cancel()
             await asyncio.wait([self._call.task])
+        if self._undo_task is not None:
+            await asyncio.wait([self._undo_task])
+
+    def _undo_call(self) -> None:
+        """The process is idle or has ended, so it writes no state file."""
+        if self._generations is not None and self._undo_task is None:
+            self._undo_task = asyncio.create_task(self._restore_state(self._generations))
+
+    async def _restore_state(self, generations: StateGenerations) -> None:
+        self._failure_count += 1
+        try:
+            await run_in_thread_to_completion(generations.undo_call)
+        except (OSError, SecaggError) as error:
+            logger.error("cannot restore the trainer's state from before its call: %s", error)
+        if (control := self._process.control) is not None:
+            control.replace_process(self._get_timeout_seconds())
+        if self._failure_count % _REPEATED_FAILURE_COUNT == 0:
+            logger.warning(
+                "%d consecutive calls have failed. If the trainer's saved state has diverged, "
+                "`secagg site state list` shows its earlier generations%s",
+                self._failure_count,
+                "" if self._process.control else "; if its variables have, restart the script",
+            )
+
+    async def _begin_call(self, context: TrainContext) -> TrainContext:
+        if self._generations is None:
+            return context
+        begin_call = functools.partial(self._generations.begin_call, context.version)
+        has_failed = await run_in_thread_to_completion(begin_call)
+        if self._undo_task is None:
+            self._failure_count = 0
+        self._undo_task = None
+        self._has_called = True
+        return replace(context, previous_call_failed=has_failed)
 
     async def _wait_for_abandoned_call(self) -> None:
         if (call := self._call) is None:
@@ -113,7 +201,7 @@ class TrainerClient:
             task,
             context.version,
             hung_at=get_monotonic_time() + timeout_seconds,
-            is_replaced_when_hung=bool(self._process.kill) and self._replacement_factor == 1,
+            is_replaced_when_hung=bool(self._process.control) and self._replacement_factor == 1,
         )
         return task
 
@@ -126,13 +214,26 @@ class TrainerClient:
     async def _run_call(
         self, descriptor: int, context: TrainContext, timeout_seconds: float
     ) -> Packet:
-        exchange = asyncio.create_task(self._process.exchange(Call(context), descriptor))
+        call = Call(await self._begin_call(context))
+        try:
+            packet = await self._exchange_packets(call, descriptor, timeout_seconds)
+        except TrainerError:
+            self._undo_call()
+            raise
+        if isinstance(packet.message, Failed):
+            self._undo_call()
+        return packet
+
+    async def _exchange_packets(
+        self, call: Call, descriptor: int, timeout_seconds: float
+    ) -> Packet:
+        exchange = asyncio.create_task(self._process.exchange(call, descriptor))
         try:
             await asyncio.wait([exchange], timeout=timeout_seconds)
             if exchange.done():
                 self._replacement_factor = 1
             else:
-                await self._wait_for_hung_call(exchange, context.version, timeout_seconds)
+                await self._wait_for_hung_call(exchange, call.context.version, timeout_seconds)
             return await exchange
         finally:
             exchange.cancel()
@@ -144,15 +245,16 @@ class TrainerClient:
     ) -> None:
         description = f"the trainer's call on version {version} has not returned"
         logger.error("%s after %.0f s", description, timeout_seconds)
-        factor, kill = self._replacement_factor, self._process.kill
+        factor = self._replacement_factor
+        control = self._process.control
         started_at = get_monotonic_time() - timeout_seconds
-        await asyncio.wait([exchange], timeout=kill and (factor - 1) * timeout_seconds)
-        if kill is None or exchange.done():
+        await asyncio.wait([exchange], timeout=(factor - 1) * timeout_seconds if control else None)
+        if control is None or exchange.done():
             logger.info("the trainer returned after %.0f s", get_monotonic_time() - started_at)
             return
         logger.error("replacing the trainer's process; its stacks follow")
-        self._replacement_factor = min(2 * factor, _MAX_REPLACEMENT_FACTOR)
+        self._replacement_factor = min(2 * factor, MAX_TIMEOUT_FACTOR)
         exchange.cancel()
         await asyncio.wait([exchange])
-        await kill()
+        await control.kill_process()
         raise TrainerError(WithdrawalReason.TRAINING_TIMED_OUT, description)

@@ -5,18 +5,20 @@ import gc
 import os
 import sys
 import traceback
+from collections.abc import Iterator, Mapping
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from secagg.protocol.vector.model import Model
-from secagg.signal_exits import SignalExitGuard
 from secagg.site.processes.allocator import copy_array
 from secagg.site.processes.channel import Call, Channel, Failed, Ready, Returned
+from secagg.site.processes.interruption import CallInterrupted, CallInterrupter
+from secagg.site.trainer_state import RestartRequiredError, record_call_start
 from secagg.site.training import InvalidResultError, Trainer, validate_result
 
-
-class CallInterrupted(BaseException):
-    """Raised inside a trainer whose site has stopped."""
+_RESERVED_DESCRIPTOR_COUNT = 4
 
 
 def announce_and_serve_calls(channel: Channel, trainer: Trainer) -> None:
@@ -25,16 +27,20 @@ def announce_and_serve_calls(channel: Channel, trainer: Trainer) -> None:
         serve_calls(channel, trainer)
 
 
-def serve_calls(channel: Channel, trainer: Trainer) -> None:
-    """Return once the channel is shut down."""
-    while _serve_call(channel, trainer):
-        gc.collect()  # Reference cycles, such as Flower's, hold copies of the model.
-        for stream in (sys.stdout, sys.stderr):  # A signal may end this process at any time.
-            with contextlib.suppress(AttributeError, OSError, ValueError):
-                stream.flush()
+def serve_calls(
+    channel: Channel, trainer: Trainer, interrupter: CallInterrupter | None = None
+) -> None:
+    """Return once the channel is shut down. After SIGTERM, raise `SystemExit` instead."""
+    interrupter = interrupter or CallInterrupter()
+    with interrupter.handle_signals(channel.shut_down), contextlib.suppress(CallInterrupted):
+        while _serve_call(channel, trainer, interrupter):
+            gc.collect()  # Reference cycles, such as Flower's, hold copies of the model.
+            for stream in (sys.stdout, sys.stderr):  # A signal may end this process at any time.
+                with contextlib.suppress(AttributeError, OSError, ValueError):
+                    stream.flush()
 
 
-def _serve_call(channel: Channel, trainer: Trainer) -> bool:
+def _serve_call(channel: Channel, trainer: Trainer, interrupter: CallInterrupter) -> bool:
     packet = channel.receive()
     if packet is None or not isinstance(packet.message, Call):
         return False
@@ -42,39 +48,47 @@ def _serve_call(channel: Channel, trainer: Trainer) -> bool:
     header_size, tensors = base.header_bytes, base.tensors
     arrays = {name: copy_array(values) for name, values in base.get_arrays().items()}
     del packet, base  # A forked worker would inherit the mapping, and hold its memory for good.
-    guard = SignalExitGuard((SystemExit, CallInterrupted))
+    record_call_start(context)
     try:
-        with guard.preserve_exit():
+        with _reserve_descriptors(), interrupter.permit_interruption():
             returned_value = trainer(arrays, context)
         if os.getpid() != process_id:
             sys.exit()
         result = validate_result(tensors, returned_value)
+        require_finite_model(result.model)
     except BaseException as error:
-        if os.getpid() != process_id or _is_stop_request(error, guard):
+        if os.getpid() != process_id or interrupter.is_stop_request(error):
             raise
-        if isinstance(error, InvalidResultError):
-            failure = create_failure(str(error))
+        if isinstance(error, InvalidResultError | RestartRequiredError):
+            channel.answer_call(create_failure(str(error)))
         else:
             description = f"trainer raised {_describe_exception(error)}"
-            failure = create_failure(description, "".join(traceback.format_exception(error)))
+            traceback_text = "".join(traceback.format_exception(error))
+            channel.answer_call(create_failure(description, traceback_text))
+        if isinstance(error, RestartRequiredError):
+            raise
     else:
         buffers = [values.reshape(-1).view(np.uint8).data for values in result.model.values()]
         channel.answer_call(
             Returned(result.sample_count, dict(result.metrics)), header_size, buffers
         )
-        return True
-    gc.collect()  # The trainer's frames may hold every descriptor, and the answer needs two.
-    channel.answer_call(failure)
     return True
 
 
-def _is_stop_request(error: BaseException, guard: SignalExitGuard) -> bool:
-    """`sys.exit` in a trainer fails one call, unless a signal handler or Ctrl-C caused it."""
-    interruptions = KeyboardInterrupt | CallInterrupted
-    return not isinstance(error, Exception) and (
-        guard.is_caused_by_handler(error)
-        or any(isinstance(item, interruptions) for item in (error, error.__context__))
-    )
+@contextlib.contextmanager
+def _reserve_descriptors() -> Iterator[None]:
+    """A trainer may use up all descriptors. Formatting its error and answering need some."""
+    with contextlib.ExitStack() as stack:
+        for _ in range(_RESERVED_DESCRIPTOR_COUNT):
+            stack.enter_context(open(os.devnull, "rb", buffering=0))
+        yield
+
+
+def require_finite_model(model: Mapping[str, NDArray[Any]]) -> None:
+    """A late call must fail here too, although the agent never reads its result."""
+    for name, values in model.items():
+        if values.dtype.kind not in "iub" and not np.isfinite(values).all():
+            raise InvalidResultError(f"tensor {name!r} holds NaN or infinity")
 
 
 def _describe_exception(error: BaseException) -> str:

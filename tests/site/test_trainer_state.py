@@ -1,7 +1,7 @@
 import pytest
 
-from secagg.adapters.local_state import StateFile
 from secagg.errors import ConfigurationError
+from secagg.site.trainer_state import StateFile
 
 
 def test_every_changed_byte_and_truncation_is_refused(tmp_path):

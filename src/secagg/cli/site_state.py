@@ -1,0 +1,102 @@
+"""`secagg site state`."""
+
+import dataclasses
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from secagg.cli.options import AsJson, SitePath, create_group
+from secagg.cli.output import format_time, print_json, print_line, print_table
+from secagg.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from secagg.adapters.state_summary import StateSummary
+
+app = create_group("List and restore the generations of a trainer's saved state.")
+
+
+def _describe_values(summary: "StateSummary") -> str:
+    if not summary.is_intact:
+        return "corrupt"
+    if not (counts := summary.non_finite_counts):
+        return "-" if counts is None else "none"
+    descriptions = [f"{count} in {name}" for name, count in counts.items()]
+    return ", ".join(descriptions[:3] + ["..."] * (len(descriptions) > 3))
+
+
+@app.command("list")
+def list_generations(directory: SitePath, as_json: AsJson = False) -> None:
+    """List the retained generations, the oldest first, and then the current state."""
+    from secagg.adapters.state_summary import summarize_state
+    from secagg.administration.directories import require_site_directory
+    from secagg.site.state_generations import StateGenerations
+
+    generations = StateGenerations(require_site_directory(directory).data_directory)
+    sources = [
+        (generation.number, generation.read_base_version(), generation.path)
+        for generation in generations.list_generations()
+    ]
+    rows = []
+    for number, base_version, path in [*sources, (None, None, generations.trainer_directory)]:
+        try:
+            if summary := summarize_state(path):
+                rows.append((number, base_version, summary))
+        except FileNotFoundError:  # The running site has just deleted this generation.
+            continue
+    if as_json:
+        print_json(
+            [
+                {"generation": number, "base_version": base_version} | dataclasses.asdict(summary)
+                for number, base_version, summary in rows
+            ]
+        )
+    elif not rows:
+        print_line("This site's trainer has saved no state.")
+    else:
+        print_table(
+            ["Generation", "Saved", "Used on version", "Bytes", "Largest value", "NaN or infinity"],
+            [
+                [
+                    "current" if number is None else number,
+                    format_time(summary.saved_at),
+                    "-" if base_version is None else base_version,
+                    f"{summary.size_bytes:,}",
+                    "-" if summary.max_magnitude is None else f"{summary.max_magnitude:.3g}",
+                    _describe_values(summary),
+                ]
+                for number, base_version, summary in rows
+            ],
+        )
+
+
+@app.command("restore")
+def restore_generation(
+    directory: SitePath,
+    number: Annotated[
+        int,
+        typer.Argument(
+            metavar="GENERATION", help="From `site state list`; 0 is the trainer's initial state."
+        ),
+    ],
+) -> None:
+    """Make a generation the current state of a stopped site. The replaced state is retained."""
+    from secagg.administration.directories import require_site_directory
+    from secagg.site.guard import open_guard
+    from secagg.site.state_generations import StateGenerations, list_state_files
+    from secagg.site.trainer_state import StateFile
+
+    data_directory = require_site_directory(directory).data_directory
+    generations = StateGenerations(data_directory)
+    with open_guard(data_directory):
+        by_number = {item.number: item for item in generations.list_generations()}
+        if (generation := by_number.get(number)) is not None and list_state_files(generation.path):
+            for path in list_state_files(generation.path):
+                StateFile(path.name).read_state(generation.path)  # It verifies the checksum.
+        elif number != 0:
+            raise ConfigurationError(
+                f"generation={number} does not exist, expected one of {[0, *by_number]}"
+            )
+        replaced_generation = generations.restore_generation(generation)
+    print_line(f"Restored generation {number}. The site's next call starts from it.")
+    if replaced_generation is not None:
+        print_line(f"The replaced state is generation {replaced_generation.number}.")

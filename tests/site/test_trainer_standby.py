@@ -1,0 +1,70 @@
+"""When a second process is imported beside a trainer's replacement, and when it ends."""
+
+import asyncio
+import json
+import os
+from types import SimpleNamespace
+
+import psutil
+import pytest
+
+from secagg import TrainContext
+from secagg.site.processes.trainer_child import TrainerChild, TrainerCommand
+from secagg.site.processes.trainer_client import TrainerClient
+from secagg.site.state_generations import StateGenerations
+from secagg.site.training import TrainerError
+from tests.integration.deployment import REPOSITORY_PATH
+from tests.integration.test_trainer_restarts import TRAINER_MODULE, list_events
+from tests.site.test_trainer_channel import BASE
+from tests.support.polling import wait_until
+
+
+@pytest.mark.parametrize(
+    ("import_seconds", "has_memory", "failure_count", "expected_import_count"),
+    [
+        pytest.param(400, True, 1, 2, id="one_failure"),
+        pytest.param(400, True, 2, 4, id="standby_is_discarded"),
+        pytest.param(400, True, 3, 4, id="standby_takes_over"),
+        pytest.param(200, True, 2, 3, id="fast_import"),
+        pytest.param(400, False, 2, 3, id="no_memory"),
+    ],
+)
+def test_standby_starts_only_if_slow_replacements_fail_too(
+    import_seconds, has_memory, failure_count, expected_import_count, tmp_path, monkeypatch
+):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("PYTHONPATH", str(REPOSITORY_PATH), prepend=os.pathsep)
+    monkeypatch.setattr(
+        psutil, "virtual_memory", lambda: SimpleNamespace(available=has_memory << 50)
+    )
+    plan = {"faults": dict.fromkeys(range(failure_count), "exception")}
+    (tmp_path / "plan.json").write_text(json.dumps(plan))
+    (trainer_directory := tmp_path / "trainer").mkdir()
+    config = SimpleNamespace(name="site-1")
+    directory = SimpleNamespace(path=tmp_path, data_directory=tmp_path, config=config)
+    child = TrainerChild(directory, TrainerCommand(f"{TRAINER_MODULE}:train"))
+
+    def list_import_ids():
+        return [event["process_id"] for event in list_events(tmp_path, "is_import")]
+
+    async def script():
+        async with child.start() as process:
+            child._import_seconds = import_seconds
+            client = TrainerClient(process, lambda: 600, StateGenerations(tmp_path))
+            *failing_contexts, context = (
+                TrainContext("site-1", version, 1e12, trainer_directory)
+                for version in range(failure_count + 1)
+            )
+            for failing_context in failing_contexts:
+                with pytest.raises(TrainerError, match="no records"):
+                    await client.produce_update(BASE, failing_context)
+            await wait_until(lambda: len(list_import_ids()) >= expected_import_count)
+            assert (await client.produce_update(BASE, context)).sample_count == 1000
+            await wait_until(lambda: sum(map(psutil.pid_exists, list_import_ids())) == 1)
+            await client.aclose()
+
+    asyncio.run(script())
+
+    assert len(list_import_ids()) == expected_import_count
+    assert not any(call["is_damaged"] for call in list_events(tmp_path))
+    assert not any(map(psutil.pid_exists, list_import_ids()))
