@@ -3,11 +3,12 @@
     python -m benchmarks.site_footprint [--parameters COUNT] [--versions COUNT] [--script] [--hang]
 
 The trainer returns new arrays, so it holds two copies of the model. Memory is the peak of the sum
-of the processes' resident sets, which counts shared pages once for each process that maps them.
+of the processes' private and file-backed resident pages, plus their shared memory files.
 """
 
 import argparse
 import contextlib
+import re
 import statistics
 import sys
 import time
@@ -32,6 +33,9 @@ from secagg import Site, TrainResult
 def train(model, context):
     step = np.float32(1e-3 * int(context.site_id[-1]))
     result = TrainResult({name: values + step for name, values in model.items()}, 1000)
+    if "HUNG_SITE_ID" in os.environ:  # Noise gives the deltas a realistic size.
+        for values in result.model.values():
+            values += step * np.random.default_rng().standard_normal(values.shape, np.float32)
     if context.site_id == os.environ.get("HUNG_SITE_ID") and context.version == 1:
         time.sleep(86400)
     return result
@@ -49,6 +53,22 @@ class RoundUsage:
     """Since the site started."""
 
 
+def measure_memory(processes: list[psutil.Process]) -> int:
+    """The file of a running call is in no resident set, because no process maps it."""
+    resident_kib = mapped_kib = 0
+    shared_sizes = {}
+    for process in processes:
+        directory = Path(f"/proc/{process.pid}")
+        status = (directory / "status").read_text()
+        resident_kib += sum(map(int, re.findall(r"Rss(?:Anon|File):\s+(\d+)", status)))
+        mapped_kib = max([mapped_kib, *map(int, re.findall(r"RssShmem:\s+(\d+)", status))])
+        for path in (directory / "fd").iterdir():
+            with contextlib.suppress(OSError):
+                if path.readlink().name.startswith("memfd:"):
+                    shared_sizes[path.stat().st_ino] = 512 * path.stat().st_blocks
+    return 1024 * resident_kib + max(sum(shared_sizes.values()), 1024 * mapped_kib)
+
+
 def measure_rounds(process: psutil.Process, log_path: Path, version_count: int) -> list[RoundUsage]:
     rounds, deadline = [RoundUsage()], time.monotonic() + TIMEOUT_SECONDS
     processes: list[psutil.Process] = []
@@ -57,8 +77,8 @@ def measure_rounds(process: psutil.Process, log_path: Path, version_count: int) 
             raise RuntimeError(f"the site stopped training:\n{log_path.read_text()}")
         if len(rounds) == 1:
             processes = [process, *process.children(recursive=True)]
-        with contextlib.suppress(psutil.NoSuchProcess):
-            size = sum(item.memory_info().rss for item in processes) / 2**20
+        with contextlib.suppress(psutil.NoSuchProcess, OSError):
+            size = measure_memory(processes) / 2**20
             rounds[-1].peak_mib = max(rounds[-1].peak_mib, size)
             rounds[-1].cpu_seconds = sum(sum(item.cpu_times()[:2]) for item in processes)
         if f"the newest version is {len(rounds)}\n" in log_path.read_text():
@@ -87,7 +107,8 @@ def run_sites(
             process = groups.start_process(
                 [sys.executable, *([path / "trainer.py", directory] if is_script else command)],
                 log_path := path / f"{site_id}.log",
-                environment={"PYTHONPATH": str(path), "HUNG_SITE_ID": "site-4"},
+                environment={"PYTHONPATH": str(path)}
+                | ({"HUNG_SITE_ID": "site-4"} if hangs else {}),
             )
         with LocalCluster(path, process_groups=groups) as cluster:
             cluster.start_all_nodes()

@@ -1,6 +1,7 @@
 """A site releases each round's model, update and keys at once, without the cyclic collector."""
 
 import gc
+import tracemalloc
 import weakref
 
 import numpy as np
@@ -8,10 +9,13 @@ import psutil
 import pytest
 
 from secagg.protocol.participant import Participant
+from secagg.protocol.vector.delta import Delta, DeltaBlock, parse_delta
 from secagg.protocol.vector.model import Model
+from secagg.protocol.wire import encode
 from secagg.site.training import TrainedUpdate
 from tests.integration.base_case import ALL_SITES, SITE_D, assert_version
 from tests.integration.test_dropouts import drop_sites_before_upload
+from tests.protocol.membership_fixtures import create_model
 from tests.support.replica_group import wait_until
 
 MODEL = {"weight": np.zeros(100_000, np.float32)}
@@ -73,3 +77,17 @@ def test_processes_retain_no_shared_memory(create_deployment):
         return [item for item in mappings if "memfd:" in item.path or ".safetensors" in item.path]
 
     wait_until(lambda: not list_mapped_files(), "no model is mapped")
+
+
+def test_parsed_delta_is_no_second_copy():
+    """A site applies a delta while a hung call holds three copies of the model."""
+    model = create_model({"weight": np.zeros(1, np.float32)})
+    encoded_delta = encode(Delta(((),), (DeltaBlock((bytes(2**22),), (bytes(2**22),)),)))
+    tracemalloc.start()
+    try:
+        parse_delta(model, encoded_delta)
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+
+    assert peak_bytes < len(encoded_delta) / 8

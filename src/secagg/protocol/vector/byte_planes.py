@@ -39,7 +39,7 @@ def get_value_count(frames: Sequence[bytes]) -> int:
         raise ProtocolError(f"cannot decompress byte plane: {error}") from None
 
 
-def decompress_planes(frames: Sequence[bytes], count: int, itemsize: int) -> Codes:
+def decompress_planes(frames: Sequence[bytes | memoryview], count: int, itemsize: int) -> Codes:
     if len(frames) > itemsize:
         raise ProtocolError(f"found {len(frames)} byte planes, expected at most {itemsize}")
     planes = np.zeros((count, itemsize), dtype=np.uint8)

@@ -32,9 +32,11 @@ GridSteps = tuple[tuple[float, ...], ...]
 
 
 class DeltaBlock(Document, frozen=True, array_like=True):
-    codes: tuple[bytes, ...]
+    """Its fields are views into the encoded delta, which a copy would double in memory."""
+
+    codes: tuple[memoryview, ...]
     """Byte planes. Code 0 copies the base value."""
-    selectors: tuple[bytes, ...]
+    selectors: tuple[memoryview, ...]
     """Byte planes of each value's index into its tensor's grids. After the last come raw bits."""
 
 
@@ -96,7 +98,9 @@ def encode_block(base: Model, target: Model, grids: GridSteps, start: int, stop:
             base.get_segment(segment),
             target.get_segment(segment),
         )
-    return msgspec.msgpack.encode(DeltaBlock(compress_planes(codes), compress_planes(selectors)))
+    code_planes = tuple(memoryview(plane) for plane in compress_planes(codes))
+    selector_planes = tuple(memoryview(plane) for plane in compress_planes(selectors))
+    return msgspec.msgpack.encode(DeltaBlock(code_planes, selector_planes))
 
 
 def parse_delta(model: Model, encoded_delta: BytesLike) -> Delta | None:
