@@ -54,7 +54,7 @@ def list_generations(directory: SitePath, as_json: AsJson = False) -> None:
         print_line("This site's trainer has saved no state.")
     else:
         print_table(
-            ["Generation", "Saved", "Used on version", "Bytes", "Largest value", "NaN or infinity"],
+            ["GENERATION", "SAVED", "USED ON VERSION", "BYTES", "LARGEST VALUE", "NAN OR INFINITY"],
             [
                 [
                     "current" if number is None else number,

@@ -82,6 +82,8 @@ class CallInterrupter:
         """Encloses one call of the trainer."""
         if self._recorder is not None:
             self._recorder.start_recording()
+            if signal.SIGTERM in self._recorder.list_signals():  # The other thread may miss it now.
+                raise CallInterrupted
         self._outer_exception = sys.exception()
         self._sigterm_handler = signal.getsignal(signal.SIGTERM)
         try:
