@@ -20,3 +20,12 @@
   trainer's real import of `numpy.random`, 25 were lost before and none after.
 - **Cost:** A trainer that catches a handler's exit and continues is stopped after 5 s. The guard replaces two functions of CPython's private `_signal` module while it is active.
   Outside the main thread, a call that discards the interruption by a stopped site runs to its end; its result is not used.
+
+## The patch of `_signal` is gone
+
+The interpreter writes each handled signal to the descriptor of `signal.set_wakeup_fd`, whichever handler is installed. A thread reads it, and SIGTERM sets
+the site's stop flag. Forked workers inherit that descriptor, and a pool sends them SIGTERM, so it is a Unix socket whose records carry the sender's process ID.
+
+- **Not chosen:** An own SIGTERM handler is replaced by the trainer's. Killing the script after a timeout is not a library's decision; the site's agent stops at once.
+- **Lost:** The exit code is 143 if the handler's exit was discarded. Ctrl-C and other signals must be repeated then, as must SIGTERM for `simulate`.
+  A SIGTERM handler that returns now ends the site too.

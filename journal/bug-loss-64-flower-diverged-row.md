@@ -9,3 +9,5 @@
 - **Not tried:** Repeating a failed call at once with the earlier values. That runs the app's side effects twice, and a short outage still passes it.
 - **Open:** The adapter sees the same state and the same failures for a diverged row, and for a missing value beside an outage.
 - **Test:** `test_site_recovers_from_a_diverged_row_that_a_later_call_reads`, an expected failure.
+
+**Closed** by [generations of the saved state](trainer-restarts.md): the earlier values are retained, and `secagg site state restore` returns to them. The test passes.

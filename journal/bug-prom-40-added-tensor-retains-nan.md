@@ -13,3 +13,5 @@
 | Replace NaN with zero | Two zeroed layers in sequence never train, and would be saved. |
 | Return to the values at registration | A trainer may register `torch.empty` and initialize it afterward. |
 | Reset all attributes if an added tensor holds NaN (df5c3bd) | A site was [counted with wrong training](bug-wrong-46-repairs-of-nan.md), so it was withdrawn. |
+
+**Closed** by [replacing the process](trainer-restarts.md). Under `Site.run`, the adapter requires a restart. The tests pass.

@@ -15,3 +15,6 @@
 
 A later independent test, run by a model, found two more cases: a restart after `fit` deleted an excluded submodule, and a failed call after
 `target.data = source.data`. No fix was tried. Both are expected failures in `tests/adapters/test_pytorch_recovery.py`.
+
+**Closed** by [replacing the process](trainer-restarts.md), which ends shared memory, and by refusing a changed submodule or hook in the call that changes it, where
+`site check` shows it. Tests: `test_change_that_a_restart_could_not_restore_fails_its_own_call`, `test_submodule_returns_after_a_failed_call`.
