@@ -7,11 +7,13 @@ from pathlib import Path
 from secagg.administration.authority import lock_authority
 from secagg.administration.client import ClusterClient
 from secagg.administration.directories import FederationDirectory
-from secagg.administration.provisioning import load_model
 from secagg.errors import ConfigurationError, UnavailableError
+from secagg.model_files import load_model
 from secagg.protocol.differencing import require_disclosure_acceptance
 from secagg.protocol.operations import ChangeBase
+from secagg.protocol.rounds.report_layout import describe_oversized_reports
 from secagg.protocol.signed_base import sign_base
+from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import BytesLike, create_blob_ref
 from secagg.transport.errors import ErrorCode, RequestError
 
@@ -28,8 +30,10 @@ async def change_base(
         data = await _load_source(client, source)
         model = create_blob_ref(0, data)
         source_version = None if isinstance(source, Path) else source
-        # The leader checks this too, but only after the upload.
         state = authority.read_state()
+        if refusal := describe_oversized_reports(state.policy, Model(data)):
+            raise ConfigurationError(refusal)
+        # The leader checks this too, but only after the upload.
         require_disclosure_acceptance(
             "a replacement" if source_version is None else "a revert",
             state.policy.sample_size,
