@@ -41,7 +41,7 @@ def select_cases():
 
 @pytest.mark.parametrize("case", select_cases(), ids=lambda case: case.name)
 def test_fault_breaks_no_promise(tmp_path, case):
-    failures, report = run_case(case, tmp_path)
+    failures, _ = run_case(case, tmp_path)
 
     if case.name == "degraded_3-throttle-leader-keys" and re.fullmatch(
         r"attempt 2 has cut_off_count=(\d), .*'not_connected': \1\b.*", "\n".join(failures)

@@ -53,4 +53,4 @@ def _check_aborts(history: History, excused_attempts: Collection[int]) -> Iterat
     attempts = {bug.attempt for bug in history.list_events(events.BuggyUpdateProduced)}
     for record in history.list_records():
         if record.abort_reason and record.attempt in attempts.difference(excused_attempts):
-            yield f"buggy sites cost attempt {record.attempt}, which ended with {record.abort_reason}"
+            yield f"buggy sites cost attempt {record.attempt} ({record.abort_reason})"
