@@ -8,3 +8,4 @@
 | `simulation/test_checker.py` | The calibration's own deadline and the excuse for a scale change are gone. `missed_floor` is excused only after a dropout. |
 | `simulation/test_simulate.py` | One more dropout phase and five more fault phases. |
 | `faults/test_matrix.py` | The expected failure for PROM-48 is gone. The seeded dropout phases of each case are drawn from seven instead of six. |
+| `administration/test_interruptions.py`: `test_recover_requires_a_calibration`, `test_recover_keeps_an_aborted_trailer_as_a_trailer` | Calibrations and the records of trailer sets no longer exist. |

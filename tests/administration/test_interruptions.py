@@ -19,7 +19,7 @@ from secagg.cluster.single_replica import find_ledger_damage
 from secagg.errors import ConfigurationError
 from secagg.protocol.credentials import Revocation, sign_revocation
 from secagg.protocol.rounds.phases import setup
-from secagg.protocol.rounds.state import TRAILER_KEY_SUFFIX, get_revealed_set_key, get_version_key
+from secagg.protocol.rounds.state import get_revealed_set_key, get_version_key
 from secagg.protocol.signed_base import sign_base
 from secagg.protocol.wire import create_blob_ref, encode, pack_indexes
 from secagg.site.guard import read_guard_state
@@ -164,21 +164,6 @@ def test_leader_counts_forked_sums_after_recover(node, monkeypatch, is_recovered
         setup.SetupPlanner._adopt_reported_sums(mock.Mock(), mock.Mock(state=state), {})
 
     assert select_sums.call_args.kwargs == {"includes_forks": is_recovered}
-
-
-def test_recover_requires_a_calibration(node):
-    state = replace(read_stored_state(node), scales=mock.sentinel.scales)
-
-    assert advance_counters(state, time.time(), time.time()).scales is None
-
-
-def test_recover_keeps_an_aborted_trailer_as_a_trailer(node, manifests):
-    key = get_revealed_set_key(manifests[7].model.digest, 8) + TRAILER_KEY_SUFFIX
-    write_records(node, {key: pack_indexes([0, 7])})
-
-    asyncio.run(recovery.recover_from_disk(node, 7))
-
-    assert read_stored_state(node).trailer_sets == (pack_indexes([0, 7]),)
 
 
 @pytest.mark.parametrize(("base_version", "expected_count"), [(7, 1), (2, 0)])
