@@ -2,8 +2,8 @@
 
 import asyncio
 import contextlib
-import math
 import itertools
+import math
 import time
 
 import numpy as np
