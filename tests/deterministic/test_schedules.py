@@ -14,7 +14,7 @@ from secagg.protocol.rounds.state import Phase
 from tests.deterministic import added_time, faults
 from tests.deterministic.checker import ViolationError
 from tests.deterministic.federation import Layout
-from tests.deterministic.schedules import run_schedule
+from tests.deterministic.schedules import run_minority_faults, run_schedule, set_diverging_third
 from tests.deterministic.world import open_world
 
 FULL_CORE_COUNT = 32
@@ -96,7 +96,10 @@ def test_faults_reach_every_phase(fault):
     counts = Counter()
 
     for seed in range(200):
-        counts += run_schedule("diverging_third", seed, node_faults=[fault]).event_counts
+        with open_world(seed, Layout()) as world:
+            set_diverging_third(world)
+            run_minority_faults(world, [fault])
+        counts += world.event_counts
         if all(counts[fault.__name__, phase.value] for phase in Phase):
             return
     pytest.fail(f"some phase had no fault: {counts}")
