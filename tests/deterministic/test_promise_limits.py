@@ -1,15 +1,16 @@
 """Cases in which a promise holds only in a narrower form than its wording."""
 
 import contextlib
+import dataclasses
 
 import numpy as np
 import pytest
 
-from secagg.protocol.operations import AbortReason
+from secagg.protocol.operations import AbortReason, Exclusion
 from secagg.protocol.vector import quantization
 from tests.deterministic.checker import parse_indexes
 from tests.deterministic.environment import get_process_loop
-from tests.deterministic.test_retries import LAYOUT, delay_training
+from tests.deterministic.test_retries import LAYOUT
 from tests.deterministic.world import open_world
 from tests.protocol.aggregation import Aggregation, create_gaussian_results
 
@@ -20,44 +21,52 @@ def mark_known_failure(reason):
 
 
 @contextlib.contextmanager
-def open_world_at_version_1():
-    with open_world(0, LAYOUT) as world:
+def open_world_at_version_1(layout=LAYOUT):
+    with open_world(0, layout) as world:
         world.wait_for_version(1, 100)
         world.checker.is_abort_allowed = world.checker.is_exclusion_allowed = True
         yield world
 
 
-@mark_known_failure("PROM-25: a failed checksum names no site")
-def test_site_that_masks_incorrectly_is_named(monkeypatch):
+@pytest.mark.parametrize(
+    "index",
+    [0, pytest.param(7, marks=mark_known_failure("PROM-25: the retry check ends the search"))],
+)
+def test_retries_omit_and_name_a_site_that_masks_incorrectly(monkeypatch, index):
+    """Nothing identifies the site, so each retry omits the next three of the eight."""
     add_masks, records = quantization.add_masks, []
 
     def add_corrupt_masks(words, *arguments, **options):
         add_masks(words, *arguments, **options)
-        if get_process_loop().machine is world.sites[0]:
+        if get_process_loop().machine is world.sites[index]:
             words[0] ^= 1 << 10
 
     with open_world_at_version_1() as world:
         world.checker._check_outcome = records.append
         monkeypatch.setattr(quantization, "add_masks", add_corrupt_masks)
-        assert world.run_for(1000, lambda: len(records) >= 3)
+        assert world.run_for(1000, lambda: len(records) == 5 or world.checker.head_version == 2)
 
-    assert records[0].abort_reason in (None, AbortReason.CHECKSUM_MISMATCH)
-    if not any(
-        0 in parse_indexes(item) for record in records for item in record.exclusions.values()
-    ):
-        pytest.fail(f"no attempt names site 0: {[record.abort_reason for record in records]}")
+    assert {record.abort_reason for record in records[:-1]} == {AbortReason.CHECKSUM_MISMATCH}
+    if records[-1].version is None:
+        pytest.fail(f"no attempt omits site {index}")
+    assert index in parse_indexes(records[-1].exclusions[Exclusion.FAULT_ISOLATION])
 
 
 @mark_known_failure("PROM-25: P3 covers one run, not a round")
 def test_round_reveals_one_kind_of_share_of_each_site():
-    with open_world_at_version_1() as world:
+    with open_world_at_version_1(dataclasses.replace(LAYOUT, parameter_count=2**16)) as world:
         revealed_kinds = world.checker.shares._revealed_kinds
         earlier_runs = {run for _, run in revealed_kinds}
-        world.workload.scales_by_version[1] = 1e12
-        delay_training(world, [0], LAYOUT.round_seconds)
+        world.workload.scales_by_site[0], world.workload.sample_counts_by_site[0] = 1000, 50_000
+        assert world.run_for(300, lambda: world.phase == "upload")
+        world.sites[0].crash()
         assert world.run_for(300, lambda: len(world.checker.attempts) == 2)
         assert world.checker.head_version == 1
-        world.workload.bugs_by_site.clear()
+        world.workload.scales_by_site.clear()
+        world.sites[1].crash()  # Without a spare site, the retry cannot omit site 0.
+        world.sites[2].crash()
+        world.sites[3].crash()
+        world.sites[0].boot()
         world.wait_for_version(2, 600)
 
     kinds = {

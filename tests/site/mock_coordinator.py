@@ -11,6 +11,7 @@ import time
 import numpy as np
 from aiohttp import WSMsgType, web
 from msgspec.structs import replace
+from safetensors.numpy import save_file
 
 from secagg.administration.authority import Authority
 from secagg.configuration import Genesis
@@ -18,6 +19,7 @@ from secagg.identity.certificates import load_identity_key
 from secagg.protocol import messages
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_roster
+from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import compute_digest, decode, encode
 from secagg.site.agent import SiteAgent
 from tests.protocol.membership_fixtures import Membership
@@ -30,6 +32,10 @@ OTHER_SITES = [1, 2, 3]
 _ANSWER_TYPES = {
     messages.KeysRequest: messages.KeysAnswer,
     messages.SharesRequest: messages.SharesAnswer,
+    messages.ReportRequest: messages.ReportAnswer,
+    messages.SumConfirmRequest: messages.SumConfirmation,
+    messages.SumRevealRequest: messages.SumAnswer | messages.SumRefusal,
+    messages.LimitsRequest: messages.LimitsAnswer,
     messages.ConfirmRequest: messages.Confirmation,
     messages.RevealRequest: messages.RevealAnswer,
 }
@@ -51,10 +57,14 @@ def _load_membership(federation, node):
 
 class MockCoordinator:
     def __init__(self, path):
-        federation = create_small_federation(path, model={"weight": np.zeros(4, np.float32)})
+        # The metadata makes the model larger than a delta of its four values, as real models are.
+        model_path = path.with_name(f"{path.name}.safetensors")
+        save_file({"weight": np.zeros(4, np.float32)}, model_path, {"padding": "0" * 64})
+        federation = create_small_federation(path, model=model_path)
         self._node = federation.get_node_directory("replica-1")
         self._directory = federation.get_site_directory(federation.site_ids[0])
         self.membership = _load_membership(federation, self._node)
+        self.membership.model = Model(model_path.read_bytes())
         self.rounds = MemoryCoordinator(self.membership)
         self.heartbeat_seconds = 3.0
         self.transform_blob = lambda part, data: data
@@ -64,12 +74,21 @@ class MockCoordinator:
         self.data_directory = self._directory.data_directory
         self.uploads, self.trained_models, self.report = [], [], None
         self.training_seconds_left = []
+        self.create_update = lambda model, context: create_update(0, context.version, model)
+        self.training_allowed = asyncio.Event()
+        self.training_allowed.set()
+        self.client_ports = []
+        """For each HTTP request: its path, and the port of its connection."""
         self._websocket, self._requests, self._answers = None, [], []
 
     def list_audit_events(self):
         path = self.data_directory / "audit.jsonl"
         lines = path.read_text().splitlines() if path.exists() else []
         return [json.loads(line)["event"] for line in lines]
+
+    def list_withdrawals(self):
+        """Return those since the latest `send_requests`."""
+        return [item for item in self._answers if isinstance(item, messages.Withdrawal)]
 
     @contextlib.asynccontextmanager
     async def serve(self):
@@ -89,7 +108,8 @@ class MockCoordinator:
         async def produce_update(model, context):
             self.trained_models.append(bytes(model.data))
             self.training_seconds_left.append(context.deadline - time.time())
-            return create_update(0, context.version, model)
+            await self.training_allowed.wait()
+            return self.create_update(model, context)
 
         self._site_task = asyncio.create_task(SiteAgent(self._directory, produce_update).run())
 
@@ -106,9 +126,10 @@ class MockCoordinator:
         await self._send_messages(requests)
 
     async def exchange(self, *requests):
-        """Return the site's answer to the last of `requests`, or its withdrawal."""
+        """Return the site's answer to the last of `requests` that has one, or its withdrawal."""
         await self.send_requests(*requests)
-        request = requests[-1]
+        answered = (item for item in reversed(requests) if type(item) in _ANSWER_TYPES)
+        request = next(answered, requests[-1])
         run = getattr(request, "run", None) or compute_digest(request.descriptor)
         types = (messages.Withdrawal, _ANSWER_TYPES.get(type(request), messages.Withdrawal))
 
@@ -155,7 +176,10 @@ class MockCoordinator:
 
     async def _handle_request(self, request):
         manifests, blobs = self.rounds.manifests, self.rounds.blobs
+        self.client_ports.append((request.path, request.transport.get_extra_info("peername")[1]))
         match request.path.split("/")[2:]:
+            case ["head"]:
+                return web.Response(body=encode(manifests[-1]))
             case ["session"]:
                 return await self._handle_session(request)
             case ["policy"] if self.served_policy is None:

@@ -12,18 +12,15 @@ from secagg.administration.client import EncodedManifest
 from secagg.errors import ConfigurationError
 from secagg.protocol import wire
 from secagg.protocol.chain import get_survivor_indexes
-from secagg.protocol.descriptor import Descriptor, RunKind
+from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.manifest import Evidence, Statement
 from secagg.protocol.operations import AttemptRecord
 from secagg.protocol.rounds.known_sums import KnownSums
 from secagg.protocol.rounds.state import (
     ClusterState,
     get_attempt_key,
-    get_revealed_set_range,
     get_version_key,
-    parse_known_sum_records,
 )
-from secagg.protocol.rounds.transitions import require_calibration
 from secagg.protocol.settings import Settings
 from secagg.protocol.signed_base import SignedBase
 
@@ -51,8 +48,8 @@ def advance_counters(state: ClusterState, created_at: float, now: float) -> Clus
         attempt_count += state.attempt_count
     sums = state.known_sums.merge_sums(KnownSums(tuple(_list_frozen_sets(state))))
     return replace(
-        # During the calibration the sites compare the base with those of lost sums.
-        require_calibration(state).replace_known_sums(sums, is_complete=False),
+        state,
+        revealed_sets=sums.revealed_sets,
         epoch=max(state.epoch, attempt_count),
         leader="",
         sequence_number=max(state.sequence_number + 1, attempt_count * _MAX_COMMITS_PER_ATTEMPT),
@@ -77,7 +74,7 @@ def _list_frozen_sets(state: ClusterState) -> list[bytes]:
 def _list_survivor_sets(encoded_descriptor: bytes, statement: Statement) -> list[bytes]:
     descriptor = wire.decode(encoded_descriptor, Descriptor)
     survivors = wire.pack_indexes(get_survivor_indexes(descriptor, statement).tolist())
-    return [survivors] if descriptor.kind is RunKind.MAIN else []
+    return [survivors]
 
 
 def create_state(
@@ -132,10 +129,8 @@ def discard_later_versions(
     ]
     membership = (state.signed_policy, state.roster)
     earlier_state = create_state(items, version, read_blob, membership, state.settings)
-    start, end = get_revealed_set_range(items[version].manifest.model.digest)
-    sums = parse_known_sum_records(item for item in records.items() if start <= item[0] < end)
     state = replace(
-        earlier_state.replace_known_sums(sums.merge_sums(earlier_state.known_sums)),
+        earlier_state,
         signed_revocations=state.signed_revocations,
         renewals=state.renewals,
         attempt_count=state.attempt_count,

@@ -6,16 +6,18 @@ import time
 
 from secagg.concurrency import get_monotonic_time
 from secagg.errors import ProtocolError
-from secagg.protocol.descriptor import Descriptor, RunKind
+from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.messages import (
     KeysRequest,
     NodeMessage,
     SiteMessage,
     Status,
+    UploadRequest,
     UploadState,
     Withdrawal,
 )
+from secagg.protocol.operations import Exclusion
 from secagg.protocol.settings import Settings
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.update import Update
@@ -37,8 +39,10 @@ class RoundLog(SiteObserver):
         """Since the last new version, so that a site that cycles through the nodes logs little."""
         self._head_version = -1
         self._attempt = -1
-        self._main_run: bytes | None = None
+        self._run: bytes | None = None
         """The run whose outcome is not logged yet."""
+        self._has_plan = False
+        """Whether the site has received the upload request of `_run`."""
         self._base_version = -1
         self._trained_version: int | None = None
 
@@ -63,48 +67,60 @@ class RoundLog(SiteObserver):
     def on_received(self, message: NodeMessage) -> None:
         if isinstance(message, Status):
             self._log_status(message)
+        elif isinstance(message, UploadRequest) and message.run == self._run:
+            self._has_plan = True
         elif isinstance(message, KeysRequest):
             with contextlib.suppress(ProtocolError):  # The run handler reports it.
                 self._log_sampling(message, decode(message.descriptor, Descriptor))
 
     def on_sent(self, message: SiteMessage) -> None:
-        if isinstance(message, Withdrawal) and message.run == self._main_run:
+        if isinstance(message, Withdrawal) and message.run == self._run:
             logger.warning(
                 "attempt %d: withdrew with reason=%s", self._attempt, message.reason.value
             )
-            self._main_run = None
+            self._run = None
 
     def on_upload_received(self, run: bytes, upload_digest: bytes, node_name: str) -> None:
-        if run == self._main_run:
+        if run == self._run:
             logger.info("attempt %d: %s received the masked upload", self._attempt, node_name)
 
     def _log_sampling(self, request: KeysRequest, descriptor: Descriptor) -> None:
         if descriptor.attempt != self._attempt:
             self._attempt, self._base_version = descriptor.attempt, descriptor.base_version
+            self._has_plan = False
             logger.info(
-                "attempt %d: sampled on version %d, upload due in %.0f s",
+                "attempt %d: sampled on version %d, report due in %.0f s, upload in %.0f s",
                 descriptor.attempt,
                 descriptor.base_version,
+                request.report_seconds_left,
                 request.seconds_left,
             )
-        if descriptor.kind is RunKind.MAIN:
-            self._main_run = compute_digest(request.descriptor)
+        self._run = compute_digest(request.descriptor)
 
     def _log_status(self, status: Status) -> None:
         self.round_seconds = status.round_seconds
-        is_current = status.run is not None and status.run == self._main_run
+        is_current = status.run is not None and status.run == self._run
         if is_current and status.upload_state is UploadState.COMMITTED:
             logger.info("attempt %d: upload committed", self._attempt)
-            self._main_run = None
+            self._run = None
         elif is_current and status.upload_state is UploadState.CLOSED:
-            logger.warning(
-                "attempt %d: cut off %s; `secagg site check` shows the cause",
-                self._attempt,
-                "during the upload"
-                if self._trained_version == self._base_version
-                else "without a trained update",
-            )
-            self._main_run = None
+            self._log_exclusion(status.exclusion)
+            self._run = None
+
+    def _log_exclusion(self, exclusion: Exclusion | None) -> None:
+        """Without a committed reason, the leader has predicted that the site will be late."""
+        if exclusion not in (None, Exclusion.MISSED_DEADLINE, Exclusion.LINK_TOO_SLOW):
+            logger.warning("attempt %d: left out with reason=%s", self._attempt, exclusion)
+            return
+        if self._has_plan:
+            stage = "during the upload"
+        elif self._trained_version == self._base_version:
+            stage = "before the upload"
+        else:
+            stage = "without a trained update"
+        logger.warning(
+            "attempt %d: cut off %s; `secagg site check` shows the cause", self._attempt, stage
+        )
 
     def on_version_verified(self, manifest: Manifest, manifest_digest: bytes) -> None:
         """The guard now holds this version, so the site never reports an earlier one."""
