@@ -258,6 +258,22 @@ def test_recovery_requires_every_replica_after_a_reboot(replicas):
     assert_all_are_voters(replicas, {"key": b"1"})
 
 
+def test_replica_of_a_discarded_history_serves_no_reads_beside_the_recovery(replicas):
+    chosen, superseded, _ = replicas
+    start_replicas(*replicas)
+    assert_all_are_voters(replicas, {})
+    kill_replicas(*replicas)
+    chosen.override_cluster()
+    RecoveryToken(chosen.directory.config).delete_file()  # So both wait for the third.
+    superseded.start()
+    wait_until(lambda: superseded.find_process("child"), "it serves reads")
+
+    chosen.start()
+
+    wait_until(lambda: not superseded.find_process("child"), "it stops serving")
+    assert chosen.read_local_values()["recovery"] == b"1"
+
+
 def test_recovered_replica_does_not_serve_alone(replicas):
     start_replicas(*replicas)
     kill_replicas(*replicas)

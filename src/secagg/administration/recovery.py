@@ -40,8 +40,8 @@ from secagg.cluster.migration.single_replica import migrate_stopped_replica
 from secagg.cluster.rebuild_rules import LedgerSummary, is_recovery_entry, plan_recovery
 from secagg.cluster.recovery_entry import commit_recovery_entry
 from secagg.cluster.replica_disk import summarize_ledger
-from secagg.configuration import Genesis, NodeDirectory
-from secagg.errors import ConfigurationError, SecaggError
+from secagg.configuration import Genesis, NodeAddress, NodeDirectory
+from secagg.errors import ConfigurationError, SecaggError, UnavailableError
 from secagg.identity.revocations import load_revocations, read_unsent_revocations
 from secagg.identity.tls import create_peer_client_context
 from secagg.protocol import wire
@@ -60,6 +60,9 @@ from secagg.storage.ledger.index import MissingEntryError, RecordIndex, read_rec
 from secagg.transport.client import HttpClient
 
 _BLOB_TIMEOUT_SECONDS = 600.0
+_WORKER_START_SECONDS = 30.0
+"""A replica that has just been started answers as a supervisor before it serves blobs."""
+_RETRY_SECONDS = 0.25
 
 
 @dataclass(frozen=True)
@@ -307,19 +310,30 @@ async def _fetch_blobs(
     """Copy from the running replicas what this disk lacks, as far as they have it."""
     blobs = BlobStore(node.blob_directory)
     peers = [item for item in node.config.replicas if item.name in survey.peer_summaries]
+    deadline = time.monotonic() + _WORKER_START_SECONDS
+
+    async def fetch_blob(client: HttpClient, blob: wire.BlobRef, peer: NodeAddress) -> None:
+        data = await client.request(
+            Endpoint(peer.name, peer.host, peer.ports.peer),
+            "GET",
+            f"/v1/blobs/{blob.attempt}/{blob.digest.hex()}",
+            timeout_seconds=_BLOB_TIMEOUT_SECONDS,
+            max_response_bytes=blob.size,
+        )
+        wire.verify_digest(data, blob.digest, f"the blob from {peer.name}")
+        blobs.write_known_blob(blob, data)
+
     async with HttpClient(create_peer_client_context(node)) as client:
         for blob, peer in itertools.product(filter(None, references), peers):
-            if read_intact_blob(blobs, blob) is None:
-                with contextlib.suppress(SecaggError):
-                    data = await client.request(
-                        Endpoint(peer.name, peer.host, peer.ports.peer),
-                        "GET",
-                        f"/v1/blobs/{blob.attempt}/{blob.digest.hex()}",
-                        timeout_seconds=_BLOB_TIMEOUT_SECONDS,
-                        max_response_bytes=blob.size,
-                    )
-                    wire.verify_digest(data, blob.digest, f"the blob from {peer.name}")
-                    blobs.write_known_blob(blob, data)
+            while read_intact_blob(blobs, blob) is None:
+                try:
+                    await fetch_blob(client, blob, peer)
+                except SecaggError as error:
+                    if not isinstance(error, UnavailableError) or time.monotonic() > deadline:
+                        break
+                    await asyncio.sleep(_RETRY_SECONDS)
+                else:
+                    break
 
 
 def _prepare_head(node: NodeDirectory, manifests: list[Manifest], state: ClusterState) -> None:

@@ -91,7 +91,7 @@ class ReplicaMember:
                     warned_reason = reason
                     logger.warning("not serving: %s", reason)
                 if waited_seconds > READ_ONLY_DELAY_SECONDS and not self._participant.is_busy:
-                    self._runtime.start_read_only_children()
+                    self._runtime.update_read_only_children()
             is_early = waited_seconds < WAIT_WARNING_SECONDS
             # Two replicas that yield to each other must not retry in step.
             poll_seconds = _EARLY_POLL_SECONDS if is_early else _POLL_SECONDS

@@ -245,6 +245,15 @@ def list_recoveries_to_reject(start: EntryHeader, summary: LedgerSummary) -> fro
     return frozenset(header.recovery_ids[-1] for header in forked if is_recovery_entry(header))
 
 
+def is_superseded(summary: LedgerSummary, peer_headers: Iterable[EntryHeader]) -> bool:
+    """Whether a peer follows a later recovery, which may have discarded this disk's versions."""
+    head = select_head(summary.headers)
+    return head is not None and any(
+        knows_recoveries(header, head) and not knows_recoveries(head, header)
+        for header in peer_headers
+    )
+
+
 def find_join_conflict(start: EntryHeader, summary: LedgerSummary) -> str | None:
     """Return why the replica must keep its ledger: the running majority has been rolled back."""
     head = select_head(summary.headers)

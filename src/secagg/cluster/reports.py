@@ -35,6 +35,9 @@ class ReportExchange:
         self._peers = peers
         self._get_degradations = get_degradations
         self._store_failure_time = -_STORE_FAILURE_SECONDS
+        self._own_summary = LedgerSummary()
+        self._peer_summaries: Mapping[str, LedgerSummary] = {}
+        """Like `_own_summary`, these are the last ones that were read."""
         self.majority_size = rebuild_rules.get_majority_size(len(config.replicas))
         self.reports: Mapping[str, Report] = {}
         """The last reports of the reachable replicas, this one included."""
@@ -78,6 +81,11 @@ class ReportExchange:
     def has_quorum_of_peers(self) -> bool:
         return sum(report.has_leader for report in self.list_peer_reports()) >= self.majority_size
 
+    def is_ledger_superseded(self) -> bool:
+        headers = [item for summary in self._peer_summaries.values() for item in summary.headers]
+        headers += filter(None, (report.start for report in self.list_peer_reports()))
+        return rebuild_rules.is_superseded(self._own_summary, headers)
+
     def record_store_failure(self) -> None:
         self._store_failure_time = get_monotonic_time()
 
@@ -85,6 +93,7 @@ class ReportExchange:
         summary = await asyncio.to_thread(
             self._disk.create_summary, rereads_entries=rereads_entries
         )
+        self._own_summary = summary
         has_failed = get_monotonic_time() < self._store_failure_time + _STORE_FAILURE_SECONDS
         return replace(summary, can_store=False) if has_failed else summary
 
@@ -93,6 +102,7 @@ class ReportExchange:
         summaries, own_summary = await asyncio.gather(
             self._peers.fetch_summaries(self.reports.keys()), self.create_summary()
         )
+        self._peer_summaries = summaries
         return rebuild_rules.plan_rebuild(
             self._replica_names, summaries | {self._name: own_summary}
         )

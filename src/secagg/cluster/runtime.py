@@ -103,9 +103,11 @@ class ReplicaRuntime:
         await self._children.wait_until_stopped(ignored=_READ_ONLY)
         await self.etcd.wait_until_stopped()
 
-    def start_read_only_children(self) -> None:
-        if self._children.requested is None:
-            self._children.request_task(_READ_ONLY)
+    def update_read_only_children(self) -> None:
+        """Outside a generation, serve the ledger, unless a recovery may have discarded its end."""
+        if self._children.requested in (None, _READ_ONLY):
+            is_superseded = self._exchange.is_ledger_superseded()
+            self._children.request_task(None if is_superseded else _READ_ONLY)
 
     async def _run_children(self, start_name: str) -> None:
         await self._child_group.run({START_ENTRY_VARIABLE: start_name})
