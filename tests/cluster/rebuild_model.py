@@ -17,7 +17,11 @@ Every decision comes from `secagg.cluster.rebuild_rules`. The model supplies the
 - `recover` first copies a chain and then writes its entry, and may crash in between or before it
   creates its token. The token may also never be used, as after a reboot.
 - A disk that missed a recovery counts as faulty until it has caught up. Alternatively it is intact,
-  and the recovered disk returns to any state since the command.
+  and either the recovered disk returns to any state since the command, or, after
+  the only recovery, one member's is wiped.
+
+The model omits single replicas, gaps, `lost_id`, the deletion of other branches, and how `recover`
+ranks an unused recovery by its versions. Tests on real processes cover those.
 
 A set of entries is a bit mask of their indexes. Replicas have no names, and each state sorts them.
 """
@@ -347,17 +351,19 @@ class Model:
         )
 
     def _assign_faults_after_adoption(self, state, start):
-        """The recovered disk may return to a snapshot from just after the command."""
+        """The disks that missed the recovery are intact, and one other is faulty."""
         mask = get_stored_mask(state, state.released)
+        replicas = (item._replace(is_faulty=False, disk=item.disk | 1) for item in state.replicas)
+        intact = state._replace(replicas=tuple(replicas))
         for i, replica in enumerate(state.replicas):
             if replica.token >> state.released & 1:
-                intact = tuple(
-                    item._replace(is_faulty=False, disk=item.disk | 1) for item in state.replicas
-                )
-                successor = update_replica(
-                    state._replace(replicas=intact), i, is_faulty=True, disk=mask
-                )
+                successor = update_replica(intact, i, is_faulty=True, disk=mask)
                 yield f"start {start} is launched, and replica {i} is faulty", successor
+            is_first = len(list_recoveries(state)) == 1
+            has_wiped_disk = any(item.is_wiped for item in state.replicas)
+            if replica.member_of >> start & 1 and is_first and not has_wiped_disk:
+                successor = update_replica(intact, i, is_faulty=True, is_wiped=True, disk=0)
+                yield f"start {start} is launched, and replica {i} reads as empty", successor
 
     def _delete_obsolete_entries(self, state):
         index = state.released
@@ -400,6 +406,25 @@ class Model:
             tokens = functools.reduce(int.__or__, (item.token for item in successor.replicas))
             successor = successor._replace(rejected=state.rejected | recovery_mask & ~tokens)
             yield f"replica {i} joins {get_index(start)}", successor
+
+    def _reject_recoveries(self, state):
+        """The replica that ran a recovery reaches a single replica of a running majority."""
+        headers = get_headers(state)
+        for (i, owner), (j, peer) in itertools.permutations(enumerate(state.replicas), 2):
+            is_running = peer.running != STOPPED and state.complete >> peer.running & 1
+            peer_count = sum(item.running == peer.running for item in state.replicas)
+            if owner.token and is_running and peer_count >= self._majority_size:
+                summary = self._create_summary(headers, owner.disk)
+                if rules.list_recoveries_to_reject(headers[peer.running], summary):
+                    successor = state
+                    for k in (k for k in (i, j) if not state.replicas[k].is_faulty):
+                        rejections = state.replicas[k].rejections | owner.token
+                        successor = update_replica(successor, k, rejections=rejections)
+                    rejected = state.rejected | owner.token * (not owner.is_faulty)
+                    yield (
+                        f"replica {j} rejects {i}'s recovery",
+                        successor._replace(rejected=rejected),
+                    )
 
     def _move_fault(self, state):
         """A faulty replica that runs has copied the released tail and its peers' rejections."""
@@ -461,7 +486,7 @@ class Model:
             )
             quorum = (get_headers(state)[index].id, names) if names else None
         disk = 0 if is_stale else replica.disk
-        is_uncertain = replica.is_faulty or is_stale
+        is_uncertain = (replica.is_faulty and not replica.is_wiped) or is_stale
         return i, (disk, is_uncertain, replica.is_wiped, replica.rejections, quorum, can_store)
 
     def _list_plans(self, headers, offers):
@@ -486,24 +511,37 @@ class Model:
     def _check_plans(self, state):
         headers = get_headers(state)
         recoveries = list_recoveries(state)
-        # With all replicas, or with the members of a released tail, no operator is needed.
-        sufficient_groups = []
-        if not state.is_damaged and len(recoveries) <= 1:
-            sufficient_groups.append(tuple(self._indexes))
-        is_settled = state.complete == (1 << len(headers)) - 1 and not state.is_damaged
-        if is_settled and state.released == len(headers) - 1:
-            sufficient_groups.append(tuple(map(NAMES.index, headers[-1].members)))
+        self._check_members_suffice(state)
+        may_wait = state.is_damaged or len(recoveries) > 1
         for group in self._majorities:
             offers = tuple(self._describe_offer(state, i) for i in group)
+            is_complete = len(group) == len(self._names) and not may_wait
             for plan in self._get_plans(headers, offers):
                 if plan == "wait":
-                    if group in sufficient_groups:
-                        raise InvariantError(f"a rebuild by replicas {group} waits")
+                    if is_complete:
+                        raise InvariantError("a rebuild by all replicas waits")
                     continue
                 head = get_index(plan.head)
-                if [group] == sufficient_groups[:1] and not self._has_chain(state, head):
+                if is_complete and not self._has_chain(state, head):
                     raise InvariantError(f"no intact disk has the chain of head {head}")
                 self._find_adopted_recovery(state, head, f"a rebuild by {group} from {head}")
+
+    def _check_members_suffice(self, state):
+        """With intact disks, the members of the released tail restart, even after a failed try."""
+        later_entries = state.entries[state.released + 1 :]
+        is_tail = all(not e.offset and e.history >> state.released & 1 for e in later_entries)
+        released_mask = (2 << state.released) - 1
+        if list_recoveries(state) or state.is_damaged or not is_tail or len(later_entries) > 2:
+            return
+        if state.complete & released_mask != released_mask:
+            return
+        headers = get_headers(state)
+        summaries = {}
+        for name in headers[state.released].members:
+            disk = state.replicas[NAMES.index(name)].disk | 1 << state.released
+            summaries[name] = self._create_summary(headers, disk, has_ledger=True)
+        if isinstance(rules.plan_rebuild(self._names, summaries), str):
+            raise InvariantError("a rebuild by the members of the released tail waits")
 
     def _find_adopted_recovery(self, state, index, action):
         """Raise if a generation that continues from `index` would violate the invariant."""
@@ -511,7 +549,9 @@ class Model:
         released = state.entries[state.released]
         recoveries = [i for i in list_recoveries(state) if (history & ~released.history) >> i & 1]
         if not recoveries:
-            if not history >> state.released & 1:
+            # Until its first release, a recovery may be undone by a rejection that it has missed.
+            is_undone = any(item.rejections >> state.released & 1 for item in state.replicas)
+            if not (history >> state.released & 1 or is_undone):
                 raise InvariantError(f"{action} omits the released entry {state.released}")
             return None
         recovery = recoveries[-1]
@@ -637,6 +677,7 @@ class Model:
         return state._replace(replicas=replicas, is_damaged=True, rejected=0)
 
     def _use_tokens(self, state):
+        yield from self._reject_recoveries(state)
         for i, replica in enumerate(state.replicas):
             is_fixed = any(item.quorum_of & replica.token for item in state.replicas)
             if not replica.token or (is_fixed and self._has(Safeguard.FIX_QUORUM_ONCE)):

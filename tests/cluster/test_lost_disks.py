@@ -46,6 +46,14 @@ def assert_waits_for_holder(holder, others):
     wait_until_serving(holder, *others)
 
 
+def write_failing_etcd(directory):
+    """Return the environment that selects it."""
+    path = directory / "etcd"
+    path.write_text(f'#!/bin/sh\n[ "$1" = --version ] && exec {require_etcd()} "$@"\nexit 2\n')
+    path.chmod(0o755)
+    return {"SECAGG_ETCD": str(path)}
+
+
 def find_entry_paths(replica, key):
     """Return both copies of the entry that has the record `key`."""
 
@@ -247,8 +255,7 @@ def test_wiped_replica_of_five_rejoins_while_another_is_down(tmp_path):
         assert replicas[0].read_value("key") == b"1"
 
 
-@pytest.mark.parametrize("does_return", [False, True])
-def test_five_replicas_resume_after_a_removal_and_two_lost_disks(tmp_path, does_return):
+def test_five_replicas_resume_after_a_removal_and_two_lost_disks(tmp_path):
     with create_replicas(tmp_path, 5) as replicas:
         *members, removed = replicas
         start_replicas(*replicas)
@@ -259,7 +266,7 @@ def test_five_replicas_resume_after_a_removal_and_two_lost_disks(tmp_path, does_
         for replica in members[:2]:
             replica.wipe_disk()
 
-        start_replicas(*members[:2], *[removed] * does_return)
+        start_replicas(*members[:2], removed)
 
         assert members[0].read_value("key") == b"acknowledged"
 
@@ -324,11 +331,8 @@ def test_cluster_resumes_although_etcd_cannot_run_beside_the_newest_ledger(repli
     target.write_value("key", b"acknowledged")
     kill_replicas(target, restored)
     restored.restore_disk()
-    mock_path = tmp_path / "etcd"
-    mock_path.write_text(f'#!/bin/sh\n[ "$1" = --version ] && exec {require_etcd()} "$@"\nexit 2\n')
-    mock_path.chmod(0o755)
 
-    target.start(environment={"SECAGG_ETCD": str(mock_path)})
+    target.start(environment=write_failing_etcd(tmp_path))
     start_replicas(restored, lagging)
 
     assert lagging.read_value("key") == b"acknowledged"
@@ -352,6 +356,43 @@ def test_cluster_resumes_beside_a_member_whose_disk_is_full_or_fails(replicas, c
     start_replicas(*replicas)
 
     assert replicas[0].read_value("key") == b"1"
+
+
+@pytest.mark.parametrize("fault", ["read_error", "hung_read", "killed_at_its_first_write"])
+def test_removed_replica_with_a_bad_disk_blocks_no_rebuild(replicas, fault):
+    removed, survivor, restarted = replicas
+    start_replicas(*replicas)
+    assert_all_are_voters(replicas, {})
+    removed.kill()
+    wait_until_removed(removed, survivor, restarted)
+    survivor.write_value("key", b"1")
+    restarted.kill()
+    preamble = DISK_ERROR_PREAMBLE.format(code="ESTALE", method="list_ids")
+    if fault == "hung_read":
+        preamble += "LedgerDirectory.list_ids = lambda _: __import__('time').sleep(900)"
+    elif fault == "killed_at_its_first_write":
+        preamble = DISK_ERROR_PREAMBLE.format(code="EIO", method="write_entries")
+        preamble += "LedgerDirectory.write_entries = lambda *_: os.killpg(os.getpid(), 9)"
+    removed.start(preamble=preamble)
+    removed.wait_for_supervisor()
+
+    start_replicas(restarted)
+
+    assert survivor.read_value("key") == b"1"
+
+
+def test_removed_replica_helps_if_etcd_cannot_run_on_a_member(replicas, tmp_path):
+    removed, survivor, broken = replicas
+    start_replicas(*replicas)
+    removed.kill()
+    wait_until_removed(removed, survivor, broken)
+    survivor.write_value("key", b"1")
+    broken.kill()
+
+    broken.start(environment=write_failing_etcd(tmp_path))
+    removed.start()
+
+    assert survivor.read_value("key") == b"1"
 
 
 def test_disk_of_an_unrelated_cluster_is_outvoted(replicas):

@@ -7,7 +7,7 @@ import pytest
 from secagg.administration.recovery_sources import survey_replicas
 from secagg.cluster.recovery_token import RecoveryToken
 from secagg.errors import ConfigurationError
-from tests.cluster.test_lost_disks import DISK_ERROR_PREAMBLE
+from tests.cluster.test_lost_disks import DISK_ERROR_PREAMBLE, assert_waits_for_holder
 from tests.cluster.test_restart import KILL_PREAMBLE, REBUILD_STEPS
 from tests.support.replica_group import (
     assert_all_are_voters,
@@ -16,6 +16,7 @@ from tests.support.replica_group import (
     kill_replicas,
     start_replicas,
     wait_until,
+    wait_until_removed,
     wait_until_serving,
 )
 
@@ -139,7 +140,9 @@ def test_majority_keeps_its_writes_when_the_partition_of_a_recovery_ends(
 
     (tmp_path / "next-names").write_text(unreachable_names)
     (tmp_path / "next-names").replace(partition_path)
-    wait_until(lambda: chosen.is_serving() or "in a quorum" in chosen.read_reason(), "it decides")
+    wait_until(lambda: "is rejected" in chosen.log_path.read_text(), "it decides")
+    majority[0].kill()  # With one peer unreachable, this ends the only quorum that it sees.
+    start_replicas(majority[0])
 
     assert majority[0].read_value("key") == b"acknowledged"
     chosen.kill()
@@ -240,6 +243,23 @@ def test_snapshot_from_just_after_a_recovery_does_not_repeat_it(tmp_path, replic
         assert_no_member_starts(chosen, *superseded)
         start_replicas(*joined)
         assert_all_are_voters(replicas, {"key": b"acknowledged"})
+
+
+def test_disk_that_missed_a_recovery_forms_no_cluster_with_an_empty_one(replicas):
+    wiped, superseded, chosen = replicas
+    start_replicas(*replicas)
+    assert_all_are_voters(replicas, {})
+    chosen.kill()
+    wait_until_removed(chosen, wiped, superseded)
+    kill_replicas(wiped, superseded)
+    chosen.override_cluster()
+    start_replicas(wiped, chosen)
+    chosen.write_value("key", b"acknowledged")
+    kill_replicas(wiped, chosen)
+    wiped.wipe_disk()
+
+    assert_waits_for_holder(chosen, [wiped, superseded])
+    assert_all_are_voters(replicas, {"key": b"acknowledged"})
 
 
 def test_recovery_requires_every_replica_after_a_reboot(replicas):

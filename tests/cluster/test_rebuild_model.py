@@ -4,7 +4,13 @@ import pytest
 
 from secagg.cluster import rebuild_rules as rules
 from secagg.storage.ledger.entry import EntryHeader, Position
-from tests.cluster.rebuild_model import Bounds, Safeguard, search_exhaustively, search_randomly
+from tests.cluster.rebuild_model import (
+    Bounds,
+    Model,
+    Safeguard,
+    search_exhaustively,
+    search_randomly,
+)
 
 PLAIN = {"has_stale_offers": False, "has_full_disks": False}
 
@@ -19,6 +25,18 @@ def test_no_long_random_schedule_does_either(replica_count, walk_count):
     assert search_randomly(Bounds(replica_count, 7, 2), walk_count)[1] == []
 
 
+def skip_failed_generations(monkeypatch):
+    """Every participant becomes a member, as after more failed rebuilds than the bounds allow."""
+    monkeypatch.setattr(rules, "_MAX_FAILED_GENERATION_COUNT", 0)
+
+
+def test_rules_also_hold_after_failed_rebuilds(monkeypatch):
+    skip_failed_generations(monkeypatch)
+    monkeypatch.setattr(Model, "_check_members_suffice", lambda *_: None)
+
+    assert search_randomly(Bounds(3, 7, 2), 300)[1] == []
+
+
 def find_counterexample(bounds, first_seed):
     """`first_seed` is that of a known counterexample. It only shortens the search."""
     return search_randomly(bounds, 50_000, first_seed)[1]
@@ -27,12 +45,12 @@ def find_counterexample(bounds, first_seed):
 @pytest.mark.parametrize(
     ("safeguard", "bounds", "first_seed"),
     [
-        (Safeguard.CONFIRM_NONCE, Bounds(3, 4, **PLAIN), 52),
-        (Safeguard.CONFIRM_ALL, Bounds(3, 4), 657),
+        (Safeguard.CONFIRM_NONCE, Bounds(3, 4, **PLAIN), 226),
+        (Safeguard.CONFIRM_ALL, Bounds(3, 4), 7251),
         (Safeguard.STORE_CHAIN, Bounds(3, 4, **PLAIN), 2234),
         (Safeguard.FENCE_GENERATION, Bounds(3, 4, **PLAIN), 13),
         (Safeguard.COUNT_VOTERS, Bounds(3, 4, **PLAIN), 15),
-        (Safeguard.FIX_QUORUM_ONCE, Bounds(3, 5, 1, **PLAIN), 8234),
+        (Safeguard.FIX_QUORUM_ONCE, Bounds(3, 5, 1, **PLAIN), 8458),
     ],
     ids=lambda value: getattr(value, "name", ""),
 )
@@ -49,8 +67,8 @@ def select_fewest_ids(headers):
 
 
 MUTATIONS = [
-    ("list_required_groups", lambda *_: [], Bounds(3, 4, **PLAIN), 9),
-    ("list_required_groups", lambda *_: [], Bounds(5, 4, **PLAIN), 9),
+    ("list_required_groups", lambda *_: [], Bounds(3, 4, **PLAIN), 18),
+    ("list_required_groups", lambda *_: [], Bounds(5, 4, **PLAIN), 35),
     ("list_later_start_members", lambda *_: [], Bounds(3, 5, **PLAIN), 851),
     ("list_head_candidates", lambda summary: list(summary.headers), Bounds(3, 4), 163),
     (
@@ -63,6 +81,7 @@ MUTATIONS = [
     ("find_running_generation", select_oldest_start, Bounds(3, 4, **PLAIN), 362),
     ("list_empty_names", lambda _: [], Bounds(3, 3, 1, **PLAIN), 2244),
     ("list_recoveries_to_reject", lambda *_: frozenset(), Bounds(3, 3, 1, **PLAIN), 21),
+    ("has_enough_ledgers", lambda *_: True, Bounds(3, 4, 1, **PLAIN), 4490),
     ("list_forked_entries", lambda *_: [], Bounds(3, 5, 2, **PLAIN), 5),
     ("merge_recovery_ids", select_fewest_ids, Bounds(3, 5, 2, **PLAIN), 115),
 ]
@@ -75,6 +94,8 @@ MUTATIONS = [
 )
 def test_search_fails_without_a_rule(monkeypatch, name, replacement, bounds, first_seed):
     monkeypatch.setattr(rules, name, replacement)
+    if name in ("list_later_start_members", "is_visible_to_groups"):
+        skip_failed_generations(monkeypatch)
 
     assert find_counterexample(bounds, first_seed)
 

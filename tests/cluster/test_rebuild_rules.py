@@ -24,6 +24,7 @@ def create_summary(*headers, **fields):
 
 CURRENT = create_summary(create_header(1, 9))
 WITHOUT_C = create_summary(create_header(1, 9, "ab"))
+OLDER = create_summary(create_header(1, 8))
 RECOVERED = create_summary(create_header(5, 1, recovery_ids=(ORIGIN, RECOVERY)))
 AFTER_RECOVERY = create_summary(create_header(6, 3, recovery_ids=(ORIGIN, RECOVERY)))
 AFTER_OTHER_RECOVERY = create_summary(create_header(7, 3, recovery_ids=(ORIGIN, OTHER_RECOVERY)))
@@ -37,7 +38,7 @@ UNRELATED = create_summary(create_header(4, 99, recovery_ids=(OTHER_ORIGIN,)))
         pytest.param([CURRENT] * 2, "c is unreachable. Start the unreachable", id="absent_member"),
         pytest.param([CURRENT, EMPTY, EMPTY], "c has no ledger. Follow 'Quorum", id="two_lost"),
         pytest.param(
-            [WITHOUT_C, create_summary(create_header(1, 9, "ab"), can_store=False), EMPTY],
+            [WITHOUT_C, create_summary(create_header(1, 9, "ab"), can_store=False), OLDER],
             "b cannot write",
             id="full_member_beside_a_removed_one",
         ),
@@ -46,6 +47,7 @@ UNRELATED = create_summary(create_header(4, 99, recovery_ids=(OTHER_ORIGIN,)))
             "which a knows as released",
             id="lost_newest_entry",
         ),
+        pytest.param([WITHOUT_C, EMPTY], "may hold a later history", id="one_ledger_of_two"),
         pytest.param([CURRENT, UNRELATED, EMPTY], "two histories", id="no_majority_history"),
         pytest.param(
             [RECOVERED, *[AFTER_OTHER_RECOVERY] * 2], "two histories", id="unused_recovery"
@@ -61,7 +63,8 @@ def test_wait_names_its_cause(summaries, expected_text):
     [
         pytest.param([CURRENT, CURRENT, UNRELATED], CURRENT, "abc", id="outvoted"),
         pytest.param([CURRENT, CURRENT, EMPTY], CURRENT, "ab", id="empty_disk_joins_later"),
-        pytest.param([WITHOUT_C, EMPTY], WITHOUT_C, "ab", id="empty_disk_is_needed"),
+        pytest.param([WITHOUT_C, EMPTY, OLDER], WITHOUT_C, "ab", id="empty_disk_is_needed"),
+        pytest.param([WITHOUT_C, WITHOUT_C, OLDER], WITHOUT_C, "ab", id="removed_one_joins_later"),
         pytest.param([RECOVERED, EMPTY, EMPTY], RECOVERED, "abc", id="recovery"),
         pytest.param([AFTER_RECOVERY, CURRENT, CURRENT], AFTER_RECOVERY, "abc", id="two_missed_it"),
     ],
@@ -71,6 +74,12 @@ def test_plan_has_the_expected_head_and_members(summaries, expected_head, expect
 
     assert (plan.head, plan.members) == (expected_head.headers[0], tuple(expected_members))
     assert all(plan.generation > item.id.generation for s in summaries for item in s.headers)
+
+
+def test_successor_of_a_recovery_on_a_single_replica_is_no_recovery():
+    headers = [create_header(5, offset, recovery_ids=(ORIGIN, RECOVERY)) for offset in (1, 2)]
+
+    assert list(map(rules.is_recovery_entry, headers)) == [True, False]
 
 
 def test_only_a_used_recovery_keeps_a_replica_from_joining_an_older_majority():

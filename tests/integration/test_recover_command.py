@@ -16,7 +16,7 @@ from tests.integration.test_corrupt_state import (
     train_and_stop,
     wait_for_whole_ledgers,
 )
-from tests.support.commands import read_error_output
+from tests.support.commands import read_error_output, run_command
 from tests.support.ledger_files import destroy_files, find_entry_paths
 from tests.support.replica_group import Replica, wait_until
 
@@ -82,6 +82,27 @@ def test_unused_recovery_is_only_as_recent_as_its_source(create_deployment):
     assert "is at version 0" in recover(stale)
 
     assert "is at version 1" in recover(stale, "--from", recent.path)
+
+
+def test_old_backup_discards_nothing_that_followed_a_restore(create_deployment, tmp_path):
+    """A single replica continues the generation of its recovery entry."""
+    deployment, _ = train_and_stop(create_deployment, 1)
+    cluster = deployment.cluster
+    [(name, node)] = cluster.nodes.items()
+    cluster.start_nodes(name)
+    wait_for_whole_ledgers(deployment)  # The backup's head is the claim, which has no records.
+    run_command("backup", deployment.path, tmp_path / "backup", "--timeout", 90)
+    cluster.wipe_node(name)
+    run_command("restore", tmp_path / "backup", node.path, "--yes")
+    cluster.start_nodes(name)
+    deployment.change_settings(max_versions=77)
+    history = read_history(deployment)
+    cluster.stop_nodes(name)
+
+    recover(node, "--from", tmp_path / "backup")
+
+    cluster.start_nodes(name)
+    assert read_history(deployment) == history
 
 
 def test_recover_ends_the_wait_after_two_unaware_recoveries(create_deployment):

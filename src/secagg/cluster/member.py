@@ -103,6 +103,7 @@ class ReplicaMember:
         await exchange.collect_reports()
         has_coordinator = any(report.is_coordinating for report in exchange.list_peer_reports())
         try:
+            await self._participant.reject_own_recovery()
             if has_coordinator and self._participant.is_in_rebuild:
                 return None
             if self._runtime.last_restart.needs_rebuild and not has_coordinator:
@@ -142,7 +143,7 @@ class ReplicaMember:
             case messages.LaunchRequest():
                 await self._participant.launch_generation(request)
             case messages.RejectRequest():
-                await asyncio.to_thread(self._disk.add_rejections, request.recovery_ids)
+                await self._reject_recoveries(request.recovery_ids)
             case messages.JoinRequest():
                 return await self._admit_replica(request)
             case _:
@@ -161,11 +162,19 @@ class ReplicaMember:
                 f"its node.json has another address for {address.name}; make the two agree"
             )
 
+    async def _is_in_quorum(self) -> bool:
+        return self._exchange.has_running_majority() and await is_member_healthy(self._gateway)
+
+    async def _reject_recoveries(self, recovery_ids: frozenset[bytes]) -> None:
+        start = self._exchange.start
+        if start is None or recovery_ids & {*start.recovery_ids} or not await self._is_in_quorum():
+            raise UnavailableError("it is in no serving majority of another history")
+        await asyncio.to_thread(self._disk.add_rejections, recovery_ids)
+
     async def _create_offer(self, request: messages.OfferRequest) -> messages.Offer:
         """A replica that reaches only a part of a working quorum must not stop that quorum."""
         self._check_address(request.sender)
-        is_needed = not request.is_forced and self._exchange.has_running_majority()
-        if is_needed and await is_member_healthy(self._gateway):
+        if not request.is_forced and await self._is_in_quorum():
             raise UnavailableError(f"it runs in a quorum that {request.sender.name} does not reach")
         return await self._participant.create_offer()
 

@@ -21,6 +21,7 @@ from secagg.cluster.peer_messages import (
     RejectRequest,
 )
 from secagg.cluster.peers import CONNECTION_TIMEOUT_SECONDS, PeerClient
+from secagg.cluster.rebuild_rules import LedgerSummary
 from secagg.cluster.replica_disk import ReplicaDisk
 from secagg.cluster.reports import ReportExchange
 from secagg.cluster.runtime import Launch, ReplicaRuntime
@@ -131,6 +132,24 @@ class Participant:
             )
             logger.info("joining generation %d", start.id.generation)
             self._runtime.enter_generation(Launch(start, peer_urls, is_new_cluster=False))
+
+    async def reject_own_recovery(self) -> None:
+        """One replica of a serving majority suffices, because this one may not reach the others."""
+        starts = {
+            report.name: report.start
+            for report in self._exchange.list_peer_reports()
+            if report.has_leader and report.start
+        }
+        summary = await self._exchange.create_summary() if starts else LedgerSummary()
+        for name, start in starts.items():
+            recovery_ids = rebuild_rules.list_recoveries_to_reject(start, summary)
+            if not recovery_ids <= self._disk.rejected_ids and await self._peers.request_all(
+                [name], RejectRequest(recovery_ids), type(None), CONNECTION_TIMEOUT_SECONDS
+            ):
+                logger.warning(
+                    "the recovery on this disk is rejected: %s is in a serving majority", name
+                )
+                await asyncio.to_thread(self._disk.add_rejections, recovery_ids)
 
     async def _leave_other_history(self, start: EntryHeader, names: list[str]) -> None:
         summary = await self._exchange.create_summary(rereads_entries=True)

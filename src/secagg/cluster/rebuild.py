@@ -50,6 +50,7 @@ class RebuildCoordinator:
     ) -> None:
         """`handle_request` serves the requests of this replica to itself."""
         self._config = config
+        self._replica_names = [replica.name for replica in config.replicas]
         self._disk = disk
         self._peers = peers
         self._exchange = exchange
@@ -58,18 +59,21 @@ class RebuildCoordinator:
     async def attempt_rebuild(self, *, is_forced: bool = False) -> None:
         """Rebuild with the replicas of the last reports, or raise `UnavailableError`."""
         exchange = self._exchange
-        names = set(exchange.reports)
-        if len(names) >= exchange.majority_size:
-            self._disk.token.name_quorum(names)
-        if isinstance(forecast := await exchange.forecast_rebuild(), str):
+        summaries = await exchange.collect_summaries()
+        if len(summaries) >= exchange.majority_size and self._disk.token.name_quorum(summaries):
+            summaries = await exchange.collect_summaries()
+        if isinstance(forecast := rebuild_rules.plan_rebuild(self._replica_names, summaries), str):
             raise UnavailableError(forecast)
+        names = rebuild_rules.select_participants(self._replica_names, summaries, forecast)
+        reachable_names = set(exchange.reports)
         exchange.is_coordinating = True
         try:
-            await exchange.collect_reports(names)
+            await exchange.collect_reports(reachable_names)
             if any(report.is_coordinating for report in exchange.list_peer_reports()):
                 raise UnavailableError("another replica rebuilds the cluster")
             if exchange.start is None and (is_forced or not exchange.find_running_generation()):
-                steps = self._run_steps(names, OfferRequest(self._config.address, is_forced))
+                request = OfferRequest(self._config.address, is_forced)
+                steps = self._run_steps(request, names, (*names, *(summaries.keys() - names)))
                 await run_until_first_returns(steps, self._watch_replicas(names))
         finally:
             exchange.is_coordinating = False
@@ -91,28 +95,32 @@ class RebuildCoordinator:
         async with asyncio.timeout(DISK_TIMEOUT_SECONDS):
             return cast(ReplyT, await self._handle_request(request))
 
-    async def _run_steps(self, names: set[str], request: OfferRequest) -> None:
+    async def _run_steps(
+        self, request: OfferRequest, names: set[str], source_names: tuple[str, ...]
+    ) -> None:
+        """`names` participate, and any of `source_names` may supply an entry."""
         offers = await _gather_replies(
             {name: self._send_request(name, request, Offer) for name in sorted(names)}
         )
         plan = rebuild_rules.plan_rebuild(
-            [replica.name for replica in self._config.replicas],
+            self._replica_names,
             {name: offer.summary for name, offer in offers.items()},
         )
         if isinstance(plan, str):
             raise UnavailableError(plan)
 
         def request_confirmation(name: str) -> Coroutine[Any, Any, None]:
-            request = ConfirmRequest(offers[name].nonce, start.encoded, tuple(offers))
+            request = ConfirmRequest(offers[name].nonce, start.encoded, source_names)
             return self._send_request(name, request, type(None))
 
         try:
-            start = await self._create_start(plan, offers.keys())
-            # This replica reaches all participants, so its copy of the chain serves the others.
-            await request_confirmation(self._config.name)
+            start = await self._create_start(plan, source_names)
+            if self._config.name in names:  # It reaches all, so its copy then serves the others.
+                await request_confirmation(self._config.name)
         except MissingEntryError as error:
             raise UnavailableError(
-                f"{error} on {', '.join(offers)}. Start the other replicas, or copy it from a "
+                f"{error} on {', '.join(sorted(source_names))}. Start the other replicas, or "
+                "copy it from a "
                 f"backup with `secagg coordinator copy-files`. If no copy exists: {LOSS_REMEDY}"
             ) from None
         other_names = names - {self._config.name}

@@ -17,6 +17,8 @@ from secagg.storage.ledger.entry import EntryHeader, EntryId
 
 RANDOM_ID_BYTES = 12
 _GENERATION_BYTES = 8
+_MAX_FAILED_GENERATION_COUNT = 3
+"""After this many without a release, etcd may not run on a member, so other replicas help."""
 
 ABSENCE_REMEDY = (
     "Start the unreachable replicas. If one is lost for good, start its successor from "
@@ -67,9 +69,11 @@ def create_recovery_id(generation: int, random_bytes: bytes) -> bytes:
 
 
 def is_recovery_entry(header: EntryHeader) -> bool:
-    """Whether `recover` or `restore` wrote the entry. Every rebuild selects a later generation."""
+    """Whether `recover` or `restore` wrote the entry. A single replica continues its generation."""
     prefix = header.id.generation.to_bytes(_GENERATION_BYTES)
-    return bool(header.recovery_ids) and header.recovery_ids[-1].startswith(prefix)
+    return header.id.offset == 1 and any(
+        item.startswith(prefix) for item in header.recovery_ids[-1:]
+    )
 
 
 def summarize_headers(headers: Iterable[EntryHeader]) -> tuple[EntryHeader, ...]:
@@ -161,6 +165,12 @@ def list_empty_names(summaries: Mapping[str, LedgerSummary]) -> list[str]:
     return sorted(name for name, summary in summaries.items() if not summary.has_ledger)
 
 
+def has_enough_ledgers(summaries: Mapping[str, LedgerSummary], replica_count: int) -> bool:
+    """An absent replica may be the only one that knows of a recovery which the others missed."""
+    ledger_count = sum(summary.has_ledger for summary in summaries.values())
+    return len(summaries) == replica_count or ledger_count >= get_majority_size(replica_count)
+
+
 def compute_next_generation(summaries: Collection[LedgerSummary]) -> int:
     generations = (header.id.generation for item in summaries for header in item.headers)
     return 1 + max(generations, default=0)
@@ -203,20 +213,34 @@ def plan_rebuild(
     groups = list_required_groups(head, values)
     if not all(group <= summaries.keys() for group in groups):
         return describe_wait("an absent member may hold later entries", ABSENCE_REMEDY)
+    if not (is_recovered or has_enough_ledgers(summaries, len(replica_names))):
+        return describe_wait("an absent replica may hold a later history", ABSENCE_REMEDY)
     for name, summary in sorted(summaries.items()):
         if summary.lost_id and summary.lost_id > head.id and not is_recovered:
             cause = f"no replica has the entry {summary.lost_id}, which {name} knows as released"
             return describe_wait(cause, LOSS_REMEDY)
 
-    # An empty replica joins afterwards if it can, so that nobody waits for its copy of the chain.
+    generation = compute_next_generation(values)
     writable_names = sorted(name for name, summary in summaries.items() if summary.can_store)
-    for members in ([name for name in writable_names if name not in empty_names], writable_names):
+    # The others join afterwards, so that no rebuild waits for them or for their copy of the chain.
+    has_failed = generation - head.id.generation > _MAX_FAILED_GENERATION_COUNT
+    needed_names = [name for name in writable_names if has_failed or name in set().union(*groups)]
+    for members in ([name for name in needed_names if name not in empty_names], needed_names):
         if is_visible_to_groups(members, groups, majority_size):
             # With the IDs of the ignored entries, the new generation outranks them for good.
             ids = merge_recovery_ids(item for s in values for item in list_head_candidates(s))
-            return RebuildPlan(head, compute_next_generation(values), ids, tuple(members))
+            return RebuildPlan(head, generation, ids, tuple(members))
     unwritable_names = ", ".join(sorted(summaries.keys() - writable_names))
     return describe_wait(f"{unwritable_names} cannot write", "Free some space, or repair the disk")
+
+
+def select_participants(
+    replica_names: Collection[str], summaries: Mapping[str, LedgerSummary], plan: RebuildPlan
+) -> set[str]:
+    """Leave out the replicas without which `plan` is the same, because any of them may fail."""
+    names = set(plan.members).union(*list_required_groups(plan.head, summaries.values()))
+    is_same = plan_rebuild(replica_names, {name: summaries[name] for name in names}) == plan
+    return names if is_same else set(summaries)
 
 
 def list_repeated_starts(start: EntryHeader, headers: Iterable[EntryHeader]) -> list[EntryHeader]:

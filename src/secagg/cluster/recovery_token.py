@@ -34,11 +34,13 @@ class RecoveryToken:
                     return entry_id, tuple(names)
         return None
 
-    def name_quorum(self, names: Collection[str]) -> None:
-        """Only the first call has an effect, because two majorities could fork the history."""
-        if (content := self.read_file()) and not content[1]:
-            with contextlib.suppress(OSError):
-                self._append_line(" ".join(sorted(names)), os.O_APPEND)
+    def name_quorum(self, names: Collection[str]) -> bool:
+        """Return whether this is the first call. Two majorities could fork the history."""
+        if (content := self.read_file()) is None or content[1]:
+            return False
+        with contextlib.suppress(OSError):
+            self._append_line(" ".join(sorted(names)), os.O_APPEND)
+        return True
 
     def _append_line(self, line: str, flags: int) -> None:
         with open(os.open(self._path, os.O_WRONLY | flags, 0o600), "w") as file:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from secagg.cluster import rebuild_rules
 from secagg.cluster.peer_messages import Report
 from secagg.cluster.peers import PeerClient
-from secagg.cluster.rebuild_rules import LedgerSummary, RebuildPlan
+from secagg.cluster.rebuild_rules import LedgerSummary
 from secagg.cluster.replica_disk import ReplicaDisk
 from secagg.concurrency import get_monotonic_time
 from secagg.configuration import NodeConfig
@@ -97,12 +97,14 @@ class ReportExchange:
         has_failed = get_monotonic_time() < self._store_failure_time + _STORE_FAILURE_SECONDS
         return replace(summary, can_store=False) if has_failed else summary
 
-    async def forecast_rebuild(self) -> RebuildPlan | str:
-        """Return the outcome of a rebuild by the reachable replicas, without stopping them."""
+    async def collect_summaries(self) -> dict[str, LedgerSummary]:
+        """Return those of the reachable replicas that can read their disks. Nothing is stopped."""
         summaries, own_summary = await asyncio.gather(
             self._peers.fetch_summaries(self.reports.keys()), self.create_summary()
         )
         self._peer_summaries = summaries
-        return rebuild_rules.plan_rebuild(
-            self._replica_names, summaries | {self._name: own_summary}
-        )
+        return summaries | {self._name: own_summary}
+
+    async def can_rebuild(self) -> bool:
+        plan = rebuild_rules.plan_rebuild(self._replica_names, await self.collect_summaries())
+        return not isinstance(plan, str)

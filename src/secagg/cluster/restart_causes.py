@@ -94,7 +94,7 @@ class RestartCauses:
 
     async def _can_rebuild(self) -> bool:
         with contextlib.suppress(OSError):
-            return not isinstance(await self._exchange.forecast_rebuild(), str)
+            return await self._exchange.can_rebuild()
         return False
 
     async def _wait_for_revocation(self) -> Restart:
