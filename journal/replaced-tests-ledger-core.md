@@ -28,6 +28,12 @@ and its copy, or to etcd's database and its log. New names are in the same file 
 | `test_status_records.py::leader_replaces_a_corrupt_aggregator_record` | `leader_replaces_a_lost_aggregator_record`, after a `recover` |
 | `status_shows_why_a_remote_replica_waits` | No longer an xfail |
 | `test_operations.py::files_of_published_versions_outlive_a_store_that_was_rolled_back` | `..._a_ledger_...` |
+| `test_operations.py`: `backup_and_restore` | A restore now keeps the attempt log, and names `ledger/forks` instead of `replaced-*`. |
+| `damaged_or_foreign_backup_is_refused_and_can_be_repaired` | Damages entries instead of manifest files. The node's data is moved away first, because a restore would take the files from it. The index holds no commands, so the test alters its settings. |
+| `refused_recover_on_a_stale_replica_leaves_the_running_ones_alone` | The serving majority is now the first refusal. It compares the generation instead of searching the log. |
+| `quorum_loss_with_an_old_disk_keeps_files_and_needs_consent` | **Weaker:** while it waits for the loss to be reported, a read may succeed on the returning replica. |
+| `test_override_snapshot.py` | The same wait without the newer disk. With it, the cluster continues without a second `recover`. |
+| `test_restored_aggregators.py` | The aggregator is expected at once, because the backup has its record. |
 | `tests/faults/test_lost_disks.py::replica_without_its_disk_forms_no_quorum_with_a_stale_one` | A waiting replica may now serve version 1. The test requires that it serves neither version 2 nor a leader's status. |
 
 ## Unit and deterministic tests

@@ -24,6 +24,7 @@ from tests.integration.base_case import ALL_SITES, SITE_A, SITE_D, assert_versio
 from tests.integration.steps import Gate
 from tests.support.commands import read_error_output, read_json_output, run_command
 from tests.support.federations import create_small_federation
+from tests.support.ledger_files import read_head
 from tests.support.replica_group import wait_until
 
 
@@ -181,9 +182,10 @@ def test_refused_recover_on_a_stale_replica_leaves_the_running_ones_alone(
     deployment.wait_until_complete(stale)
     cluster.stop_nodes(stale)
     expected = train_until(deployment, 2)
+    generation = read_head(cluster.nodes[others[0]]).generation
 
     arguments = ("coordinator", "recover", cluster.nodes[stale].path, "--version", 2, "--yes")
-    assert "expected 0 to 1" in read_error_output(*arguments)
+    assert "nothing was changed" in read_error_output(*arguments)
     run_command("backup", deployment.path, tmp_path / "backup")
     for command in (("coordinator", "recover"), ("restore", tmp_path / "backup")):
         output = read_error_output(*command, cluster.nodes[stale].path, "--yes")
@@ -194,7 +196,7 @@ def test_refused_recover_on_a_stale_replica_leaves_the_running_ones_alone(
     train_until(deployment, 3)
     assert deployment.list_versions(2)[0] == expected
     for name in (stale, *others):
-        assert "rejoining as a learner" not in cluster.get_log_path(name).read_text()
+        assert read_head(cluster.nodes[name]).generation == generation
 
 
 def test_recovery_during_reveal_keeps_the_retry_rule(create_deployment):
@@ -250,7 +252,9 @@ def test_files_of_published_versions_outlive_a_ledger_that_was_rolled_back(creat
 
 
 def read_list_error(deployment):
-    return read_error_output("model", "list", deployment.path, "--timeout", 1)
+    """A replica of a discarded branch answers until it learns of the recovery."""
+    arguments = ("model", "list", deployment.path, "--timeout", 1)
+    return run_command(*arguments, expected_exit_code=None).stderr
 
 
 @pytest.mark.parametrize("replica_count", [1, 3])
@@ -280,8 +284,7 @@ def test_backup_and_restore(create_deployment, tmp_path, replica_count):
         cluster.start_all_nodes()
         if restore_count == 2:
             # Version 4 is lost, and the sites have seen the attempts after the first restore.
-            [replaced_path] = node.data_directory.glob("replaced-*")
-            assert str(replaced_path) in output
+            assert str(node.ledger_directory / "forks") in output
             site_path = deployment.get_site_directory(SITE_A).path
             options = ("--version", 3, "--digest", report["head_manifest_digest"])
             assert "stop it first" in read_error_output("accept-loss", site_path, *options)
@@ -297,7 +300,7 @@ def test_backup_and_restore(create_deployment, tmp_path, replica_count):
         resume_training(deployment)
         deployment.wait_for_connected_sites(4)
         train_until(deployment, 4)
-        assert [record.version for record in deployment.list_attempts()] == [4]
+        assert [record.version for record in deployment.list_attempts()] == [1, 2, 3, 4]
         for name in cluster.nodes:
             deployment.wait_until_complete(name)
         if restore_count == 1:
@@ -348,8 +351,10 @@ def test_damaged_or_foreign_backup_is_refused_and_can_be_repaired(create_deploym
     arguments = ("restore", backup_path, foreign.node_directories[0].path, "--yes")
     assert "another federation" in read_error_output(*arguments)
 
-    paths = sorted(backup_path.glob("*/*/*"))
-    assert len(paths) == 3 + 5 + 1  # Manifests, version 0, deltas and evidence, and the roster.
+    paths = sorted(backup_path.glob("blobs/*/*"))
+    assert len(paths) == 5 + 1  # Version 0, deltas and evidence, and the roster.
+    paths += sorted(backup_path.glob("ledger/**/0*"))
+    assert len(paths) >= 6 + 2 * 4  # Two copies of the entries of three versions and a command.
     expected = verify_newest_version(backup_path)
     assert expected.damage == []
     for path in [path for path in backup_path.rglob("*") if path.is_file() and path.stat().st_size]:
@@ -363,8 +368,11 @@ def test_damaged_or_foreign_backup_is_refused_and_can_be_repaired(create_deploym
     for path in (*paths, *backup_path.glob("*-parity/*")):
         path.write_bytes(bytes(path.stat().st_size))
     deployment.cluster.stop_nodes(node.config.name)
+    moved_path = node.data_directory.rename(tmp_path / "moved")
     assert "corrupt" in read_error_output("restore", backup_path, node.path, "--yes")
-    assert not list(node.data_directory.glob("replaced-*"))
+    assert not node.ledger_directory.exists()
+    shutil.rmtree(node.data_directory, ignore_errors=True)
+    moved_path.rename(node.data_directory)
     deployment.cluster.start_all_nodes()
     run_command("backup", deployment.path, backup_path, "--full", "--timeout", 90)
     run_command("restore", backup_path, "--dry-run")
@@ -375,14 +383,13 @@ def test_damaged_or_foreign_backup_is_refused_and_can_be_repaired(create_deploym
     assert "format_version=2" in read_error_output("restore", backup_path, "--dry-run")
 
     # An index without a checksum, and a file of which every read fails.
-    records = [item | {"operator": "other"} for item in index["audit_records"]]
-    for text in ("{", json.dumps(index | {"whole_versions": [1], "audit_records": records})):
+    for text in ("{", json.dumps(index | {"whole_versions": [1], "settings": None})):
         backup.index_path.write_text(text)
         backup.checked_index_path.unlink(missing_ok=True)
         paths[0].unlink()
         paths[0].symlink_to(paths[0])
         run_command("backup", deployment.path, backup_path, "--full")
-        assert json.loads(backup.index_path.read_text())["audit_records"] == index["audit_records"]
+        assert json.loads(backup.index_path.read_text())["settings"] == index["settings"]
         assert 0 in backup.read_index().whole_versions and not paths[0].is_symlink()
 
 

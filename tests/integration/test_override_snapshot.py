@@ -1,4 +1,4 @@
-"""A disk snapshot from just after `recover` does not repeat the override."""
+"""A disk snapshot from just after `recover` does not repeat the recovery."""
 
 from secagg.cluster.status import read_supervisor_status
 from tests.integration.test_operations import resume_training, train_until
@@ -29,15 +29,9 @@ def test_snapshot_after_recover_loses_no_version(create_deployment):
     cluster.stop_nodes(joined)
     cluster.roll_back_node(chosen, "recovered")
     cluster.start_nodes(chosen, superseded)
-    assert wait_for_status(chosen, "may already have taken effect").state == "waiting"
+    assert wait_for_status(chosen, "may hold later entries").state == "waiting"
 
     cluster.start_nodes(joined)
-    assert wait_for_status(chosen, "Quorum loss").state == "waiting"
-    cluster.stop_nodes(joined)
-    output = run_command("coordinator", "recover", cluster.nodes[joined].path, "--yes").stdout
-    assert "is at version 3" in output
-    cluster.start_nodes(joined)
-    resume_training(deployment)
     train_until(deployment, 4)
     assert deployment.list_versions(3)[0] == expected
     assert read_json_output("model", "verify", deployment.path)["model_count"] == 5

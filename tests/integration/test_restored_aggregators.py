@@ -6,7 +6,7 @@ from tests.support.commands import run_command
 from tests.support.replica_group import wait_until
 
 
-def test_aggregator_is_expected_once_the_authority_has_sent_its_certificate(tmp_path):
+def test_aggregator_is_expected_without_a_certificate_from_the_authority(tmp_path):
     def is_reported(status):
         return any("aggregator-1" in problem.nodes for problem in status.problems)
 
@@ -19,10 +19,8 @@ def test_aggregator_is_expected_once_the_authority_has_sent_its_certificate(tmp_
         cluster.stop_nodes("aggregator-1", "replica-1")
         run_command("restore", backup.path, cluster.nodes["replica-1"].path, "--yes")
         cluster.start_nodes("replica-1")
-        assert not is_reported(deployment.get_status())
 
-        run_command("authority", "sync", deployment.path)
+        assert is_reported(deployment.get_status())
 
-        deployment.wait_for_status(is_reported, "it is expected")
         run_command("authority", "revoke", deployment.path, "--node", "aggregator-1")
         deployment.wait_for_status(lambda status: not is_reported(status), "it is not expected")

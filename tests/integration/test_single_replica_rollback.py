@@ -5,7 +5,8 @@ import asyncio
 from secagg.cluster.receipts import HeadReceipts
 from secagg.cluster.status import read_supervisor_status
 from tests.support.commands import run_command
-from tests.support.replica_group import create_replicas, wait_until
+from tests.support.federations import create_small_federation
+from tests.support.replica_group import wait_until
 
 
 def test_rolled_back_replica_waits_until_the_operator_accepts_the_loss(create_deployment):
@@ -38,11 +39,10 @@ def test_rolled_back_replica_waits_until_the_operator_accepts_the_loss(create_de
 
 
 def test_site_cannot_forge_a_receipt(tmp_path):
-    with create_replicas(tmp_path, 1) as (replica,):
-        replica.directory.data_directory.mkdir(exist_ok=True)
-        receipts = HeadReceipts(replica.directory)
-        for receipt in (b"", bytes(24), (9).to_bytes(8) + receipts.create_receipt(1)[8:]):
-            receipts.store_receipt(receipt, head_version=1)
-            assert asyncio.run(HeadReceipts(replica.directory).find_rollback()) is None
-        receipts.store_receipt(receipts.create_receipt(9), head_version=1)
-        assert "version 9" in asyncio.run(HeadReceipts(replica.directory).find_rollback())
+    [node] = create_small_federation(tmp_path / "federation").node_directories
+    receipts = HeadReceipts(node)
+    for receipt in (b"", bytes(24), (9).to_bytes(8) + receipts.create_receipt(1)[8:]):
+        receipts.store_receipt(receipt, head_version=1)
+        assert asyncio.run(HeadReceipts(node).find_rollback()) is None
+    receipts.store_receipt(receipts.create_receipt(9), head_version=1)
+    assert "version 9" in asyncio.run(HeadReceipts(node).find_rollback())

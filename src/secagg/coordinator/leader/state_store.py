@@ -19,8 +19,9 @@ class StateRecord:
 
 async def commit_proposal(writer: LedgerWriter, proposal: Proposal, now: float) -> StateRecord:
     """Return once the proposal is released. The caller bounds the wait by cancelling."""
-    if existing_keys := list(filter(writer.ledger.has_record, proposal.records)):
-        raise SupersededError(f"the ledger already has the records {existing_keys}")
+    for key, value in proposal.records.items():
+        if writer.ledger.has_record(key) and await writer.ledger.get_record(key) != value:
+            raise SupersededError(f"the ledger already has another record of key={key!r}")
     encoded = encode(stamp_state(proposal.state, now))
     has_version = get_version_key(proposal.state.head_manifest.version) in proposal.records
     await writer.commit_entry(
