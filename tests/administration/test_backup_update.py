@@ -21,6 +21,7 @@ from secagg.protocol.wire import BlobRef
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import read_intact_blob
 from secagg.storage.ledger.directory import open_node_ledger
+from secagg.storage.ledger.entry import create_successor
 from tests.support.commands import run_command
 from tests.support.corruption import flip_bit
 from tests.support.ledger_files import read_all_records, read_head, read_stored_state, write_records
@@ -140,6 +141,22 @@ def test_lagging_replica_removes_no_command_from_the_backup(client, backup):
     assert not run_backup(client, backup).has_current_settings
 
     assert "secagg/later" in read_backup_records(backup)
+
+
+def test_backup_continues_after_a_recovery_that_took_no_effect(client, backup):
+    head = read_head(client.node)
+    recovery = replace(create_successor(head, head.state), generation=9, recovery_ids=(b"id",))
+    client.ledger.write_entries([recovery])
+    client.ledger.write_released(recovery.id)
+    client.get_status = AsyncMock(side_effect=UnavailableError("no leader"))
+    run_backup(client, backup)
+    client.ledger.move_to_forks([recovery.id])
+    write_records(client.node, {"secagg/later": b"value"})
+
+    run_backup(client, backup)
+
+    assert "secagg/later" in read_backup_records(backup)
+    assert backup.ledger.forks.list_ids() == [recovery.id]
 
 
 @pytest.mark.parametrize("has_index", [True, False])

@@ -1,6 +1,5 @@
 """The migration of three replicas, through their released etcd cluster."""
 
-import contextlib
 import json
 import shutil
 import subprocess
@@ -124,9 +123,12 @@ def test_no_copy_of_etcd_runs_until_every_replica_runs_this_release(extract_fede
         wait_until(lambda: not has_released_store(third), "replica-3 has migrated")
 
 
-@pytest.mark.parametrize("damage", ["empty disk", "no log", "no guard", "value", "key prefix"])
-def test_damage_on_the_first_replica_costs_nothing(extract_federation, damage):
-    deployment = extract_federation(3, 3)
+@pytest.mark.parametrize(
+    ("damage", "format_version"),
+    [("empty disk", 1), ("no log", 2), ("no guard", 3), ("value", 1), ("key prefix", 2)],
+)
+def test_damage_on_the_first_replica_costs_nothing(extract_federation, damage, format_version):
+    deployment = extract_federation(3, format_version)
     node, key = deployment.cluster.nodes["replica-1"], get_version_key(7).encode()
     if damage == "empty disk":
         deployment.cluster.wipe_node("replica-1")
@@ -171,8 +173,7 @@ def test_cluster_that_never_ran_starts_from_its_genesis(extract_federation):
         for path in (get_etcd_directory(node), *node.blob_directory.glob("[1-9]*")):
             shutil.rmtree(path)
         write_state_file(get_guard_path(node), b'{"is_new": true}')
-    with contextlib.suppress(FileNotFoundError):
-        shutil.rmtree(deployment.federation.operator_directory.data_directory)
+    shutil.rmtree(deployment.federation.operator_directory.data_directory)
 
     with deployment:
         assert deployment.get_status().head_version == 0

@@ -99,8 +99,9 @@ class _BackupRun:
         head = await client.get_head(self._read_pinned_manifests())
         await self._require_stored_head(head, stored_entry)
         entry = await client.get_released_entry(head.manifest.version, leader_name)
-        if stored_entry and stored_entry.header.position > entry.header.position:
-            entry = stored_entry  # A replica without a quorum may lag behind the previous run.
+        if not leader_name and stored_entry and stored_entry.recovery_ids == entry.recovery_ids:
+            # A replica without a quorum may lag behind the previous run.
+            entry = max(entry, stored_entry, key=lambda item: item.header.position)
         state = wire.decode(entry.state, ClusterState)
         verify_policy(config.authority_key, state.signed_policy)
         signed_renewals = await self._copy_renewals(state.renewals)
