@@ -102,7 +102,9 @@ def test_commands_take_a_whole_checkpoint_and_refuse_one_shard(tmp_path):
         assert_arrays(output_path.read_bytes(), ARRAYS)
         write_checkpoint(checkpoint_path, arrays={name: -item for name, item in ARRAYS.items()})
         assert "shards" in read_error_output("model", "replace", federation.path, shard_path)
-        result = run_command("model", "replace", federation.path, checkpoint_path)
+        result = run_command(
+            "model", "replace", federation.path, checkpoint_path, "--accept-disclosure"
+        )
         assert "3 have other values" in result.stdout
 
 

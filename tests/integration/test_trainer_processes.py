@@ -73,7 +73,7 @@ def test_ordinary_trainer_is_counted(create_deployment, function_name):
     ]
 
     def train_slowly(model, context):
-        time.sleep(0.5)  # The other sites upload after the calibration, which waits for this one.
+        time.sleep(0.5)  # The other sites upload only after this one has reported too.
         return train(model, context)
 
     deployment.start_training(train_slowly)
