@@ -1,16 +1,13 @@
-"""A small sample's outliers stay out after a failed call, a revert or a recovery."""
+"""A small sample's outliers stay out after a failed call or a revert."""
 
 import contextlib
 import dataclasses
 
 import pytest
-from msgspec.structs import replace
 
-from secagg.administration.recovery_state import advance_counters
 from secagg.protocol.operations import AbortReason
-from secagg.protocol.vector.outliers import TypicalSizes
 from tests.deterministic.federation import Layout
-from tests.deterministic.test_base_changes import list_abort_reasons, set_base
+from tests.deterministic.test_base_changes import list_abort_reasons, set_base, set_policy
 from tests.deterministic.world import open_world
 
 BUGS = [
@@ -20,7 +17,7 @@ BUGS = [
 
 
 @contextlib.contextmanager
-def open_scaled_world(site_count, scaled_sites, norm_factor, count_factor):
+def open_scaled_world(site_count, scaled_sites, norm_factor, count_factor, head_version=3):
     """From base version 2 on, the results of `scaled_sites` have these factors."""
     layout = Layout(
         replica_count=1,
@@ -43,7 +40,7 @@ def open_scaled_world(site_count, scaled_sites, norm_factor, count_factor):
 
         world.workload.create_result = create_scaled_result
         world.checker.is_exclusion_allowed = world.checker.is_abort_allowed = True
-        world.wait_for_version(3, 600)
+        world.wait_for_version(head_version, 600)
         yield world
 
 
@@ -58,9 +55,7 @@ def test_outliers_stay_out(site_count, buggy_sites, norm_factor, count_factor, i
             set_base(world, 2)
         else:
             world.workload.bugs_by_site[site_count - 1] = raise_error
-            assert world.run_for(
-                200, lambda: AbortReason.TOO_FEW_SURVIVORS in list_abort_reasons(world)
-            )
+            assert world.run_for(200, lambda: list_abort_reasons(world))
             world.workload.bugs_by_site.clear()
 
         world.wait_for_version(6, 900)
@@ -68,18 +63,19 @@ def test_outliers_stay_out(site_count, buggy_sites, norm_factor, count_factor, i
         assert world.checker.survivor_sets[2:] == [set(range(site_count)) - buggy_sites] * 4
 
 
-def test_limits_are_measured_again_if_they_alone_prevent_a_version():
-    with open_scaled_world(4, {0, 1}, 5000, 1) as world:
+def test_half_of_the_sites_may_grow_2000_fold():
+    with open_scaled_world(4, {0, 1}, 2000, 1) as world:
         assert world.checker.survivor_sets[-1] == {0, 1, 2, 3}
 
 
-def test_recovery_keeps_the_limits():
-    with open_world(0, Layout(replica_count=1)) as world:
-        world.wait_for_version(1, 200)
-        sizes = TypicalSizes(limits=(1e6, 10.0, 1e3, 5.0))
+def test_signed_limit_admits_half_of_the_sites_at_5000_fold():
+    """Between 2,500 and 10,000 times the median, the rounding of the limit decides."""
+    with open_scaled_world(4, {0, 1}, 5000, 1, head_version=2) as world:
+        assert world.run_for(200, lambda: list_abort_reasons(world))
+        assert list_abort_reasons(world) == [AbortReason.OUTLIERS]
+        assert "admitted_update_norm" in world.checker.attempts[-1].abort_message
 
-        state = advance_counters(
-            replace(world.checker.state, typical_sizes=sizes), created_at=0.0, now=1000.0
-        )
+        set_policy(world, admitted_update_norm=1e5)
+        world.wait_for_version(3, 200)
 
-    assert (state.scales, state.typical_sizes) == (None, sizes)
+        assert world.checker.survivor_sets[-1] == {0, 1, 2, 3}

@@ -13,10 +13,10 @@ import psutil
 import pytest
 
 from secagg import Site
-from secagg.adapters.local_state import StateFile
 from secagg.errors import SecaggError
 from secagg.protocol.operations import Exclusion
 from secagg.site.guard import open_guard
+from secagg.site.trainer_state import StateFile
 from tests.integration import ordinary_trainers
 from tests.integration.base_case import (
     ALL_SITES,
@@ -73,7 +73,7 @@ def test_ordinary_trainer_is_counted(create_deployment, function_name):
     ]
 
     def train_slowly(model, context):
-        time.sleep(0.5)  # The other sites upload after the calibration, which waits for this one.
+        time.sleep(0.5)  # The other sites upload only after this one has reported too.
         return train(model, context)
 
     deployment.start_training(train_slowly)

@@ -145,9 +145,7 @@ def print_restart_steps(name: str, report: "RestoreReport") -> None:
     print_line(f"     secagg accept-loss DIRECTORY --version {version} --digest {digest}")
     print_line("  3. Run `secagg authority sync DIRECTORY`, then `secagg resume DIRECTORY`.")
     if report.replaced_path:
-        print_notes(
-            [f"The discarded ledger entries will be in {report.replaced_path}."]
-        )
+        print_notes([f"The discarded ledger entries will be in {report.replaced_path}."])
     if report.unreachable_names:
         note = (
             f"Not compared, because they did not answer: {', '.join(report.unreachable_names)}. "

@@ -19,6 +19,7 @@ from secagg.coordinator.link_messages import Hints, SiteEvent
 from secagg.coordinator.worker.admission import Admission, find_site_index, get_connection
 from secagg.errors import SecaggError, UnavailableError
 from secagg.protocol.messages import (
+    MAX_SITE_MESSAGE_BYTES,
     NODE_BEHIND_CLOSE_CODE,
     Credentials,
     Endpoints,
@@ -43,7 +44,6 @@ from secagg.transport.websocket import Watchdog
 
 logger = logging.getLogger(__name__)
 
-MAX_SITE_MESSAGE_BYTES = 4 * 2**20
 _IDLE_HEARTBEAT_FACTOR = 5
 _MAX_MISSED_HEARTBEATS = 5
 _READ_DELAY_FRACTION = 1 / 8
@@ -283,6 +283,7 @@ class SessionHub:
             run=run.state.digest if run and position is not None else None,
             ended_attempt=state.ended_attempt,
             upload_state=self._get_upload_state(view, position),
+            exclusion=run.state.exclusions.get(position) if run and position is not None else None,
             is_in_next_sample=is_in_next_sample,
             is_node_ready=self._is_ready,
             model_bytes=view.pacing.model_size,
@@ -323,8 +324,7 @@ class SessionHub:
         if run.committed[position]:
             return UploadState.COMMITTED
         is_cut_off = hints.run == run.state.digest and position in hints.cut_off
-        is_excluded = is_cut_off or position in run.state.exclusions
-        return UploadState.CLOSED if is_excluded else UploadState.PENDING
+        return UploadState.CLOSED if is_cut_off or run.is_closed(position) else UploadState.PENDING
 
     async def push_changes_forever(self) -> NoReturn:
         follower, view, hints = self._follower, None, Hints()
@@ -383,11 +383,7 @@ class SessionHub:
             return announced
         if old_run.step != run.step:
             return [*sample, *old_run.context.sample, *announced]
-        positions = [
-            *np.flatnonzero(run.committed != old_run.committed).tolist(),
-            *cut_off,
-            *(run.state.exclusions.keys() - old_run.state.exclusions.keys()),
-        ]
+        positions = [*np.flatnonzero(run.committed != old_run.committed).tolist(), *cut_off]
         return [sample[position] for position in positions if position < len(sample)]
 
     async def expire_sessions_forever(self) -> NoReturn:
