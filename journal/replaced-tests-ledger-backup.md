@@ -29,6 +29,7 @@
 | `restore_beside_a_running_peer_keeps_the_later_versions_of_its_own_disk` | `restore_beside_a_running_peer_keeps_later_versions`, also for the peer's disk |
 | `test_interruptions.py`: `killed_override_has_full_effect_or_none` | `killed_recovery_has_full_effect_or_none`, which compares the state and the records, because unreferenced entries may remain |
 | `refused_recover_changes_nothing` and the later tests of `recover` | The same on a migrated single replica. The refusal of a changed manifest has a new text. |
+| `recover_to_an_earlier_version_keeps_credentials_and_aborted_sums`, `leader_counts_forked_sums_after_recover` | Format 4 has no records of other rounds' sums. `..._keeps_credentials_and_the_discarded_sum`, `discarding_versions_needs_an_acceptance_that_is_logged`. Every test that discards versions now passes the acceptance. |
 | `test_recovery_gaps.py`: `recover_refuses_beside_a_later_database_without_a_log` | `tests/integration/test_recovery_choice.py`: `recover` now takes the later entries |
 | `override_survives_a_zeroed_sector_of_the_database` | damage: `damage_to_one_copy_...[recover-sector]`; `test_last_disk_loses_nothing_with_one_copy_of_each_entry` |
 | `test_released_data.py`: `backup_restores_although_the_command_ends_right_after_its_commit` | `backup_restores_verifies_and_trains_on` (three formats, one and three replicas), and `killed_recovery_...` |

@@ -12,16 +12,17 @@ from secagg.administration import recovery
 from secagg.administration.authority import lock_authority, read_authority_state
 from secagg.administration.client import EncodedManifest
 from secagg.administration.directories import FederationDirectory
-from secagg.administration.recovery_state import advance_counters, create_state
+from secagg.administration.recovery_state import create_state
 from secagg.administration.restore import restore_backup
 from secagg.administration.watermark import Watermark
 from secagg.cluster.single_replica import find_ledger_damage
 from secagg.errors import ConfigurationError
+from secagg.protocol import differencing
 from secagg.protocol.credentials import Revocation, sign_revocation
-from secagg.protocol.rounds.phases import setup
-from secagg.protocol.rounds.state import get_revealed_set_key, get_version_key
+from secagg.protocol.operations import AuditRecord
+from secagg.protocol.rounds.state import get_audit_key, get_version_key
 from secagg.protocol.signed_base import sign_base
-from secagg.protocol.wire import create_blob_ref, encode, pack_indexes
+from secagg.protocol.wire import create_blob_ref, decode, encode, pack_indexes
 from secagg.site.guard import read_guard_state
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import read_intact_blob
@@ -31,6 +32,7 @@ from tests.support.directories import copy_directory, hash_files
 from tests.support.killed_programs import kill_at_each_step
 from tests.support.ledger_files import read_all_records, read_stored_state, write_records
 from tests.upgrade.released import (
+    BACKUP_VERSION,
     HEAD_VERSION,
     extract_archive,
     extract_migrated_replica,
@@ -65,7 +67,7 @@ def test_killed_recovery_has_full_effect_or_none(tmp_path, command, replica_coun
     else:
         request.getfixturevalue("peer_port_lock")
         node = extract_archive(tmp_path / "federation", 3).node_directories[0]
-        asyncio.run(restore_backup(tmp_path / "federation/backup", node))
+        asyncio.run(restore_backup(tmp_path / "federation/backup", node, accepts_disclosure=True))
     original_path = tmp_path / "original"
     copy_directory(node.data_directory, original_path)
     original_files = hash_files(original_path)
@@ -83,7 +85,9 @@ def test_killed_recovery_has_full_effect_or_none(tmp_path, command, replica_coun
         assert all(read_intact_blob(blobs, blob) for blob in state.head_manifest.blobs)
         assert max(read_all_records(node)) == get_version_key(version)
 
-    for _ in kill_at_each_step(*arguments, node.path, "--version", version, "--yes"):
+    for _ in kill_at_each_step(
+        *arguments, node.path, "--version", version, "--yes", "--accept-disclosure"
+    ):
         assert find_ledger_damage(node) is None
         assert original_files.items() <= hash_files(node.data_directory).items()
         outcomes.append((read_stored_state(node), read_all_records(node)) != original_content)
@@ -104,7 +108,7 @@ def test_refused_recover_changes_nothing(node, manifests, cause):
     files = hash_files(node.path)
 
     with (
-        mock.patch.object(recovery, "time", mock.Mock(time=lambda: now)),
+        mock.patch.object(recovery, "time", mock.Mock(wraps=time, time=lambda: now)),
         pytest.raises(ConfigurationError, match=cause),
     ):
         asyncio.run(recovery.recover_from_disk(node, version))
@@ -132,38 +136,45 @@ def test_recover_ignores_the_time_that_a_wrong_clock_has_stored(node):
     assert state.updated_at <= time.time() and state.slot_at is None
 
 
-def test_recover_to_an_earlier_version_keeps_credentials_and_aborted_sums(node, manifests):
+def test_recover_to_an_earlier_version_keeps_credentials_and_the_discarded_sum(node):
     with lock_authority(FederationDirectory(node.path.parents[1])) as authority:
         revocation = sign_revocation(authority.signing_key, Revocation("operator", "a", bytes(32)))
     credentials = {"signed_revocations": (revocation,), "renewals": create_blob_ref(0, b"x")}
-    records = {
-        get_revealed_set_key(manifests[version].model.digest, version + 1): pack_indexes(
-            [0, version]
-        )
-        for version in (6, 7)
-    }
-    write_records(node, records, replace(read_stored_state(node), **credentials))
+    write_records(node, {}, replace(read_stored_state(node), **credentials))
 
-    asyncio.run(recovery.recover_from_disk(node, 7))
+    asyncio.run(recovery.recover_from_disk(node, 7, accepts_disclosure=True))
 
     state = read_stored_state(node)
     assert {name: getattr(state, name) for name in credentials} == credentials
-    assert state.revealed_sets[:-1] == (pack_indexes([0, 7]),)  # The last is that of version 8.
-    assert state.needs_known_sums  # Version 7 may repeat an earlier one.
+    assert state.revealed_sets == (pack_indexes(range(4)),)  # The survivors of version 8.
 
 
-@pytest.mark.parametrize("is_recovered", [False, True])
-def test_leader_counts_forked_sums_after_recover(node, monkeypatch, is_recovered):
-    state = read_stored_state(node)
-    if is_recovered:
-        state = advance_counters(state, time.time(), time.time())
-    select_sums = mock.Mock(side_effect=InterruptedError)
-    monkeypatch.setattr(setup, "select_reported_sums", select_sums)
+@pytest.mark.parametrize(
+    ("command", "version"), [("recover", 7), ("restore", 7), ("restore", BACKUP_VERSION)]
+)
+def test_discarding_versions_needs_an_acceptance_that_is_logged(tmp_path, node, command, version):
+    backup_path = tmp_path / "federation/backup"
+    arguments = ("coordinator", command) if command == "recover" else (command, backup_path)
+    arguments += (node.path, "--version", version, "--yes")
+    files = hash_files(node.path)
 
-    with pytest.raises(InterruptedError):
-        setup.SetupPlanner._adopt_reported_sums(mock.Mock(), mock.Mock(state=state), {})
+    assert "with --accept-disclosure" in " ".join(read_error_output(*arguments).split())
+    assert hash_files(node.path) == files
 
-    assert select_sums.call_args.kwargs == {"includes_forks": is_recovered}
+    run_command(*arguments, "--accept-disclosure")
+    value = read_all_records(node)[get_audit_key(read_stored_state(node).sequence_number)]
+    record = decode(value, AuditRecord)
+    assert (record.operator, record.command, record.values) == (
+        node.config.name,
+        "DiscardVersions",
+        {"version": version, "newest_version": HEAD_VERSION, "accepts_disclosure": True},
+    )
+
+
+def test_federation_with_varied_samples_discards_versions_without_an_acceptance(node, monkeypatch):
+    monkeypatch.setattr(differencing, "compute_log2_isolation_bound", lambda *arguments: -41)
+
+    assert asyncio.run(recovery.recover_from_disk(node, 7)).head.manifest.version == 7
 
 
 @pytest.mark.parametrize(("base_version", "expected_count"), [(7, 1), (2, 0)])

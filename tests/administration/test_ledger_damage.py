@@ -134,10 +134,10 @@ def destroy_files(paths):
         zero_sector(path)
 
 
-def run_recover(node, *arguments):
+def run_recover(node, *arguments, **options):
     """Return the losses that the command has asked about."""
     findings = []
-    asyncio.run(recover_from_disk(node, *arguments, confirm=findings.append))
+    asyncio.run(recover_from_disk(node, *arguments, confirm=findings.append, **options))
     assert find_ledger_damage(node) is None
     return " ".join(findings[0].losses)
 
@@ -205,7 +205,7 @@ def test_another_source_supplies_an_entry_that_the_backup_has_lost(
 
     plan = run_restore(backup, node, sources=[source_path] * (source != "own disk"))
 
-    assert "Lost" not in " ".join(plan.backup_damage) and not plan.discards_versions
+    assert "Lost" not in " ".join(plan.backup_damage)
     assert read_content(node) == expected
 
 
@@ -266,8 +266,8 @@ def test_later_state_supplies_the_record_of_the_newest_version(node, backup, com
 def test_lost_version_keeps_the_earlier_ones(node, backup, command):
     def run_chosen_command(version):
         if command == "recover":
-            return run_recover(node, version)
-        assert run_restore(backup, node, version=version).discards_versions
+            return run_recover(node, version, accepts_disclosure=True)
+        return run_restore(backup, node, version=version, accepts_disclosure=True)
 
     key = get_version_key(20)
     destroy_files([*list_backup_paths(node, backup, key), *list_entry_paths(node, key)])
@@ -294,7 +294,7 @@ def test_recover_after_a_restore_omits_the_settings_that_it_discarded(node, back
 
 
 def test_repair_from_a_backup_restores_no_discarded_version(node, backup):
-    run_recover(node, 19)
+    run_recover(node, 19, accepts_disclosure=True)
     expected = read_content(node)
     destroy_files(list_entry_paths(node, get_version_key(5)))
 

@@ -53,7 +53,9 @@ def get_part_path(backup, item, part):
 
 
 def run_restore(backup, node, version=None):
-    return asyncio.run(restore.restore_backup(backup.path, node, version=version))
+    return asyncio.run(
+        restore.restore_backup(backup.path, node, version=version, accepts_disclosure=True)
+    )
 
 
 @pytest.mark.parametrize("part", ["manifest", "evidence", "roster", "model"])
@@ -252,7 +254,7 @@ def test_copy_completes_a_restore_of_the_previous_release(backup, node):
 
 
 def test_interactive_restore_keeps_the_later_versions_of_its_own_disk(backup, node):
-    arguments = ("restore", backup.path, node.path)
+    arguments = ("restore", backup.path, node.path, "--accept-disclosure")
 
     result = subprocess.run(
         [*COMMAND, *arguments], input="y\n", capture_output=True, text=True, timeout=180
@@ -276,7 +278,7 @@ def test_restore_beside_a_running_peer_keeps_later_versions(tmp_path, monkeypatc
 
 def test_store_that_only_a_majority_can_convert_needs_confirmation(tmp_path):
     node = extract_archive(tmp_path, 3).node_directories[0]
-    arguments = ("restore", tmp_path / "backup", node.path)
+    arguments = ("restore", tmp_path / "backup", node.path, "--accept-disclosure")
 
     with lock_ports(3):
         assert "has a store of the previous release" in read_error_output(*arguments)

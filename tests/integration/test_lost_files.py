@@ -75,7 +75,7 @@ def test_override_keeps_a_lost_version_but_no_sum_or_share(create_deployment, tm
     deployment.stop_sites(*ALL_SITES)
     arguments = ("coordinator", command) if command == "recover" else (command, tmp_path / "backup")
 
-    run_command(*arguments, node.path, "--version", 0, "--yes")
+    run_command(*arguments, node.path, "--version", 0, "--yes", "--accept-disclosure")
     [blob_directory] = [path.parent for path in node.data_directory.rglob("blobs/2")]
     deployment.cluster.start_nodes(name)
 

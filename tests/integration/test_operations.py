@@ -280,7 +280,8 @@ def test_backup_and_restore(create_deployment, tmp_path, replica_count):
         else:
             cluster.stop_nodes(*cluster.nodes)
         node = list(cluster.nodes.values())[-1]
-        output = run_command("restore", backup_path, node.path, "--yes").stdout
+        acceptance = ["--accept-disclosure"] * (restore_count == 2)
+        output = run_command("restore", backup_path, node.path, "--yes", *acceptance).stdout
         cluster.start_all_nodes()
         if restore_count == 2:
             # Version 4 is lost, and the sites have seen the attempts after the first restore.

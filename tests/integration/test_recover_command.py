@@ -36,7 +36,7 @@ def test_refusals_leave_the_ledger_unchanged(create_deployment, tmp_path):
         return " ".join(read_error_output("coordinator", "recover", node.path, *options).split())
 
     assert "replica-2, replica-3, which did not answer, will be lost" in read_refusal()
-    assert "discard versions 1 to 2" in read_refusal("--version", 0)
+    assert "discard versions 1 to 2" in read_refusal("--version", 0, "--accept-disclosure")
     assert "expected 0 to 2" in read_refusal("--yes", "--version", 3)
     assert "neither ledger/ nor" in read_refusal("--yes", "--from", tmp_path / "absent")
     assert "another federation" in read_refusal("--yes", "--from", other_node.path)
@@ -55,7 +55,7 @@ def test_lost_record_of_an_earlier_version_is_named_and_needs_an_explicit_versio
     refusal = " ".join(read_error_output("coordinator", "recover", node.path, "--yes").split())
 
     assert "the record of version(s) 1;" in refusal and "pass --version 0" in refusal
-    assert "is at version 0" in recover(node, "--version", 0)
+    assert "is at version 0" in recover(node, "--version", 0, "--accept-disclosure")
 
 
 def test_empty_disk_recovers_from_an_offered_disk(create_deployment, tmp_path):
@@ -89,7 +89,7 @@ def test_recover_ends_the_wait_after_two_unaware_recoveries(create_deployment):
     cluster = deployment.cluster
     kept, discarded, third = cluster.nodes.values()
     recover(kept)
-    recover(discarded, "--version", 1)
+    recover(discarded, "--version", 1, "--accept-disclosure")
     cluster.start_nodes(kept.config.name, discarded.config.name)
     Replica(kept.path).wait_for_reason("two histories")
     cluster.start_nodes(third.config.name)

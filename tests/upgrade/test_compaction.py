@@ -83,7 +83,7 @@ def test_compact_history_is_read_repaired_and_restored(extract_federation, tmp_p
         assert "corrupt" in read_error_output("restore", backup.path, "--dry-run")
         cluster.stop_nodes(*cluster.nodes)
         arguments = ("restore", backup.path, cluster.nodes[third].path, "--version", 21, "--yes")
-        output = run_command(*arguments).stdout
+        output = run_command(*arguments, "--accept-disclosure").stdout
         for directory in (deployment.path, *(deployment.path / "sites").iterdir()):
             accept_loss(output, directory)
         cluster.start_all_nodes()

@@ -17,7 +17,7 @@ from secagg.identity.certificates import compute_fingerprint
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.rounds.state import get_attempt_key
 from secagg.protocol.rounds.upgrade import upgrade_state
-from secagg.protocol.wire import FORMAT_VERSION, encode, pack_indexes
+from secagg.protocol.wire import encode, pack_indexes
 from tests.integration.base_case import ALL_SITES, assert_version
 from tests.support.commands import read_error_output, read_json_output, run_command
 
@@ -31,11 +31,8 @@ def test_federation_verifies_and_trains_on(extract_federation, replica_count, fo
         assert read_json_output("model", "verify", path)["model_count"] == 41
         records = deployment.list_attempts()
         aborted = [None] * (format_version >= 3)
-        expected_versions = [*range(1, 31), *aborted, *range(31, 41)]
-        assert [record.version for record in records[: len(expected_versions)]] == expected_versions
-        if format_version < FORMAT_VERSION:
-            [last_record] = records[len(expected_versions) :]
-            assert (last_record.version, last_record.abort_reason) == (None, AbortReason.UPGRADED)
+        assert [item.version for item in records] == [*range(1, 31), *aborted, *range(31, 41), None]
+        assert records[-1].abort_reason is AbortReason.UPGRADED
 
         deployment.start_training()
         assert_version(deployment, 41, ALL_SITES)
@@ -69,7 +66,7 @@ def test_backup_restores_verifies_and_trains_on(extract_federation, replica_coun
     shutil.rmtree(node.blob_directory)
     run_command("restore", path / "backup", "--dry-run")
 
-    head = asyncio.run(restore_backup(path / "backup", node)).head
+    head = asyncio.run(restore_backup(path / "backup", node, accepts_disclosure=True)).head
 
     for directory in (
         deployment.federation.operator_directory,

@@ -173,7 +173,9 @@ def test_replica_with_a_damaged_store_waits_until_a_restore(extract_federation):
             "the replica names the record",
         )
         deployment.cluster.stop_nodes(name)
-        output = run_command("restore", deployment.path / "backup", node.path, "--yes").stdout
+        output = run_command(
+            "restore", deployment.path / "backup", node.path, "--yes", "--accept-disclosure"
+        ).stdout
 
     assert "has a store of the previous release" in output
     assert read_content(node)[0].head_manifest.version == BACKUP_VERSION

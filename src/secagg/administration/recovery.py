@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from secagg.administration.blob_copy import copy_missing_blobs
 from secagg.administration.client import EncodedManifest
+from secagg.administration.discarded_versions import DiscardVersions
 from secagg.administration.launcher import validate_node
 from secagg.administration.recovery_losses import (
     derive_lost_records,
@@ -130,6 +131,8 @@ async def recover_from_disk(
     version: int | None = None,
     source_paths: Sequence[Path] = (),
     confirm: Callable[[Findings], None] = lambda findings: None,
+    *,
+    accepts_disclosure: bool = False,
 ) -> RestoreReport:
     """Continue from the newest entry of this stopped replica, its running peers and `source_paths`.
 
@@ -154,16 +157,27 @@ async def recover_from_disk(
             continuation = await _prepare_continuation(node, source, version, survey, losses)
             final_version = continuation.state.head_manifest.version
             newest_version = get_entry_version(source.head)
+            discard = None
+            if final_version < newest_version:
+                discard = DiscardVersions(final_version, newest_version, accepts_disclosure)
+                state = continuation.state
+                roster = read_intact_blob(BlobStore(node.blob_directory), state.roster) or b""
+                discard.require_acceptance(node.config, state.signed_policy, roster)
             confirm(Findings(final_version, newest_version, losses, survey.unreachable_names))
-            return await _commit_recovery(node, source, continuation, survey, summaries)
+            return await _commit_recovery(node, source, continuation, survey, summaries, discard)
 
 
 async def install_chain(
-    node: NodeDirectory, entries: Sequence[Entry], survey: Survey, version: int | None = None
+    node: NodeDirectory,
+    entries: Sequence[Entry],
+    survey: Survey,
+    version: int | None = None,
+    discard: DiscardVersions | None = None,
 ) -> RestoreReport:
     """Continue from the last of `entries`, which hold its chain, even if a disk has later ones.
 
-    The caller must lock the stopped replica, and must have copied the blobs.
+    The caller must lock the stopped replica, must have copied the blobs, and must have checked
+    the acceptance of `discard`.
     """
     entries_by_id = {entry.id: entry for entry in entries}
     chain = trace_chain(
@@ -172,7 +186,7 @@ async def install_chain(
     source = _read_source(node, entries[-1], chain, entries_by_id.get)
     continuation = await _prepare_continuation(node, source, version, survey, ())
     summaries = [LedgerSummary(headers=(source.head.header,)), *survey.peer_summaries.values()]
-    return await _commit_recovery(node, source, continuation, survey, summaries)
+    return await _commit_recovery(node, source, continuation, survey, summaries, discard)
 
 
 def _check_federation(
@@ -376,17 +390,19 @@ async def _commit_recovery(
     continuation: _Continuation,
     survey: Survey,
     other_summaries: Sequence[LedgerSummary],
+    discard: DiscardVersions | None,
 ) -> RestoreReport:
     ledger = open_node_ledger(node)
     state = continuation.state
     await load_revocations(node).add_entries(state.signed_revocations)  # For etcd's start.
+    audit_records = discard.create_records(node.config, state) if discard else {}
     content = Entry(
         job_id=source.head.job_id,
         generation=0,
         offset=0,
         previous=await asyncio.to_thread(_write_chain, ledger, source),
         state=wire.encode(state),
-        records={get_version_key(state.head_manifest.version): state.head},
+        records={get_version_key(state.head_manifest.version): state.head} | audit_records,
         deleted_keys=tuple(continuation.deleted_keys),
     )
     commit_recovery_entry(node, plan_recovery(survey.own_summary, other_summaries), content)

@@ -17,6 +17,7 @@ from secagg.administration.backup import Backup, BackupIndex
 from secagg.administration.backup_history import create_aggregator_records, create_released_state
 from secagg.administration.backup_verification import VerifiedBackup, verify_backup
 from secagg.administration.blob_copy import find_data_directory
+from secagg.administration.discarded_versions import DiscardVersions
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.administration.recovery import (
     RestoreReport,
@@ -54,18 +55,10 @@ _AUDIT_PREFIX = get_audit_key(0).rstrip("0")
 class RestorePlan:
     """What a restore will lose. The operator confirms it before anything is changed."""
 
-    version: int
-    """The version that becomes the head."""
-    newest_version: int
-    """The newest version in the backup, on the replica's disk or on a running peer."""
     backup_damage: Sequence[str]
     """Sentences that name the damaged files, and what they cost."""
     later_data: str | None
     """Describes what the replica's own disk has beyond the backup, and `recover` would keep."""
-
-    @property
-    def discards_versions(self) -> bool:
-        return self.version < self.newest_version
 
 
 def open_backup(path: Path, sources: Sequence[Path], node: NodeDirectory | None = None) -> Backup:
@@ -92,6 +85,8 @@ async def restore_backup(
     version: int | None = None,
     confirm_plan: Callable[[RestorePlan], None] = lambda _: None,
     sources: Sequence[Path] = (),
+    *,
+    accepts_disclosure: bool = False,
 ) -> RestoreReport:
     """Make the backup, up to `version` or its newest, the state of the cluster.
 
@@ -115,15 +110,34 @@ async def restore_backup(
             raise ConfigurationError(f"version 0 of {path} differs from {node.genesis_path}")
         survey = await survey_replicas(node)
         _refuse_later_peer(index, survey)
-        newest_version = max([index.head_version, *survey.versions.values()])
         later_data = _describe_later_data(node, index, survey.versions.get(config.name, 0))
-        confirm_plan(RestorePlan(version, newest_version, verified.damage, later_data))
+        discard = _find_discard(node, index, survey, version, accepts_disclosure)
+        if discard:
+            rosters = (backup.read_blob(blob) for blob in reversed(index.rosters))
+            discard.require_acceptance(
+                config,
+                index.signed_policy or genesis.signed_policy,
+                next(filter(None, rosters), genesis.signed_roster),
+            )
+        confirm_plan(RestorePlan(verified.damage, later_data))
         _copy_blobs(backup, verified, version, node, report_progress)
         entries = _create_entries(index, verified, node, genesis)
         if has_released_store(node):
             replace_released_store(node, [])
-        report = await install_chain(node, entries, survey, version)
+        report = await install_chain(node, entries, survey, version, discard)
     return replace_fields(report, backup_damage=verified.damage)
+
+
+def _find_discard(
+    node: NodeDirectory, index: BackupIndex, survey: Survey, version: int, accepts_disclosure: bool
+) -> DiscardVersions | None:
+    """Only the backup, this disk and the running peers can show that later versions exist."""
+    if has_released_store(node):
+        return DiscardVersions(version, None, accepts_disclosure)
+    newest_version = max([index.head_version, *survey.versions.values()])
+    if version < newest_version:
+        return DiscardVersions(version, newest_version, accepts_disclosure)
+    return None
 
 
 def _refuse_later_peer(index: BackupIndex, survey: Survey) -> None:

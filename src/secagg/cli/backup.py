@@ -7,7 +7,14 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from secagg.cli.options import DEFAULT_TIMEOUT_SECONDS, AsJson, ClientPath, Confirmed, Timeout
+from secagg.cli.options import (
+    DEFAULT_TIMEOUT_SECONDS,
+    AcceptDisclosure,
+    AsJson,
+    ClientPath,
+    Confirmed,
+    Timeout,
+)
 from secagg.cli.output import format_time, print_json, print_line, print_notes, show_progress
 from secagg.cli.session import run_with_client
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
@@ -77,6 +84,7 @@ def restore_cluster(
             help="Another backup or node directory, for the files that are damaged. Repeatable.",
         ),
     ] = None,
+    accepts_disclosure: AcceptDisclosure = False,
     is_dry_run: Annotated[bool, typer.Option("--dry-run", help="Only verify the backup.")] = False,
     is_confirmed: Confirmed = False,
 ) -> None:
@@ -130,7 +138,15 @@ def restore_cluster(
     with contextlib.ExitStack() as progress_bar:
         report_progress = progress_bar.enter_context(show_progress("Verifying"))
         report = asyncio.run(
-            restore_backup(backup_path, node, update_progress, version, confirm_plan, sources or ())
+            restore_backup(
+                backup_path,
+                node,
+                update_progress,
+                version,
+                confirm_plan,
+                sources or (),
+                accepts_disclosure=accepts_disclosure,
+            )
         )
     print_restart_steps(node.config.name, report)
 

@@ -15,6 +15,7 @@ from secagg.cli.authority import (
 from secagg.cli.backup import LastVersion, print_restart_steps
 from secagg.cli.enrollment import install_and_report, write_request
 from secagg.cli.options import (
+    AcceptDisclosure,
     CertificatePath,
     Confirmed,
     Enroll,
@@ -146,6 +147,7 @@ def recover_cluster(
         ),
     ] = None,
     version: LastVersion = None,
+    accepts_disclosure: AcceptDisclosure = False,
     is_confirmed: Confirmed = False,
 ) -> None:
     """Restart the cluster from this stopped replica, after a majority of the disks was lost.
@@ -172,7 +174,15 @@ def recover_cluster(
         typer.confirm(f"{prompt}. Continue?", abort=True, err=True)
 
     node = require_node_directory(directory)
-    report = asyncio.run(recover_from_disk(node, version, source_paths or (), confirm_findings))
+    report = asyncio.run(
+        recover_from_disk(
+            node,
+            version,
+            source_paths or (),
+            confirm_findings,
+            accepts_disclosure=accepts_disclosure,
+        )
+    )
     print_restart_steps(node.config.name, report)
 
 

@@ -1,0 +1,50 @@
+"""The acceptance that `recover` and `restore` need to discard versions, and its audit record.
+
+Sites then train again from a model that they have already trained from, as after a revert.
+"""
+
+from dataclasses import dataclass
+
+from secagg.configuration import NodeConfig
+from secagg.protocol.differencing import require_disclosure_acceptance
+from secagg.protocol.membership import verify_policy, verify_roster
+from secagg.protocol.operations import AuditRecord
+from secagg.protocol.rounds.state import ClusterState, get_audit_key
+from secagg.protocol.wire import encode
+
+
+@dataclass(frozen=True)
+class DiscardVersions:
+    """The versions after `version` are given up."""
+
+    version: int
+    newest_version: int | None
+    """None if they are in a store of an earlier release, which the command cannot read."""
+    accepts_disclosure: bool
+
+    def require_acceptance(
+        self, config: NodeConfig, signed_policy: bytes, signed_roster: bytes
+    ) -> None:
+        """Raise `ConfigurationError` if the federation's samples may disclose an update."""
+        require_disclosure_acceptance(
+            f"discarding the versions after version {self.version}",
+            verify_policy(config.authority_key, signed_policy).sample_size,
+            verify_roster(config.authority_key, signed_roster),
+            is_accepted=self.accepts_disclosure,
+        )
+
+    def create_records(self, config: NodeConfig, state: ClusterState) -> dict[str, bytes]:
+        """`state` is the recovered one. No command can change it, as a leader claims it first."""
+        record = AuditRecord(
+            sequence_number=state.sequence_number,
+            time=state.updated_at,
+            operator=config.name,
+            key_fingerprint="",
+            command=type(self).__name__,
+            values={
+                "version": self.version,
+                "newest_version": self.newest_version,
+                "accepts_disclosure": self.accepts_disclosure,
+            },
+        )
+        return {get_audit_key(record.sequence_number): encode(record)}
