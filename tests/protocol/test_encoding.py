@@ -250,6 +250,16 @@ def test_sum_at_its_bound_is_published_at_any_scale(
     aggregation.assert_accurate(aggregation.aggregate(), 1e-4 if narrow_count else 1e-5)
 
 
+@pytest.mark.parametrize("ulp_count", [3, 100, 10**4, 10**6, 10**9])
+def test_subnormal_updates_of_slow_sites_meet_the_floor(ulp_count):
+    """No step is finer than one ulp, so dropped bits would exceed the floor."""
+    generator, base = np.random.default_rng(0), {"weight": np.zeros(2000)}
+    rows = generator.integers(-ulp_count, ulp_count, (10, 2000)) * 5e-324
+    aggregation = Aggregation(base, [TrainResult({"weight": row}, 1) for row in rows], range(3))
+
+    aggregation.assert_accurate(aggregation.aggregate(), 1e-4)
+
+
 def test_values_that_cancel_are_published():
     results = [TrainResult({"weight": np.array([value])}, 1) for value in (1e4, -1e4, 3.0)]
     aggregation = Aggregation({"weight": np.zeros(1)}, results)

@@ -6,6 +6,7 @@ that no subset of the bound set can overflow. The plan takes the fewest bits tha
 
 import itertools
 import math
+import sys
 from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass
@@ -76,7 +77,7 @@ def plan_encoding(
 ) -> Encoding:
     """`site_count` is the size of the bound set, which includes `narrow_positions`.
 
-    `missed_floor_count` is the number of attempts on this base that missed the floor.
+    Each tensor gets `RETRY_EXTRA_BITS` more bits for each of `missed_floor_count`.
     """
     planner = _Planner(
         base, sizes, bounds, policy, site_count, len(narrow_positions), missed_floor_count
@@ -174,12 +175,12 @@ class _Planner:
             self._full_errors, *itertools.starmap(self._compute_errors, choices), key=get_cost
         )
 
-    def plan_tensor(self, index: int) -> _TensorPlan:
+    def plan_tensor(self, index: int, *, may_narrow: bool = True) -> _TensorPlan:
         tensor, bound = self._base.tensors[index], self._bounds.tensor_bounds[index]
         if bound == 0:
             return _TensorPlan()
         is_small = index in self._small_indexes
-        is_narrow = self._narrow_count > 0 and not is_small and not tensor.is_integer
+        is_narrow = may_narrow and self._narrow_count > 0 and not is_small and not tensor.is_integer
         tolerance = precision.get_tolerance(self._policy, tensor, is_narrow=is_narrow)
         # Any mean may have `free_error`, however small the update is. It is in units of the sum.
         min_count = self._share * self._bounds.sample_count
@@ -204,6 +205,9 @@ class _Planner:
         # A step of 1 represents an integer tensor's `sample_count * update` exactly.
         min_step = 1.0 if tensor.is_integer else MIN_STEP
         step, width = _fit_step(bound, max_error, preferred_error, errors, min_step)
+        if is_narrow and step < sys.float_info.min:
+            # A subnormal step may be unable to shrink by the bits that narrow sites drop.
+            return self.plan_tensor(index, may_narrow=False)
         return _TensorPlan(step, width, is_narrow)
 
 

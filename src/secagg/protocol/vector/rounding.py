@@ -66,13 +66,14 @@ def plan_rounding(
     error_bounds = create_error_bounds(
         [item.error_bound for item in tensors], [item.storage_error for item in tensors]
     )
+    steps = upload_format.encoding.steps
     coarse_names = tuple(
         tensor.name
-        for tensor, item, step in zip(
-            base.tensors, tensors, upload_format.encoding.steps, strict=True
+        for tensor, item, step, is_narrow in zip(
+            base.tensors, tensors, steps, upload_format.narrow_flags, strict=True
         )
-        # At the smallest step a retry could do no better.
-        if not item.meets_floor and step > MIN_STEP
+        # Every update is a multiple of the smallest step, so only dropped bits cause noise there.
+        if not item.meets_floor and (step > MIN_STEP or is_narrow)
     )
     return Rounding(tensors, error_bounds, coarse_names, budget.full_noise, budget.narrow_noises)
 
