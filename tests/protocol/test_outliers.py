@@ -93,6 +93,7 @@ def test_withdrawal_names_the_size_the_limit_and_the_remedy():
 
     assert (error.size, error.limit) == (Size.SAMPLE_COUNT, 7000 * 1024)
     assert "sample_count exceeds the limit of 7.17e+06" in str(error)
+    assert "sample_count=1.3e+08" in str(error)
     assert "admitted_sample_count" in str(error)
     assert "1.23" not in str(error)
 

@@ -7,6 +7,7 @@ rule, and `size_report` derives the limits.
 import itertools
 import math
 from collections.abc import Iterable, Sequence
+from decimal import ROUND_CEILING, Context
 from enum import StrEnum
 
 from secagg.errors import SecaggError
@@ -37,7 +38,7 @@ NO_LIMITS: Limits = {}
 
 
 class OutlierError(SecaggError):
-    """The message names the size and the limit, never the site's own value."""
+    """The message is for the site's own log. It has two digits of the size, which is never sent."""
 
     def __init__(self, size: Size, limit: float, message: str) -> None:
         super().__init__(message)
@@ -93,6 +94,12 @@ def describe_remedy(size: Size) -> str:
     return f"check the site's trainer; if its result is correct, the authority can raise {name}"
 
 
+def _describe_size(size: Size, sizes: Limits) -> str:
+    """Round upward, so that a signed limit of this value admits the result."""
+    rounded_size = Context(prec=2, rounding=ROUND_CEILING).create_decimal(sizes[size])
+    return f"{size}={float(rounded_size):g}"
+
+
 def validate_sizes(
     tensors: Sequence[Tensor], update: Update, limits: Limits, policy: Policy
 ) -> None:
@@ -104,7 +111,10 @@ def validate_sizes(
     ):
         if maximum is not None and sizes[size] > maximum:
             raise OutlierError(
-                size, maximum, f"the result exceeds the signed limit {name}={maximum:g}"
+                size,
+                maximum,
+                f"the result exceeds the signed limit {name}={maximum:g}: "
+                f"it has {_describe_size(size, sizes)}",
             )
     for size in Size:
         limit = max(limits.get(size, math.inf), get_admitted_size(size, policy))
@@ -113,5 +123,5 @@ def validate_sizes(
                 size,
                 limit,
                 f"its {size} exceeds the limit of {limit:.3g}, which is thousands of times that "
-                f"of a typical site; {describe_remedy(size)}",
+                f"of a typical site: it has {_describe_size(size, sizes)}; {describe_remedy(size)}",
             )
