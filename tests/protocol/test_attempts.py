@@ -400,6 +400,69 @@ class TestTrailerChecks:
         assert cluster.run_attempt().abort_reason is AbortReason.TOO_FEW_CHANGED
 
 
+class TestFloorMargin:
+    @staticmethod
+    def set_dominant_dropout(cluster, has_dropout):
+        """One value stays 0, so the precision of the dtype never limits a step.
+
+        Site 4 dominates the largest change but hardly the norm, so no histogram shows it.
+        """
+
+        def train(index, version, base_values):
+            changes = np.linspace(0, 1, len(base_values))
+            changes[-1] = 200 if has_dropout and index == 4 else 1
+            return TrainResult({"weight": base_values - changes}, 100)
+
+        cluster.train = train
+        cluster.vanishes_at = {4: Phase.UPLOAD} if has_dropout else {}
+
+    def test_floor_that_dropouts_miss_in_every_round_costs_few_attempts(self):
+        cluster = create_cluster(10, 7, value_count=40_000)
+        self.set_dominant_dropout(cluster, True)
+
+        attempt_counts = [len(cluster.run_round()) for _ in range(12)]
+
+        assert attempt_counts == [2, 2] + [1] * 10
+
+    @pytest.mark.parametrize(
+        ("miss_count", "hangs", "healthy_round_count", "keeps_extra_bits"),
+        [(1, False, 0, False), (2, False, 0, True), (2, False, 32, False), (2, True, 1, False)],
+        ids=["single", "repeated", "expired", "late_upload"],
+    )
+    def test_extra_bits_outlast_only_repeated_misses_while_every_upload_is_in_time(
+        self, miss_count, hangs, healthy_round_count, keeps_extra_bits
+    ):
+        cluster = create_cluster(10, 7, value_count=40_000)
+        self.set_dominant_dropout(cluster, False)
+        expected_size = cluster.run_attempt().upload_bytes
+        self.set_dominant_dropout(cluster, True)
+        for _ in range(miss_count):
+            cluster.run_round()
+        self.set_dominant_dropout(cluster, False)
+        cluster.hung_from = {0: Phase.UPLOAD} if hangs else {}
+        for _ in range(healthy_round_count):
+            cluster.run_round()
+        cluster.hung_from = {}
+
+        extra_bits = round(8 * (cluster.run_attempt().upload_bytes - expected_size) / 40_000)
+        assert extra_bits >= 7 if keeps_extra_bits else abs(extra_bits) <= 1
+
+    def test_extra_bits_that_the_links_cannot_carry_do_not_stop_training(self):
+        cluster = create_cluster(10, 7, value_count=40_000)
+        self.set_dominant_dropout(cluster, True)
+        aborted = cluster.run_attempt()
+        assert aborted.abort_reason is AbortReason.MISSED_FLOOR
+        max_upload_size = 1.1 * aborted.upload_bytes
+
+        def delay_large_uploads(phase):
+            is_late = phase is Phase.UPLOAD and cluster.view.run.upload_sizes[0] > max_upload_size
+            cluster.hung_from = dict.fromkeys(range(10) if is_late else (), Phase.UPLOAD)
+
+        cluster.on_phase = delay_large_uploads
+
+        assert list_reasons(cluster.run_round(4)) == [AbortReason.TOO_FEW_SURVIVORS, None]
+
+
 class TestRetryAfterAnOpenedVector:
     @staticmethod
     def open_vector(*sizes):
@@ -413,6 +476,46 @@ class TestRetryAfterAnOpenedVector:
         [record] = self.open_vector(*sizes).run_round()
 
         assert record.survivor_count == sizes[0]
+
+    @pytest.mark.parametrize("sizes", [*SMALL_SIZES, (12, 8)])
+    def test_site_that_missed_the_opened_vector_is_not_added_alone(self, sizes):
+        cluster = create_cluster(*sizes)
+        cluster.failed_publication_count = 1
+        cluster.vanishes_at = {1: Phase.KEYS}
+        cluster.run_attempt()
+        cluster.vanishes_at = {}
+
+        [record] = cluster.run_round()
+
+        assert get_exclusions(record) == {1: Exclusion.RETRY_RULE}
+        assert cluster.run_attempt().survivor_count == sizes[0]
+
+    def test_repeated_set_with_a_lower_median_has_no_new_outliers(self):
+        """The median of all five reporters is a large update, and that of the survivors is not."""
+        cluster = create_cluster()
+        cluster.train = scale_changes({0: 1e-5, 1: 1e-5})
+        cluster.failed_publication_count = 1
+        cluster.vanishes_at = {4: Phase.UPLOAD}
+        cluster.run_attempt()
+        cluster.vanishes_at = {}
+
+        assert list_reasons(cluster.run_round(3)) == [None]
+
+    @pytest.mark.parametrize("seed", range(2))
+    def test_eight_failed_publications_with_dropouts_leave_a_permitted_set(self, seed):
+        cluster, generator = (
+            create_cluster(40, 21, seed, max_colluding_sites=1),
+            random.Random(seed),
+        )
+        cluster.failed_publication_count = 8
+        for _ in range(8):
+            absent_sites = (index for index in range(40) if generator.random() < 0.13)
+            phases = [Phase.KEYS, Phase.UPLOAD]
+            cluster.vanishes_at = {index: generator.choice(phases) for index in absent_sites}
+            cluster.run_attempt()
+        cluster.vanishes_at, cluster.failed_publication_count = {}, 0
+
+        assert list_reasons(cluster.run_round()) == [None]
 
     @pytest.mark.parametrize("fault", ["dropout", "restart"])
     def test_spare_sites_cover_a_missing_one_before_the_size_sum(self, fault):

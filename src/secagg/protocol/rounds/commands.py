@@ -99,6 +99,7 @@ def change_base(view: StateView, base: SignedBase, now: float) -> Proposal | Non
         last_upload=None,
         revealed_sets=(),
         retry=RetryState(),
+        missed_floor_attempts=(),
         signed_waivers=(),
         abort_count=min(proposal.state.abort_count, 1),
     )

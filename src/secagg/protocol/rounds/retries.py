@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping
 from msgspec.structs import replace
 
 from secagg.protocol.operations import AbortReason, Exclusion
+from secagg.protocol.rounds.floor_margin import list_late_uploads
 from secagg.protocol.rounds.known_sums import KnownSums
 from secagg.protocol.rounds.retry_rule import RetryRule
 from secagg.protocol.rounds.state import Phase, RetryState
@@ -28,19 +29,21 @@ def derive_retry_state(
         if item is Exclusion.RESULT_CHANGED
     }
     if run.state.phase is Phase.PUBLISH:
-        retry = replace(retry, accepts_changed_results=False)
+        retry = replace(retry, accepts_changed_results=False, opened_limits=run.limits)
     elif RetryRule(run.context, KnownSums()).is_large_enough(changed_sites):
         # An equal set shows only how these sites' results changed together.
         retry = replace(retry, accepts_changed_results=True)
 
     failures = {sample[item]: cause for item, cause in exclusions.items() if run.reporters[item]}
+    if retry.missed_floor_count:  # The extra bits may explain these, and the retry has fewer.
+        for position in list_late_uploads(run, exclusions):
+            del failures[sample[position]]
     if run.reporters.any():
         failed_sets = (pack_indexes(sorted(failures)), *retry.failed_sets)
         retry = replace(retry, failed_sets=failed_sets[:_MAX_FAILED_SET_COUNT])
     senders = [index for index, cause in failures.items() if cause is Exclusion.BAD_SHARES]
     if reason is AbortReason.MISSED_FLOOR:
         vanished = (sample[item] for item in list_positions(run.uploaders & ~run.committed))
-        retry = replace(retry, missed_floor_count=retry.missed_floor_count + 1)
         return _omit_sites(retry, vanished, Exclusion.MISSED_FLOOR)
     if reason is AbortReason.BAD_SHARES and senders:
         return _omit_sites(retry, senders, Exclusion.BAD_SHARES)

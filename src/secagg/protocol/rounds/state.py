@@ -41,7 +41,7 @@ from secagg.protocol.rounds.known_sums import BaseId, KnownSums
 from secagg.protocol.settings import Settings
 from secagg.protocol.sharing.reports import SumKind, SumStatement
 from secagg.protocol.signed_base import SignedBase
-from secagg.protocol.vector.outliers import Size
+from secagg.protocol.vector.outliers import Limits, Size
 from secagg.protocol.vector.size_report import SizeSummary
 from secagg.protocol.wire import BlobRef, Document, compute_digest, decode
 
@@ -174,7 +174,10 @@ class RetryState(Document, frozen=True, kw_only=True):
     """For the latest attempts, newest first: the packed roster indexes of the reporters that then
     left or withdrew. The retry avoids depending on them."""
     missed_floor_count: int = 0
-    """The plan spends further bits after such an abort."""
+    """The plan spends further bits for each; see `floor_margin`."""
+    opened_limits: Limits | None = None
+    """Those of the last opened vector. A retry may have to repeat its set, whose own medians can
+    be lower than those of that attempt's reporters."""
     failed_sum_count: int = 0
     """The attempts in which a sum was corrupt, and no member named the sender."""
     accepts_changed_results: bool = False
@@ -217,6 +220,8 @@ class ClusterState(Document, frozen=True, kw_only=True):
     revealed_sets: tuple[bytes, ...] = ()
     """The survivor sets whose vectors this round has opened; see `KnownSums`."""
     retry: RetryState = RetryState()
+    missed_floor_attempts: tuple[int, ...] = ()
+    """The numbers of the recent attempts that missed the floor; see `floor_margin`."""
     signed_waivers: tuple[bytes, ...] = ()
     """Of the current base."""
     signed_revocations: tuple[bytes, ...] = ()

@@ -16,6 +16,7 @@ from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.manifest import Certificate, Evidence, Manifest, Statement
 from secagg.protocol.messages import KeysAnswer, SharesAnswer
 from secagg.protocol.operations import AbortReason, AttemptRecord, Exclusion
+from secagg.protocol.rounds.floor_margin import update_floor_margin
 from secagg.protocol.rounds.known_sums import KnownSums
 from secagg.protocol.rounds.retries import derive_retry_state
 from secagg.protocol.rounds.retry_rule import RetryRule
@@ -411,6 +412,7 @@ def publish_version(
         changed_site_count=version.changed_site_count,
         exposed_tensors=version.rarely_changed_tensors,
     )
+    state = update_floor_margin(state, view, record, view.state.exclusions)
     return _end_attempt(state, record, {get_version_key(manifest.version): head})
 
 
@@ -441,7 +443,7 @@ def abort_attempt(
         abort_count=state.abort_count + 1,
     )
     record = replace(_create_record(view, run, now), abort_reason=reason, abort_message=message)
-    return _end_attempt(state, record, {})
+    return _end_attempt(update_floor_margin(state, view, record, run.exclusions), record, {})
 
 
 def abort_for_deadline(state: ClusterState, view: RunView, now: float) -> Proposal:

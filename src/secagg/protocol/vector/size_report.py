@@ -86,8 +86,13 @@ def create_size_report(base: Model, update: Update, sample_size: int) -> Element
     return report
 
 
-def summarize_sizes(total: Elements, reporter_count: int, policy: Policy) -> SizeSummary:
-    """Derive the limits from `total`, the sum of `reporter_count` size reports."""
+def summarize_sizes(
+    total: Elements, reporter_count: int, policy: Policy, min_limits: Limits | None = None
+) -> SizeSummary:
+    """Derive the limits from `total`, the sum of `reporter_count` size reports.
+
+    No limit is below that of `min_limits`, in which a missing one is infinite as usual.
+    """
     histograms = _decode_histograms(total, reporter_count, policy.sample_size)
     limits: dict[Size, float] = {}
     rank = _get_typical_rank(reporter_count, policy.sample_size)
@@ -97,6 +102,8 @@ def summarize_sizes(total: Elements, reporter_count: int, policy: Policy) -> Siz
         limits[size] = limit or limits[Size.SAMPLE_COUNT]
     limits[Size.SMALLEST_RMS_CHANGE] = max(limits[Size.SMALLEST_RMS_CHANGE], _MIN_RMS_CHANGE_LIMIT)
     limits = {size: max(limit, get_admitted_size(size, policy)) for size, limit in limits.items()}
+    if min_limits is not None:
+        limits = {size: max(item, min_limits.get(size, math.inf)) for size, item in limits.items()}
 
     def omit_outlier_bins(size: Size) -> Histogram:
         last_index = bisect.bisect_left(_BINS_BY_SIZE[size].edges, limits[size])

@@ -4,6 +4,7 @@ from secagg.errors import ProtocolError
 from secagg.protocol.messages import SumAnswer, SumRefusal
 from secagg.protocol.operations import AbortReason, Exclusion
 from secagg.protocol.rounds import abort_messages, transitions
+from secagg.protocol.rounds.floor_margin import get_missed_floor_count
 from secagg.protocol.rounds.phases.committee import CommitteePlanner
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.transitions import Proposal
@@ -78,7 +79,9 @@ class SumRevealPlanner(CommitteePlanner):
                 return transitions.commit_plan(
                     view.state, run, self._plan_uploads(view, total), now
                 )
-            sizes = summarize_sizes(total, int(run.reporters.sum()), run.context.policy)
+            sizes = summarize_sizes(
+                total, int(run.reporters.sum()), run.context.policy, view.state.retry.opened_limits
+            )
         except ProtocolError as error:
             return self._abort_for_corruption(view, f"the {kind} sum is invalid: {error}", now)
         return transitions.commit_limits(view.state, run, sizes, now)
@@ -99,7 +102,7 @@ class SumRevealPlanner(CommitteePlanner):
                 narrow_positions=narrow_positions,
                 metric_names=run.attempt.settings.metrics,
                 group_key_digest=run.state.group_key_digest,
-                missed_floor_count=view.state.retry.missed_floor_count,
+                missed_floor_count=get_missed_floor_count(view.state),
             )
             return encode(encoding)
 
