@@ -170,6 +170,55 @@ def test_unchanged_result_is_trained_again_unless_a_vector_holds_it(
     assert len(scenario.trained_models) == expected_call_count
 
 
+def test_unchanged_result_is_repeated_for_a_vector_that_other_members_opened(scenario):
+    """Another result would withdraw, and four sites can only repeat their opened set."""
+
+    async def script():
+        await scenario.close_upload()
+        scenario.rounds.close_confirm(OTHER_SITES)
+        scenario.rounds.open_vector()
+        open_retry(scenario)
+        set_result(scenario, 1.0)
+        await scenario.close_upload()
+
+    set_result(scenario, 0.0)
+    scenario.run_script(script)
+    assert len(scenario.trained_models) == 1
+
+
+def test_outlier_that_replaced_a_sent_unchanged_result_is_trained_again(scenario):
+    async def script():
+        await scenario.close_upload()
+        open_retry(scenario)
+        set_result(scenario, 1e8)
+        await scenario.advance_to_phase(Phase.LIMITS)
+        await scenario.exchange(scenario.get_request(LimitsRequest))
+        open_retry(scenario)
+        set_result(scenario, 1.0)
+        await scenario.close_shares()
+        await scenario.exchange_phase()
+
+    set_result(scenario, 0.0)
+    scenario.run_script(script)
+    assert len(scenario.trained_models) == 3
+
+
+def test_false_limits_cannot_make_a_site_replace_its_sent_result(scenario):
+    """Two vectors over one set would show the difference of its results."""
+
+    async def script():
+        await scenario.close_upload()
+        open_retry(scenario)
+        await scenario.advance_to_phase(Phase.SIZE_REVEAL)
+        request = LimitsRequest(scenario.rounds.run.state.digest, {Size.SAMPLE_COUNT: 1.0})
+        assert (await scenario.exchange(request)).reason is WithdrawalReason.OUTLIER
+        open_retry(scenario)
+        await scenario.close_upload()
+
+    scenario.run_script(script)
+    assert len(scenario.trained_models) == 1
+
+
 def test_site_above_a_signed_maximum_shares_no_report(scenario, caplog):
     rounds, membership = scenario.rounds, scenario.membership
 

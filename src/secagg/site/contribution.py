@@ -152,11 +152,14 @@ class Contribution:
 
     async def _report_when_trained(self, request: ReportRequest) -> WithdrawalReason:
         site = self._site
+        record = base_records.get_record(site.guard.state.base_records, self._base)
+        # An opened vector may hold the result. Only the members that revealed it have a record.
+        if not request.requires_same_result and not record.sums:
+            self._training = site.updates.retrain_if_unchanged() or self._training
         await site.link.wait_for_upload_rate()
         if isinstance(result := await asyncio.shield(self._training), WithdrawalReason):
             return result
         fingerprint = base_records.compute_update_fingerprint(site.fingerprint_secret, *result)
-        record = base_records.get_record(site.guard.state.base_records, self._base)
         if request.requires_same_result and record.update_fingerprint not in (None, fingerprint):
             logger.error(
                 "site %s stays out of the sum: an earlier sum on this base holds another "

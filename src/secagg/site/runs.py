@@ -245,9 +245,6 @@ class RunHandler:
         )
         base = manifests[-1].apply_base(descriptor.signed_base)
         base_id = BaseId(descriptor.base_version, descriptor.base_digest, base.model.digest)
-        # After an opened vector, another result would withdraw with `result_changed`.
-        if not base_records.get_record(self._guard.state.base_records, base_id).sums:
-            self._updates.discard_unchanged_update()
         training = self._updates.start_training(
             base, policy.trainer_config, descriptor.attempt, request, context.size
         )

@@ -1,13 +1,17 @@
 """Trains once for each base and configuration: the attempts of a round share the result.
 
 A version records its configuration, so an update is never reused under another one. Only the
-authority can change it, so a coordinator cannot make a site train twice on one base.
+authority can change it. A coordinator therefore cannot make a site replace a result that it has
+uploaded, unless that result changed nothing.
 """
 
 import asyncio
+import functools
 import logging
 import time
+from collections.abc import Callable, Coroutine
 from pathlib import Path
+from typing import Any
 
 from secagg.errors import SecaggError
 from secagg.protocol.manifest import Manifest
@@ -46,6 +50,10 @@ class UpdateSource:
         self._sample_size = self._disk_error_count = 0
         self._models, self._produce_update = models, produce_update
         self._task: asyncio.Task[TrainingResult] | None = None
+        self._train: Callable[[], Coroutine[Any, Any, TrainingResult]] | None = None
+        """Calls the trainer with the inputs of the task."""
+        self._task_attempt = 0
+        """The attempt in which the task was started."""
         self._version = -1
         self._attempt = 0
         self._upload_deadline = self._report_deadline = 0.0
@@ -74,7 +82,8 @@ class UpdateSource:
         if task is None or inputs != self._inputs or (has_failed and attempt != self._attempt):
             self.discard_update()
             self._is_rejected = False
-            task = asyncio.create_task(self._train_on_base(base, config))
+            self._train = functools.partial(self._train_on_base, base, config)
+            task, self._task_attempt = asyncio.create_task(self._train()), attempt
         self._task, self._version, self._attempt = task, base.version, attempt
         self._inputs = inputs
         return task
@@ -94,15 +103,21 @@ class UpdateSource:
         """
         self._is_rejected = self._sent_inputs != self._inputs
 
-    def discard_unchanged_update(self) -> None:
-        """Train again if the result changed nothing, because the trainer may have data by now.
+    def retrain_if_unchanged(self) -> asyncio.Task[TrainingResult] | None:
+        """Replace an earlier attempt's result that changed nothing, and return the new task.
 
-        Otherwise every retry of an attempt in which too few sites changed the model would abort.
+        The trainer may have data by now. Otherwise every retry of an attempt in which too few
+        sites changed the model would abort.
         """
-        if self._task is not None and self._task.done():
-            result = self._task.result()
-            if not isinstance(result, WithdrawalReason) and not any(result[1].magnitudes):
-                self.discard_update()
+        task, train = self._task, self._train
+        if task is None or train is None or not task.done() or self._task_attempt == self._attempt:
+            return None
+        result = task.result()
+        if isinstance(result, WithdrawalReason) or any(result[1].magnitudes):
+            return None
+        self._sent_inputs = None
+        self._task, self._task_attempt = asyncio.create_task(train()), self._attempt
+        return self._task
 
     def discard_update(self, *, before_version: int | None = None) -> None:
         if self._task is not None and (before_version is None or self._version < before_version):
