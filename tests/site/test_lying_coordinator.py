@@ -173,6 +173,67 @@ def test_withheld_key_stops_the_report(scenario):
     assert scenario.uploads == []
 
 
+def test_second_key_list_is_refused(scenario):
+    """A second bundle of the mask key would reuse the nonce."""
+
+    async def script():
+        await scenario.close_keys()
+        request = scenario.get_request(SharesRequest)
+        assert await scenario.exchange(request) == await scenario.exchange(request)
+        second = SharesRequest(request.run, pack_positions(range(3), 4), request.signed_keys[:384])
+        await scenario.assert_refused(second, "key list differs")
+
+    scenario.run_script(script)
+
+
+def test_key_list_with_too_few_members_is_refused(scenario):
+    async def script():
+        await scenario.close_keys()
+        request = scenario.get_request(SharesRequest)
+        short = SharesRequest(request.run, pack_positions([0, 1], 4), request.signed_keys[:256])
+        await scenario.assert_refused(short, "key list holds 2 committee members")
+
+    scenario.run_script(script)
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_log"),
+    [
+        ({"group_key_offset": bytes(range(16))}, "does not match group_key_digest"),
+        ({"encoding": b"\x04\x80"}, "refuses the upload"),
+    ],
+    ids=["group_key", "encoding"],
+)
+def test_invalid_plan_stops_the_upload(scenario, caplog, changes, expected_log):
+    async def script():
+        await scenario.advance_to_phase(Phase.UPLOAD)
+        answer = await scenario.exchange(replace(scenario.get_request(UploadRequest), **changes))
+        assert answer.reason is WithdrawalReason.REFUSED_REQUEST
+
+    scenario.run_script(script)
+    assert expected_log in caplog.text
+    assert scenario.uploads == []
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_log"),
+    [
+        ({"descriptor_digest": bytes(32)}, "names another descriptor"),
+        ({"participants": pack_positions([0, 1, 2], 4)}, "not within the participant list"),
+        ({"survivors": pack_positions([0, 1], 4)}, "survivor_count=2"),
+    ],
+    ids=["other_run", "beyond_the_bound_set", "too_few"],
+)
+def test_invalid_survivor_set_is_not_signed(scenario, changes, expected_log):
+    async def script():
+        await scenario.close_upload()
+        request = scenario.get_request(ConfirmRequest)
+        statement = replace(request.statement, **changes)
+        await scenario.assert_refused(replace(request, statement=statement), expected_log)
+
+    scenario.run_script(script)
+
+
 @pytest.mark.parametrize(
     ("phase", "request_type"), [(Phase.REPORT, ReportRequest), (Phase.UPLOAD, UploadRequest)]
 )

@@ -176,6 +176,16 @@ def test_sum_needs_a_certificate_of_its_set_and_kind(scenario, kind, forgery, ex
     scenario.run_script(script)
 
 
+@pytest.mark.parametrize("size", [0, 64, 81])
+def test_malformed_share_list_is_refused(scenario, size):
+    async def script():
+        await scenario.advance_to_phase(Phase.SIZE_REVEAL)
+        request = replace(scenario.get_request(SumRevealRequest), ciphertexts=bytes(size))
+        await scenario.assert_refused(request, "expected 4 equal ciphertexts")
+
+    scenario.run_script(script)
+
+
 def test_bound_set_beyond_the_reporters_is_refused(scenario):
     async def script():
         await scenario.close_shares()
