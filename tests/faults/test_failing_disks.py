@@ -88,7 +88,9 @@ def test_nothing_is_acknowledged_without_a_writable_majority(
         names = control.names[: replica_count // 2 + 1]
         await control.publish_until(1)
         await control.train_until(2)
-        await wait_for_training(control)
+        await control.wait_for_status(
+            "the upload phase", lambda status: status.attempt and status.attempt.phase == "upload"
+        )
 
         def list_new_uploads(event_type):
             items = control.history.list_events(event_type)
@@ -97,11 +99,29 @@ def test_nothing_is_acknowledged_without_a_writable_majority(
         with control.record_fault(*names):
             async with inject_failure(control, names, BLOB_WRITERS):
                 failed_at = time.time()
-                await control.wait_until("uploads", lambda: list_new_uploads(events.UploadStarted))
+                await control.wait_until("uploads", lambda: list_new_uploads(events.UploadEnding))
                 await asyncio.sleep(OBSERVATION_SECONDS)
-                committed_uploads = list_new_uploads(events.UploadCommitted)
-                assert committed_uploads.isdisjoint(list_new_uploads(events.UploadStarted))
+                assert not list_new_uploads(events.UploadCommitted)
                 assert (await control.client.get_manifest()).version == 1
         await control.wait_for_version(2)
 
-    check_script(tmp_path, script, 2, replica_count=replica_count, train_seconds=5)
+    # An upload takes 5 s, so the disks fail after the plan is committed and before any upload ends.
+    check_script(tmp_path, script, 2, replica_count=replica_count, up_mbps=0.5)
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+@pytest.mark.skipif(not CAN_TRACE, reason="needs strace, root")
+def test_no_sum_opens_until_a_majority_has_stored_the_reports(tmp_path, replica_count):
+    async def script(control):
+        names = control.names[: replica_count // 2 + 1]
+        await control.publish_until(1)
+        await control.train_until(2)
+        await wait_for_training(control)
+        with control.record_fault(*names):
+            async with fail_fsync(control, names, BLOB_WRITERS):
+                await asyncio.sleep(train_seconds + OBSERVATION_SECONDS)
+                assert (await control.client.get_status()).attempt.phase == "report"
+        await control.wait_for_version(2)
+
+    train_seconds = 5
+    check_script(tmp_path, script, 2, replica_count=replica_count, train_seconds=train_seconds)
