@@ -6,18 +6,24 @@ from msgspec.structs import replace
 
 from secagg.concurrency import wait_until_cancelled
 from secagg.coordinator.follower import Follower
-from secagg.coordinator.leader import leadership
+from secagg.coordinator.leader import driver, leadership, publication
 from secagg.coordinator.ledger import writer
 from secagg.coordinator.ledger.replica import LedgerReplica
 from secagg.errors import ProtocolError
+from secagg.protocol import member
 from secagg.protocol.descriptor import RunContext
+from secagg.protocol.member import CommitteeMember
 from secagg.protocol.participant import Participant
 from secagg.protocol.rounds import transitions
-from secagg.protocol.rounds.phases import setup
+from secagg.protocol.rounds.reporter_selection import ReporterSelection
 from secagg.protocol.rounds.retry_rule import RetryRule
+from secagg.protocol.rounds.state import Phase
 from secagg.protocol.sharing import shares
-from secagg.protocol.wire import encode
+from secagg.protocol.sharing.reports import SumKind
+from secagg.protocol.vector import decoding
+from secagg.protocol.wire import encode, pack_positions
 from secagg.storage.ledger.directory import LedgerDirectory, open_node_ledger
+from tests.deterministic import checker
 from tests.deterministic.environment import get_process_loop
 from tests.deterministic.store import StoreCluster
 
@@ -133,7 +139,14 @@ def delete_entries_with_records(monkeypatch):
 
 
 def accept_duplicate_upload(monkeypatch):
-    monkeypatch.setattr(transitions, "list_positions", lambda flags: [])
+    commit_checkpoint = driver.commit_checkpoint
+
+    def commit_without_check(view, checkpoint):
+        with monkeypatch.context() as patch:
+            patch.setattr(transitions, "list_positions", lambda flags: [])
+            return commit_checkpoint(view, checkpoint)
+
+    monkeypatch.setattr(driver, "commit_checkpoint", commit_without_check)
 
 
 def ignore_sample_counts(monkeypatch):
@@ -142,41 +155,82 @@ def ignore_sample_counts(monkeypatch):
 
 def reveal_mask_key_of_survivor(monkeypatch):
     """The first member opens its own mask key share, while the others open its self mask."""
-    answer_reveal = Participant.answer_reveal
+    answer_shares, answer_reveal = Participant.answer_shares, CommitteeMember.answer_reveal
+    bundles = {}
 
-    def reveal_wrong_kind(participant, request):
-        answer, context = answer_reveal(participant, request), participant.context
-        if (position := participant.position) != context.committee[0]:
+    def record_bundle(participant, request):
+        answer = answer_shares(participant, request)
+        bundles[answer.run, participant.position] = answer.bundle
+        return answer
+
+    def reveal_wrong_kind(site, request):
+        answer, context = answer_reveal(site, request), site._context
+        if (position := site._position) != context.committee[0]:
             return answer
-        ciphertext = participant._shares[1].bundle[shares.COMMITMENT_BYTES :]
-        share = shares.decrypt_share(
-            ciphertext[: shares.CIPHERTEXT_BYTES],
-            participant._sender_secrets[position],
-            context.digest,
-            shares.ShareKind.MASK_KEY,
-            position,
-            position,
-            b"",
-        )
+        ciphertext = bundles[context.digest, position][shares.COMMITMENT_BYTES :]
+        secret, kind = site._sender_secrets[position], shares.ShareKind.MASK_KEY
+        cipher = shares.ShareCipher(secret, context.digest, kind, position, position)
+        share = cipher.decrypt_share(ciphertext[: shares.CIPHERTEXT_BYTES])
         return replace(answer, shares=share + answer.shares[len(share) :])
 
-    monkeypatch.setattr(Participant, "answer_reveal", reveal_wrong_kind)
+    monkeypatch.setattr(Participant, "answer_shares", record_bundle)
+    monkeypatch.setattr(CommitteeMember, "answer_reveal", reveal_wrong_kind)
+
+
+def open_sum_without_one_site(monkeypatch):
+    """The first member adds the shares of another set, which isolates the omitted report."""
+    add_report_shares = member.add_report_shares
+
+    def add_all_but_last(context, statement, recipient, ciphertexts, secrets):
+        if recipient == context.committee[0] and statement.kind is SumKind.BOUND:
+            *senders, _ = context.list_positions(statement.reporters)
+            statement = replace(statement, reporters=pack_positions(senders, context.size))
+            ciphertexts = ciphertexts[: len(ciphertexts) // (len(senders) + 1) * len(senders)]
+        return add_report_shares(context, statement, recipient, ciphertexts, secrets)
+
+    monkeypatch.setattr(member, "add_report_shares", add_all_but_last)
+
+
+def shrink_sum_set_on_failover(monkeypatch):
+    def remove_first_site(attempt):
+        if (statement := attempt.run.sum_statement) is None:
+            return attempt
+        bits = int.from_bytes(statement.reporters, "little")
+        reporters = (bits & (bits - 1)).to_bytes(len(statement.reporters), "little")
+        run = replace(attempt.run, sum_statement=replace(statement, reporters=reporters))
+        return replace(attempt, run=run)
+
+    _change_inherited_attempt(monkeypatch, remove_first_site)
+
+
+def discard_plan_on_failover(monkeypatch):
+    _change_inherited_attempt(
+        monkeypatch, lambda attempt: replace(attempt, run=replace(attempt.run, encoding=b""))
+    )
 
 
 def ignore_min_survivors(monkeypatch):
     monkeypatch.setattr(RunContext, "find_survivor_error", lambda *_: None)
 
 
+def publish_too_few_survivors(monkeypatch):
+    """The earlier checks are off too, which would otherwise stop the run before its version."""
+    ignore_min_survivors(monkeypatch)
+    ignore_changed_site_count(monkeypatch)
+    create_checker = checker.SumChecker
+    monkeypatch.setattr(checker, "SumChecker", lambda min_survivors: create_checker(0))
+
+
 def refuse_valid_statement(monkeypatch):
     """One member refuses, which the other members' quorum hides from every other check."""
-    accept_statement = Participant._accept_statement
+    accept_statement = CommitteeMember._accept_statement
 
-    def refuse_as_first_member(participant, statement):
-        if participant.position == participant.context.committee[0]:
+    def refuse_as_first_member(site, statement):
+        if site._position == site._context.committee[0]:
             raise ProtocolError("the statement is invalid")
-        accept_statement(participant, statement)
+        accept_statement(site, statement)
 
-    monkeypatch.setattr(Participant, "_accept_statement", refuse_as_first_member)
+    monkeypatch.setattr(CommitteeMember, "_accept_statement", refuse_as_first_member)
 
 
 def adopt_older_state(monkeypatch):
@@ -208,14 +262,43 @@ def disable_failover(monkeypatch):
     monkeypatch.setattr(leadership.Leadership, "_lead", lead_first_epoch)
 
 
-def defer_no_upload(monkeypatch):
+def exclude_no_reporter(monkeypatch):
     """A retry then commits every upload, and cannot return to a revealed set."""
-    monkeypatch.setattr(setup, "select_deferred_sites", lambda *_: set())
+    monkeypatch.setattr(ReporterSelection, "_select_permitted_set", lambda _, available: available)
 
 
 def ignore_retry_rule(monkeypatch):
-    defer_no_upload(monkeypatch)
-    monkeypatch.setattr(RetryRule, "compute_shortfall", lambda *_: 0)
+    exclude_no_reporter(monkeypatch)
+    monkeypatch.setattr(RetryRule, "is_permitted", lambda *_: True)
+
+
+def ignore_missed_floor(monkeypatch):
+    plan_rounding = decoding.plan_rounding
+    monkeypatch.setattr(
+        decoding,
+        "plan_rounding",
+        lambda *arguments, **options: dataclasses.replace(
+            plan_rounding(*arguments, **options), coarse_tensor_names=()
+        ),
+    )
+
+
+def check_trailer_after_vector(monkeypatch):
+    def abort_after_opening(run, failure):
+        if run.state.phase is Phase.PUBLISH:
+            return create_abort(run, failure)
+        return lambda leader, now: transitions.open_vector(leader.view.state, run, now)
+
+    create_abort = publication._create_abort
+    monkeypatch.setattr(publication, "_create_abort", abort_after_opening)
+
+
+def ignore_changed_site_count(monkeypatch):
+    def plan_without_minimum(upload_format, trailer, base, policy, **options):
+        policy = replace(policy, min_changed_sites=1)
+        return decoding.plan_decoding(upload_format, trailer, base, policy, **options)
+
+    monkeypatch.setattr(publication, "plan_decoding", plan_without_minimum)
 
 
 def accept_outliers(monkeypatch):

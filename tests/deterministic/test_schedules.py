@@ -14,7 +14,7 @@ from secagg.protocol.rounds.state import Phase
 from tests.deterministic import added_time, faults
 from tests.deterministic.checker import ViolationError
 from tests.deterministic.federation import Layout
-from tests.deterministic.schedules import run_schedule
+from tests.deterministic.schedules import run_minority_faults, run_schedule, set_diverging_third
 from tests.deterministic.world import open_world
 
 FULL_CORE_COUNT = 32
@@ -30,6 +30,12 @@ SEED_COUNTS = {
     "faulty_site": 20,
     "too_few_trainers": 10,
     "changed_scale": 10,
+    "cold_start": 10,
+    "jumps_and_falls": 10,
+    "pareto_counts": 10,
+    "diverging_third": 20,
+    "dominant_dropout": 10,
+    "idle_sites": 4,
     "revealed_abort": 10,
     "drift": 2,
     "long_round": 1,
@@ -86,10 +92,14 @@ def test_one_hung_worker_of_two_costs_no_site(seed):
     ids=lambda fault: fault.__name__,
 )
 def test_faults_reach_every_phase(fault):
+    """Only a run with an outlier has the phase `limits`."""
     counts = Counter()
 
     for seed in range(200):
-        counts += run_schedule("minority", seed, node_faults=[fault]).event_counts
+        with open_world(seed, Layout()) as world:
+            set_diverging_third(world)
+            run_minority_faults(world, [fault])
+        counts += world.event_counts
         if all(counts[fault.__name__, phase.value] for phase in Phase):
             return
     pytest.fail(f"some phase had no fault: {counts}")

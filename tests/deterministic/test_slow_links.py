@@ -139,8 +139,9 @@ def test_collapsed_uplink_holds_only_one_short_round():
     "link_mbps",
     [
         1.9,
+        1.3,
         pytest.param(
-            1.3,
+            1.2,
             marks=pytest.mark.xfail(
                 strict=True,
                 raises=pytest.fail.Exception,

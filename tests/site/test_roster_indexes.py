@@ -33,7 +33,7 @@ def load_roster(path, serial, site_ids):
     )
     asyncio.run(tracker.get_roster(compute_digest(data)))
     if not guard.state.base_records:
-        asyncio.run(guard.store_base_record(RECORD))
+        asyncio.run(guard.update_base_record(RECORD.base, lambda _: RECORD))
     policy = SimpleNamespace(min_organizations=2, sample_size=5)
     return RetryRule(
         SimpleNamespace(roster=roster, policy=policy), guard.state.base_records[0].sums
@@ -46,7 +46,8 @@ def test_site_without_an_index_counts_as_absent(tmp_path):
     rule = load_roster(tmp_path, 2, "abcd")
 
     assert rule.list_exposed_sites({0, 1, 2}) == ["d", "(not in the roster)"]
-    assert rule.is_permitted({0, 1})
+    assert not rule.is_permitted({0, 1, 2, 3})
+    assert load_roster(tmp_path, 3, "abcdfgh").is_permitted({0, 1, 2, 3, 4, 5, 6})
 
 
 def test_reused_index_does_not_make_two_sets_equal(tmp_path):

@@ -7,30 +7,51 @@ from pathlib import Path
 from secagg.administration.authority import lock_authority
 from secagg.administration.client import ClusterClient
 from secagg.administration.directories import FederationDirectory
-from secagg.administration.provisioning import load_model
 from secagg.errors import ConfigurationError, UnavailableError
+from secagg.model_files import load_model
+from secagg.protocol.differencing import require_disclosure_acceptance
 from secagg.protocol.operations import ChangeBase
+from secagg.protocol.rounds.report_layout import describe_oversized_reports
 from secagg.protocol.signed_base import sign_base
+from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import BytesLike, create_blob_ref
 from secagg.transport.errors import ErrorCode, RequestError
 
 
 async def change_base(
-    client: ClusterClient, directory: FederationDirectory, source: int | Path
+    client: ClusterClient,
+    directory: FederationDirectory,
+    source: int | Path,
+    *,
+    accepts_disclosure: bool = False,
 ) -> int:
     """`source` is a version or a file. Return the number of the version that is trained from it."""
     with lock_authority(directory) as authority:
         data = await _load_source(client, source)
-        model, source_version = (
-            create_blob_ref(0, data),
-            None if isinstance(source, Path) else source,
+        model = create_blob_ref(0, data)
+        source_version = None if isinstance(source, Path) else source
+        state = authority.read_state()
+        if refusal := describe_oversized_reports(state.policy, Model(data)):
+            raise ConfigurationError(refusal)
+        # The leader checks this too, but only after the upload.
+        require_disclosure_acceptance(
+            "a replacement" if source_version is None else "a revert",
+            state.policy.sample_size,
+            state.roster,
+            is_accepted=accepts_disclosure,
         )
         await client.upload_base(model, data)
         loop = asyncio.get_running_loop()
         deadline = loop.time() + client.timeout_seconds
         head = await client.get_head()
         while True:
-            base = sign_base(authority.signing_key, head.digest, model, source_version)
+            base = sign_base(
+                authority.signing_key,
+                head.digest,
+                model,
+                source_version,
+                accepts_disclosure=accepts_disclosure,
+            )
             next_version = head.manifest.version + 1
             try:
                 await client.send_command(ChangeBase(base))

@@ -1,7 +1,8 @@
 """A run's descriptor, and everything that a site or a coordinator derives from it."""
 
 from collections import Counter
-from enum import StrEnum
+from collections.abc import Iterable
+from typing import Literal
 
 import numpy as np
 
@@ -17,14 +18,10 @@ from secagg.protocol.wire import (
     compute_digest,
     decode,
     list_positions,
+    pack_positions,
     unpack_flags,
     unpack_indexes,
 )
-
-
-class RunKind(StrEnum):
-    CALIBRATION = "calibration"
-    MAIN = "main"
 
 
 class Descriptor(Document, frozen=True, kw_only=True, omit_defaults=True):
@@ -32,7 +29,8 @@ class Descriptor(Document, frozen=True, kw_only=True, omit_defaults=True):
     policy_digest: Digest
     roster_digest: Digest
     attempt: Count
-    kind: RunKind
+    kind: Literal["main"] = "main"
+    """Formats 1 to 3 also had calibration runs, whose certificates must not pass as evidence."""
     base_version: Count
     base_digest: Digest
     """Digest of the base version's manifest, which names the model."""
@@ -43,12 +41,12 @@ class Descriptor(Document, frozen=True, kw_only=True, omit_defaults=True):
 
     @property
     def sequence_number(self) -> int:
-        return get_sequence_number(self.attempt, self.kind)
+        return get_sequence_number(self.attempt)
 
 
-def get_sequence_number(attempt: int, kind: RunKind) -> int:
-    """Orders all runs of a federation."""
-    return 2 * attempt + (kind is RunKind.MAIN)
+def get_sequence_number(attempt: int) -> int:
+    """Orders all runs. Formats 1 to 3 stored the even numbers for their calibration runs."""
+    return 2 * attempt + 1
 
 
 class RunContext:
@@ -102,6 +100,10 @@ class RunContext:
                 f"{self.parameters.min_window_survivors} survivors"
             )
         return None
+
+    def find_set_error(self, positions: Iterable[int]) -> str | None:
+        """Like `find_survivor_error`, for a set of positions."""
+        return self.find_survivor_error(self.unpack(pack_positions(positions, self.size)))
 
     def get_contacts(self, position: int) -> Flags:
         """Return the sites whose keys `position` checks: itself, its neighbors, the committee."""

@@ -10,9 +10,11 @@ from typing import Annotated
 import msgspec
 
 from secagg.protocol.manifest import Certificate, Statement
-from secagg.protocol.rounds.known_sums import MAX_POSSIBLE_SET_COUNT, KnownSums
+from secagg.protocol.operations import Exclusion
+from secagg.protocol.rounds.known_sums import KnownSums
+from secagg.protocol.sharing.reports import SumKind, SumStatement
 from secagg.protocol.signed_base import SignedBase
-from secagg.protocol.vector.outliers import NO_LIMITS, Sizes
+from secagg.protocol.vector.outliers import Limits, Size
 from secagg.protocol.wire import Count, Digest, Document
 
 PublicKey = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
@@ -20,6 +22,8 @@ Signature = Annotated[bytes, msgspec.Meta(min_length=64, max_length=64)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
 NODE_BEHIND_CLOSE_CODE = 4000
 """A site closes its session with this if it has seen a version above the node's head."""
+MAX_SITE_MESSAGE_BYTES = 4 * 2**20
+MAX_NODE_MESSAGE_BYTES = 16 * 2**20
 MAX_PROCESS_COUNT = 4
 ProcessIds = Annotated[tuple[Count, ...], msgspec.Meta(max_length=MAX_PROCESS_COUNT)]
 
@@ -66,6 +70,8 @@ class Status(Message, frozen=True, kw_only=True):
     ended_attempt: Count = 0
     """Every attempt up to this one has ended. Unlike `run`, this is true on a lagging node too."""
     upload_state: UploadState = UploadState.PENDING
+    exclusion: Exclusion | None = None
+    """Why the site can no longer become a survivor of `run`, if the leader has committed that."""
     is_in_next_sample: bool = False
     model_bytes: Count = 0
     upload_bytes: Count = 0
@@ -103,6 +109,8 @@ class KeysRequest(Message, frozen=True):
     signed_policy: bytes
     seconds_left: Seconds
     """Time until the upload deadline."""
+    report_seconds_left: Seconds
+    """Time until the report deadline, which caps the trainer's deadline."""
 
 
 class SharesRequest(Message, frozen=True):
@@ -114,22 +122,51 @@ class SharesRequest(Message, frozen=True):
 
 
 class MemberKeys(Message, frozen=True):
-    """For committee members: the share encryption key of every participant."""
+    """For committee members: the signed keys of every participant, in position order."""
 
     run: Digest
     participants: bytes
-    share_keys: bytes
+    signed_keys: bytes
+
+
+class ReportRequest(Message, frozen=True):
+    """Asks a participant to train, and to share its size report and its bound report."""
+
+    run: Digest
+    participants: bytes
+    requires_same_result: bool = False
+    """Whether an opened vector may hold the update that the site last sent on this base."""
+
+
+class SumConfirmRequest(Message, frozen=True):
+    """Asks a member to sign the set of sites of one small sum."""
+
+    run: Digest
+    statement: SumStatement
+
+
+class SumRevealRequest(Message, frozen=True):
+    """`ciphertexts` holds one encrypted share for each site of the statement, in position order."""
+
+    run: Digest
+    statement: SumStatement
+    certificate: Certificate
+    ciphertexts: bytes
+
+
+class LimitsRequest(Message, frozen=True):
+    """Asks a reporter to accept the limits on its sizes, or to withdraw as an outlier."""
+
+    run: Digest
+    limits: Limits
 
 
 class UploadRequest(Message, frozen=True):
+    """`participants` is the bound set. Its sites mask only with their neighbors in it."""
+
     run: Digest
     participants: bytes
     encoding: bytes
-    upload_bytes: Count = 0
-    """What this site must send by the deadline. It serves only to plan the training."""
-    size_limits: Sizes = NO_LIMITS
-    requires_same_result: bool = False
-    """Whether an opened vector may hold the update that the site last sent on this base."""
     group_key_offset: bytes = b""
 
 
@@ -183,26 +220,52 @@ class KeysAnswer(Message, frozen=True):
     share_key: PublicKey
     signature: Signature
     known_sums: KnownSums = KnownSums()
-    """The sums on this base that the site has helped to open."""
-    forked_sums: KnownSums = KnownSums()
-    """`similar_sums` without a signed base. They count after a restore or a repetition.
-
-    With one, the sums on the model that it was probably made from.
-    """
-    similar_sums: KnownSums = KnownSums()
-    """The same for other bases with nearly the values of this one."""
-    possible_sets: Annotated[
-        tuple[bytes, ...], msgspec.Meta(max_length=MAX_POSSIBLE_SET_COUNT)
-    ] = ()
-    """Of the sums on models of which the base may be an edited copy, the likeliest first."""
+    """The vectors on this base, under this head, that the site has helped to open."""
 
 
 class SharesAnswer(Message, frozen=True):
     run: Digest
     bundle: bytes
     group_key_links: bytes
-    has_opened_vector: bool = False
-    """Whether the site has revealed shares for a vector on this base, under this head."""
+
+
+class ReportAnswer(Message, frozen=True):
+    """The packed shares of both reports. The site's update is frozen from here on."""
+
+    run: Digest
+    bundle: bytes
+
+
+class SumConfirmation(Message, frozen=True):
+    run: Digest
+    kind: SumKind
+    signature: Signature
+
+
+class SumAnswer(Message, frozen=True):
+    """A member's share of a small sum: the sum of its shares from the statement's sites."""
+
+    run: Digest
+    kind: SumKind
+    share: bytes
+
+    def __repr__(self) -> str:
+        return f"SumAnswer(run={self.run.hex()}, kind={self.kind})"
+
+
+class SumRefusal(Message, frozen=True):
+    """Replaces a `SumAnswer` if the member cannot use the shares of some sites."""
+
+    run: Digest
+    kind: SumKind
+    senders: bytes
+    """A bitmap of their positions."""
+
+
+class LimitsAnswer(Message, frozen=True):
+    """The site's sizes are within the limits."""
+
+    run: Digest
 
 
 class Confirmation(Message, frozen=True):
@@ -226,10 +289,35 @@ class Withdrawal(Message, frozen=True):
 
     run: Digest
     reason: WithdrawalReason
+    size_name: Size | None = None
+    """For an outlier: which size exceeds its limit. The value stays in the site's own log."""
 
 
-Request = KeysRequest | SharesRequest | MemberKeys | UploadRequest | ConfirmRequest | RevealRequest
-Answer = KeysAnswer | SharesAnswer | Confirmation | RevealAnswer | Withdrawal
+Request = (
+    KeysRequest
+    | SharesRequest
+    | MemberKeys
+    | ReportRequest
+    | SumConfirmRequest
+    | SumRevealRequest
+    | LimitsRequest
+    | UploadRequest
+    | ConfirmRequest
+    | RevealRequest
+)
+PhaseAnswer = (
+    KeysAnswer
+    | SharesAnswer
+    | ReportAnswer
+    | SumConfirmation
+    | SumAnswer
+    | SumRefusal
+    | LimitsAnswer
+    | Confirmation
+    | RevealAnswer
+)
+"""Each of these belongs to one phase."""
+Answer = PhaseAnswer | Withdrawal
 NodeMessage = Status | Endpoints | Credentials | Request
 SiteMessage = Report | Answer
 

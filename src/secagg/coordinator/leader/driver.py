@@ -18,7 +18,6 @@ from secagg.coordinator.leader.links import LinkHub
 from secagg.coordinator.leader.lost_tables import load_view_or_abort
 from secagg.coordinator.leader.publication import Publication
 from secagg.coordinator.leader.state_store import commit_proposal
-from secagg.coordinator.leader.sum_history import SumHistory
 from secagg.coordinator.ledger.writer import LedgerWriter
 from secagg.coordinator.link_messages import Hints
 from secagg.coordinator.services import NodeServices
@@ -26,18 +25,12 @@ from secagg.errors import ConfigurationError, SecaggError, UnavailableError
 from secagg.protocol.operations import ChangeBase, OperatorCommand
 from secagg.protocol.rounds.audit import add_audit_record
 from secagg.protocol.rounds.commands import apply_command, change_base, require_unrevoked_key
-from secagg.protocol.rounds.known_sums import KnownSums
 from secagg.protocol.rounds.leader import Leader
 from secagg.protocol.rounds.phases.planner import UnmaskJob
 from secagg.protocol.rounds.scheduling import get_idle_seconds
-from secagg.protocol.rounds.state import Checkpoint, ClusterState, Phase
+from secagg.protocol.rounds.state import SUM_REVEAL_PHASES, Checkpoint, ClusterState, Phase
 from secagg.protocol.rounds.state_size import describe_oversized_change, describe_oversized_opening
-from secagg.protocol.rounds.transitions import (
-    CheckpointRejectedError,
-    Proposal,
-    commit_checkpoint,
-    complete_known_sums,
-)
+from secagg.protocol.rounds.transitions import CheckpointRejectedError, Proposal, commit_checkpoint
 from secagg.protocol.rounds.view import StateView
 
 logger = logging.getLogger(__name__)
@@ -46,6 +39,7 @@ _COMMAND_TOKEN_BYTES = 16
 _PLAN_INTERVAL_SECONDS = 0.05
 _SUSPECT_TICK_COUNT = 2
 _MIN_THREADED_SAMPLE_SIZE = 1000
+_MIN_THREADED_TABLE_BYTES = 4 * 2**20
 Change = Callable[[StateView], Proposal | None]
 
 
@@ -69,10 +63,6 @@ class Driver:
         self._leases_read_at = -math.inf
         self._changes: deque[tuple[Change, asyncio.Future[None]]] = deque()
         self._publication: Publication | None = None
-        self._history = SumHistory(services, writer.ledger)
-        self._sum_lookup: (
-            tuple[ClusterState, asyncio.Task[tuple[KnownSums, tuple[bytes, ...]]]] | None
-        ) = None
         self._has_stopped = False
         self.failing_organizations = FailingOrganizations()
         self.command_token = secrets.token_bytes(_COMMAND_TOKEN_BYTES)
@@ -80,9 +70,8 @@ class Driver:
     async def execute_command(
         self, command: OperatorCommand, operator: str, key_fingerprint: str
     ) -> None:
-        extends_head = False
         if isinstance(command, ChangeBase):
-            extends_head = await prepare_base(
+            await prepare_base(
                 self._services, self._writer.ledger, self.leader.view.state, command.signed_base
             )
 
@@ -93,7 +82,7 @@ class Driver:
             self.command_token = secrets.token_bytes(_COMMAND_TOKEN_BYTES)
             now = self._get_time()
             proposal = (
-                change_base(view, command.signed_base, now, extends_head=extends_head)
+                change_base(view, command.signed_base, now)
                 if isinstance(command, ChangeBase)
                 else apply_command(view, command)
             )
@@ -131,8 +120,6 @@ class Driver:
                     await wait_for_event(self._hub.should_wake_driver, self._get_plan_interval())
         finally:
             self._has_stopped = True
-            if self._sum_lookup is not None:
-                self._sum_lookup[1].cancel()
             if self._publication is not None:
                 self._publication.cancel()
             for _, future in self._changes:
@@ -153,9 +140,7 @@ class Driver:
                 if event.message is not None:
                     self.leader.receive_message(event.index, event.message)
                 elif event.staged_run is not None:
-                    self.leader.set_staged(
-                        link.name, event.index, event.staged_run, is_blocking=event.is_blocking
-                    )
+                    self.leader.set_staged(link.name, event.index, event.staged_run)
                 elif event.departure is not None:
                     logger.debug("site index=%d departed: %s", event.index, event.departure)
                     presence.disconnect_site(
@@ -196,7 +181,7 @@ class Driver:
         return True
 
     async def _plan_step(self) -> bool:
-        step = self._advance_sum_lookup() or await self._run_planner()
+        step = await self._run_planner()
         publication = self._get_publication()
         if isinstance(step, UnmaskJob) and publication is not None:
             publication.start(step)
@@ -231,44 +216,27 @@ class Driver:
         seconds_left = attempt.deadline - self._get_time()
         return seconds_left if seconds_left > 0 else None
 
-    def _advance_sum_lookup(self) -> Proposal | None:
-        """The history may be long, so commands continue while another task reads it."""
-        state = self.leader.view.state
-        if self._sum_lookup is not None and self._sum_lookup[1].done():
-            (read_state, task), self._sum_lookup = self._sum_lookup, None
-            if read_state is state:
-                return complete_known_sums(self.leader.view, *task.result())
-        if self._sum_lookup is None and state.needs_known_sums:
-            task = asyncio.create_task(
-                retry_until_available(lambda: self._find_needed_sums(state), 1.0)
-            )
-            task.add_done_callback(lambda _: self._hub.should_wake_driver.set())
-            self._sum_lookup = (state, task)
-        return None
-
-    async def _find_needed_sums(self, state: ClusterState) -> tuple[KnownSums, tuple[bytes, ...]]:
-        """The result for an outdated `state` is discarded, so its retries end."""
-        if state is not (view := self.leader.view).state:
-            return KnownSums(), ()
-        try:
-            sums = await self._history.find_known_sums(view)
-        except UnavailableError:
-            if not state.signed_waivers:
-                raise
-            sums = KnownSums()  # A waiver also ends the wait for a history whose evidence is lost.
-        return sums, await self._history.list_recent_sets(view)
-
     async def _run_planner(self) -> Proposal | UnmaskJob | None:
-        """Building a large share table on the event loop would stop the leader's heartbeats."""
-        run = self.leader.view.run
-        if (
-            run
-            and run.state.phase is Phase.SHARES
-            and run.context.size >= _MIN_THREADED_SAMPLE_SIZE
-        ):
+        if self._may_compute_long():
             # Only this task modifies the leader, and it waits for the thread.
             return await asyncio.to_thread(self.leader.plan_step, self._get_time())
         return self.leader.plan_step(self._get_time())
+
+    def _may_compute_long(self) -> bool:
+        """Whether the next step may build a large table, or open a small sum and plan from it.
+
+        On the event loop, that would delay the leader's heartbeats.
+        """
+        if (collection := self.leader.collection) is None:
+            return False
+        run = collection.view
+        if run.state.phase is Phase.SHARES:
+            return run.context.size >= _MIN_THREADED_SAMPLE_SIZE
+        if run.state.phase is Phase.REPORT:
+            table_bytes = len(collection.answers) * run.report_layout.bundle_bytes
+            return table_bytes >= _MIN_THREADED_TABLE_BYTES
+        has_quorum = len(collection.answers) >= run.context.parameters.threshold
+        return run.state.phase in SUM_REVEAL_PHASES.values() and has_quorum
 
     def _get_publication(self) -> Publication | None:
         """A publication lasts from the freeze of the survivor set to the end of its run."""
@@ -323,13 +291,9 @@ class Driver:
 def _log_transition(previous: ClusterState, view: StateView) -> None:
     record = view.state.last_attempt
     if view.run is not None:
-        descriptor = view.run.context.descriptor
+        attempt, phase = view.run.attempt.number, view.run.state.phase
         logger.info(
-            "attempt %d: %s run is in phase %s",
-            descriptor.attempt,
-            descriptor.kind,
-            view.run.state.phase,
-            extra={"attempt": descriptor.attempt, "phase": view.run.state.phase},
+            "attempt %d is in phase %s", attempt, phase, extra={"attempt": attempt, "phase": phase}
         )
     elif record is not None and record != previous.last_attempt:
         extra = {"attempt": record.attempt, "version": record.version}
