@@ -28,7 +28,7 @@ STATE = ClusterState(
 def driver(monkeypatch):
     leader = MagicMock(view=SimpleNamespace(state=STATE, run=None))
     monkeypatch.setattr(driver_module, "Leader", lambda *_: leader)
-    driver = driver_module.Driver(*(MagicMock() for _ in range(5)), Hints())
+    driver = driver_module.Driver(*(MagicMock() for _ in range(4)), Hints())
     driver._commit = AsyncMock()
     return driver
 

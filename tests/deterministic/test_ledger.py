@@ -51,7 +51,7 @@ def test_idle_cluster_removes_a_replica_after_its_timeout(fault):
 
         assert not world.run_for(MAX_ABSENT_SECONDS - 2, lambda: not is_member(world, node))
         assert world.run_for(2.5, lambda: not is_member(world, node))
-        assert world.run_for(12, lambda: is_member(world, node))
+        assert world.run_for(15, lambda: is_member(world, node))
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -64,6 +64,28 @@ def test_replica_that_pauses_just_before_a_publication_is_removed_after_it(seed)
         world.wait_for_version(1, 10)
 
         assert world.run_for(3, lambda: not is_member(world, node))
+
+
+@pytest.mark.parametrize("is_leader", [True, False])
+def test_idle_cluster_survives_a_failure_after_the_return_of_another_replica(is_leader):
+    with open_world(0, IDLE_LAYOUT) as world:
+        wait_until_idle(world)
+        returning, follower = list_followers(world)
+        faults.crash(world, returning, 20)
+        world.run_for(25)
+        failed = world.leader if is_leader else follower
+
+        faults.crash(world, failed, FOREVER_SECONDS)
+
+        assert world.run_for(15, lambda: not is_member(world, failed))
+
+
+def test_paused_leader_is_removed_within_15_seconds():
+    with open_world(0, IDLE_LAYOUT) as world:
+        wait_until_idle(world)
+        (leader := world.leader).pause(60)
+
+        assert world.run_for(15, lambda: not is_member(world, leader))
 
 
 def test_members_never_become_a_minority():
@@ -119,9 +141,10 @@ def test_next_leader_publishes_a_version_that_only_the_store_has(fault):
         assert not world.ledger.is_tail_replicated
 
         faults.fill_disk(world, list_followers(world)[0], 5)
-        fault(world, world.leader, FOREVER_SECONDS)
+        fault(world, leader := world.leader, FOREVER_SECONDS)
 
         world.wait_for_version(2, 60)
+        assert not is_member(world, leader)
 
 
 def test_checker_finds_a_claim_before_the_completion_of_the_tail(monkeypatch):

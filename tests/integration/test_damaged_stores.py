@@ -1,5 +1,6 @@
 """Damage to a running replica's ledger or etcd, and reads from a replica without a quorum."""
 
+import json
 import shutil
 
 import pytest
@@ -108,13 +109,15 @@ def test_stale_replica_without_a_quorum_shows_no_client_an_older_version(
 
     cluster.start_nodes("replica-3")
 
-    versions = read_json_output("model", "list", unused_directory, "--timeout", 90)
-    assert len(versions) == 3
+    result = run_command("model", "list", unused_directory, "--json", "--timeout", 90)
+    assert len(json.loads(result.stdout)) == 3 and "later versions may exist" in result.stderr
     assert "records version 3" in read_error_output(
         "model", "list", deployment.path, "--timeout", 2
     )
     cluster.start_all_nodes()
+    deployment.get_status()
     assert_version(deployment, 3, ALL_SITES)
+    assert run_command("model", "list", deployment.path).stderr == ""
 
 
 def test_member_restarts_unaided_once_a_version_has_missed_a_lost_replica(create_deployment):

@@ -1,6 +1,7 @@
 """`EtcdStore` while the leader fails, and re-sending against a mock of the gateway."""
 
 import asyncio
+import contextlib
 import functools
 import signal
 import ssl
@@ -11,6 +12,7 @@ from aiohttp.test_utils import TestServer as MockServer
 
 from secagg.storage.etcd_gateway import EtcdGateway
 from secagg.storage.etcd_store import EtcdStore
+from secagg.storage.store import ConflictError
 from tests.support.replica_group import (
     close_on_exit,
     create_replicas,
@@ -24,9 +26,10 @@ def test_commit_forwarded_to_a_failed_leader_is_applied_once(tmp_path, signal_nu
     with create_replicas(tmp_path) as replicas:
         start_replicas(*replicas)
         leader, follower, other = sort_leader_first(replicas)
-        follower.write_value("key", b"0")
+        follower.call_store(lambda store: store.compare_and_swap("key", 0, b"0"))
         leader.send_signal(signal_number)
-        follower.write_value("later", bytes(200_000))
+        with contextlib.suppress(ConflictError):  # A second copy conflicts with the first.
+            follower.call_store(lambda store: store.compare_and_swap("later", 0, bytes(200_000)))
         reply = other.call_gateway(lambda g: g.call_with_resend("kv/range", {"key": b"data/later"}))
         assert reply["kvs"][0]["version"] == "1"
 

@@ -43,7 +43,13 @@ from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.storage_status import StorageStatus
 from secagg.storage.files import TEMPORARY_SUFFIX, sync_directory
 from secagg.storage.ledger.entry import Entry, EntryId, decode_entry
-from secagg.transport.client import NodeClient, Params
+from secagg.transport.client import (
+    MAX_RESPONSE_BYTES,
+    UNCONFIRMED_HEADER,
+    NodeClient,
+    Params,
+    read_limited,
+)
 
 MANIFEST_PAGE_SIZE = 1000
 EVIDENCE_PAGE_SIZE = 100
@@ -91,6 +97,12 @@ class ClusterClient:
         self._proxy = proxy
         self._endpoints = list(self.directory.config.endpoints)
         self._rosters: dict[bytes, Roster] = {}
+        self._is_waiting_by_endpoint: dict[Endpoint, bool] = {}
+
+    @property
+    def is_head_unconfirmed(self) -> bool:
+        """Whether every replica that has reported its head waits for a quorum."""
+        return set(self._is_waiting_by_endpoint.values()) == {True}
 
     async def __aenter__(self) -> Self:
         self._client = NodeClient(self.directory, proxy=self._proxy)
@@ -149,7 +161,12 @@ class ClusterClient:
 
     async def get_replica_head(self, endpoint: Endpoint) -> EncodedManifest:
         """Return what one replica knows, which may be older than what was reported before."""
-        body = await self._get_body(endpoint, "/v1/head")
+        timeout_seconds = min(self.timeout_seconds, STALL_TIMEOUT_SECONDS)
+        async with self._client.open_response(
+            endpoint, "GET", "/v1/head", timeout_seconds=timeout_seconds
+        ) as response:
+            body = await read_limited(response.content, MAX_RESPONSE_BYTES)
+        self._is_waiting_by_endpoint[endpoint] = UNCONFIRMED_HEADER in response.headers
         return EncodedManifest(wire.decode_message(body, bytes, endpoint.name))
 
     async def get_replica_status(self, endpoint: Endpoint) -> ClusterStatus:

@@ -4,10 +4,15 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
+import typer
+
 if TYPE_CHECKING:
     from secagg.administration.client import ClusterClient
 
 T = TypeVar("T")
+_UNCONFIRMED_WARNING = (
+    "warning: only replicas that wait for a quorum answered, so later versions may exist"
+)
 
 
 def run_with_client(
@@ -19,6 +24,9 @@ def run_with_client(
 
     async def run_operation() -> T:
         async with ClusterClient(directory, timeout_seconds=timeout_seconds) as client:
-            return await operation(client)
+            result = await operation(client)
+        if client.is_head_unconfirmed:
+            typer.echo(_UNCONFIRMED_WARNING, err=True)
+        return result
 
     return asyncio.run(run_operation())

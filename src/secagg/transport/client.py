@@ -33,6 +33,8 @@ from secagg.transport.traffic import client_traffic
 CHUNK_BYTES = 256 * 1024
 """The size of one write. Larger writes cost more CPU per byte in the TLS layer."""
 MAX_RESPONSE_BYTES = 64 * 2**20
+UNCONFIRMED_HEADER = "Secagg-Unconfirmed"
+"""Marks the head of a replica that waits for a quorum, and may therefore lack later versions."""
 
 SocketFactory = Callable[[Any], socket.socket]
 Body = BytesLike | AsyncIterable[BytesLike] | None

@@ -95,7 +95,7 @@ class Leadership:
 
     async def confirm_vote(self, request: web.Request) -> web.Response:
         """A learner, a stopped member and a member without a quorum serve no linearizable read."""
-        if self._services.config.name not in (await self._read_tail()).entry.members:
+        if self._services.config.name not in (await self._read_tail()).entry.voters:
             raise UnavailableError("this replica is not a member of the ledger yet")
         return create_response(None)
 

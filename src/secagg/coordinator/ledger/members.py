@@ -8,7 +8,8 @@ been added again.
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
-MAX_ABSENT_SECONDS = 15.0
+MAX_ABSENT_SECONDS = 10.0
+"""With the election that follows a leader's failure, a replica is removed within 15 s."""
 MAX_LAG_SECONDS = 2.0
 """A replica that acknowledges a version within this time has not missed it."""
 

@@ -52,6 +52,8 @@ class LedgerWriter:
         """Only a writer whose first commit has succeeded is the leader."""
         self._commit_lock = asyncio.Lock()
         self._changed = Notifier()
+        if tail.entry.header.has_records:  # The previous leader's last entry may hold a version.
+            self._record_version()
 
     @property
     def members(self) -> tuple[str, ...]:
@@ -98,8 +100,11 @@ class LedgerWriter:
             tail = self._tail.entry
             await self._append(create_successor(tail, state or tail.state, records, deleted_keys))
             if has_version:
-                for progress in self._progress.values():
-                    progress.record_version(self._tail.entry.offset)
+                self._record_version()
+
+    def _record_version(self) -> None:
+        for progress in self._progress.values():
+            progress.record_version(self._tail.entry.offset)
 
     async def _append(self, entry: Entry) -> None:
         self._tail = await commit_tail(self._store, self._tail.revision, entry)
@@ -107,13 +112,21 @@ class LedgerWriter:
         self._changed.notify()
         await self.complete_tail()
 
+    def _needs_member_entry(self, *, is_publishing: bool = False) -> bool:
+        """An added member votes only from the next entry on, so one follows at once.
+
+        Otherwise the next leader of an idle cluster would need every earlier member.
+        """
+        members = select_members(self.members, self._progress, is_publishing=is_publishing)
+        return not members == self.members == self._tail.entry.voters
+
     async def _update_members(self, *, is_publishing: bool = False) -> None:
-        while self.members != (
-            members := select_members(self.members, self._progress, is_publishing=is_publishing)
-        ):
+        while self._needs_member_entry(is_publishing=is_publishing):
             tail = self._tail.entry
+            members = select_members(tail.members, self._progress, is_publishing=is_publishing)
             await self._append(create_successor(tail, tail.state, members=members))
-            logger.info("the ledger's members are now %s", ", ".join(members))
+            if members != tail.members:
+                logger.info("the ledger's members are now %s", ", ".join(members))
 
     async def run(self) -> NoReturn:
         await run_until_first_raises(
@@ -143,10 +156,7 @@ class LedgerWriter:
     async def _update_members_forever(self) -> NoReturn:
         while True:
             await self._changed.wait_until(
-                lambda: (
-                    self._has_committed
-                    and select_members(self.members, self._progress) != self.members
-                )
+                lambda: self._has_committed and self._needs_member_entry()
             )
             async with self._commit_lock:
                 await self.complete_tail()

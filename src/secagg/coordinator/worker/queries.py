@@ -30,7 +30,7 @@ from secagg.protocol.operations import AttemptRecord
 from secagg.protocol.rounds.state import get_attempt_key
 from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, decode
 from secagg.storage.blobs import BlobReader
-from secagg.transport.client import Params
+from secagg.transport.client import UNCONFIRMED_HEADER, Params
 from secagg.transport.errors import ErrorCode, RequestError
 
 MAX_EVIDENCE_PAGE_SIZE = 100
@@ -91,7 +91,10 @@ class QueryHandlers:
     async def send_head(self, request: web.Request) -> web.Response:
         if (state := self._services.follower.state) is None:
             raise UnavailableError("this node has no state yet")
-        return create_response(state.head)
+        response = create_response(state.head)
+        if self._services.is_read_only:
+            response.headers[UNCONFIRMED_HEADER] = "1"
+        return response
 
     async def _list_manifests(self, request: web.Request, max_limit: int) -> list[bytes]:
         start = parse_integer(request, "start", default=0)
