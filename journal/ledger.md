@@ -49,11 +49,37 @@ disk had been rolled back. So the writer keeps that window short: it offers the 
 adds it on its first acknowledgement. A replica that is known to be absent is removed before the version's entry,
 so that no client sees a version while it is still a member. One that fails at the last moment is removed within 2 s.
 
-MEMBERS_MEASUREMENT
+What a pause costs a follower, in the deterministic simulation with rounds of 0.6 s (three seeds each):
+
+| Pause | Removed after | A member again after it resumes |
+| --- | --- | --- |
+| 1 s | Never | |
+| 3 s | 2.3 to 3.0 s, or never | 0.02 s |
+| 10 s | 2.3 to 3.0 s | 0.08 to 0.10 s |
+| 30 s | 2.3 to 3.0 s | 0.33 to 0.38 s |
+
+It restarts no process, and copies only the entries that it missed.
+
+Two mistakes were found later. The entry that adds a member counts only the earlier members, so as the tail of an idle cluster
+it made the next leader wait for all of them. Another entry now follows it at once. And a timeout of 15 s removed a paused
+leader only after 16.9 s, because the election comes first. It is now 10 s.
 
 ## Publication
 
-PUBLICATION_MEASUREMENT
+`benchmarks/publication_latency.py` times a round from its last upload until a site has verified the version: 40 rounds of
+four sites, with the same round protocol on both sides. No idle machine was available. Alternating runs differed by -1 to +141 ms
+as the load changed, so the two releases then ran at the same time. The load average is for 32 cores.
+
+| Replicas | Load average | 3f62261, median ms | With the ledger | Added |
+| --- | --- | --- | --- | --- |
+| 3 | 46 | 196 | 217 | 21 |
+| 3, in tmpfs | 44 | 156 | 182 | 26 |
+| 3 | 78 to 93 | 251, 252, 291 | 328, 326, 359 | 68 to 77 |
+| 1 | 43 to 59 | 140, 149, 166 | 152, 168, 183 | 12 to 19 |
+
+The limit of 50 ms holds at a load of 1.4 times the cores, and not at 2.5 times. Each commit adds one request and one durable
+file (3.3 ms here), and on a saturated machine each of their thread and process switches waits for a core. The state had four
+sites; the design's prototype measured about 20 ms for a state of 600.
 
 ## What checks it
 

@@ -44,4 +44,5 @@ and its copy, or to etcd's database and its log. New names are in the same file 
 | `corrupt_sqlite_file_is_reported`, `sqlite_refuses_a_value_with_a_flipped_bit`, `newer_sqlite_schema_is_refused` | `test_ledger_directory.py::damaged_entry_is_absent_until_it_is_written_again`, `test_ledger_properties.py::entry_of_a_later_format_names_the_remedy` |
 | `test_etcd_store.py::slow_commit_is_sent_once[unconditional_put_in_a_new_term]` | Deleted: no unconditional put exists. |
 | `test_catalog.py::store_from_before_a_recovery_serves_no_record`, `test_late_commit.py` | The same assertions on the new classes |
+| `test_etcd_store.py::commit_forwarded_to_a_failed_leader_is_applied_once` | The same assertion, through `compare_and_swap` |
 | Injected bug `ignore_store_revision` | The ledger's checker now reports it, one step before the version's checker. |

@@ -26,7 +26,7 @@ STATE = ClusterState(
 
 @pytest.fixture
 def driver(monkeypatch):
-    leader = MagicMock(view=SimpleNamespace(state=STATE, run=None))
+    leader = MagicMock(view=SimpleNamespace(state=STATE, run=None), collection=None)
     monkeypatch.setattr(driver_module, "Leader", lambda *_: leader)
     driver = driver_module.Driver(*(MagicMock() for _ in range(4)), Hints())
     driver._commit = AsyncMock()
