@@ -9,3 +9,10 @@
 | `simulation/test_simulate.py` | One more dropout phase and five more fault phases. |
 | `faults/test_matrix.py` | The expected failure for PROM-48 is gone. The seeded dropout phases of each case are drawn from seven instead of six. |
 | `administration/test_interruptions.py`: `test_recover_requires_a_calibration`, `test_recover_keeps_an_aborted_trailer_as_a_trailer` | Calibrations and the records of trailer sets no longer exist. |
+
+## Independent check
+
+Compared with the diff by a model that wrote none of it. The changes are as strict or stricter, with two exceptions.
+
+- `retry_publishes_unaided_when_a_site_returns_after_a_revealed_sum` became a test without any retry, and was not listed. Its fault is restored as `protocol/test_attempts.py::test_site_that_missed_the_opened_vector_is_not_added_alone`.
+- The simulator now excuses every `retry_rule` abort after an opened vector, even if a set was permitted. That stands, because `leader_finds_a_set_whenever_the_rule_permits_one` compares the leader with all subsets.

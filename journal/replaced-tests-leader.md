@@ -47,3 +47,12 @@ The first five follow from limits that have no memory, and from the report deadl
 
 These expected failures are ordinary tests: HANG-83, HANG-99, PROM-48, PROM-73, PROM-83, TEST-5, and PROM-54 at 1.3 Mbps; it remains at 1.2 Mbps.
 The unnamed site of PROM-25 passes for the first site, and stays an expected failure for the last.
+
+## Independent check
+
+Compared with the diff by a model that wrote none of it. The five losses are real, and stand: the issue orders limits from the same attempt's medians, and a report deadline.
+The mirror test is a control, and still shows the delay. The deleted tests of repeated models follow the issue.
+
+`wait_for_training` broke `tests/faults/test_failing_disks.py::test_nothing_is_acknowledged_without_a_writable_majority`: with a failing `fsync` no upload started, and both cases timed out.
+Its disks now fail during the uploads, and no upload at all may be acknowledged. `test_no_sum_opens_until_a_majority_has_stored_the_reports` keeps the fault during training.
+The reviewer wrote these two, so nobody else has checked them.

@@ -20,3 +20,9 @@ Paths are under `tests/protocol/`. "attempts" is the new `test_attempts.py`.
 | parsers: `invalid_encoding_is_refused` | Moved. | `test_encoding.py` |
 | parsers: `calibration_cannot_ask_for_metrics`, `random_trailer_with_power_sums_is_refused` | Calibrations and power sums are deleted. | `invalid_descriptor_is_refused` with a calibration; `random_trailer_is_refused` |
 | parsers: `trailer_fields_hold_largest_sample_at_largest_values` | The magnitude has private noise, so it is checked within its stated uncertainty. | |
+
+## Independent check
+
+Compared with the diff by a model that wrote none of it. The search, trailer sets, possible sets and held uploads go as the issue orders, and the check by matrix rank is stricter than its predecessor.
+`each_of_many_retries_has_a_permitted_set` had lost its outcome. It is restored with 40 sites, 8 failed publications and 13% dropouts, as attempts: `eight_failed_publications_with_dropouts_leave_a_permitted_set`.
+That requires a version once the sites return, not a new set in every retry, which the ordered rule cannot give; it has 2 seeds instead of 20, because it runs real participants.

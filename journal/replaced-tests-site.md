@@ -21,3 +21,9 @@ Paths are under `tests/`.
 | The mock coordinator's model has 64 bytes of metadata | Its delta of four values outgrew it, so sites stopped fetching deltas. | Assertions are unchanged. |
 | `test_model_that_grows_without_a_signed_base_is_refused` | The in-memory sites cannot train 1,000 values. | The file grows by metadata instead; the same assertion |
 | `test_first_reveal_opens_the_trailer_and_leaves_the_vector_masked` | The in-memory coordinator stops after the trailer. | The test decodes the words itself, and expects the same checksum failure. |
+
+## Independent check
+
+Compared with the diff by a model that wrote none of it. The five deleted files tested the comparison of models, which the issue deletes. Their replacement is a refusal, which existed for a revert and a
+replacement, but **not yet for a restore**, so the `restore_*` and `lost_version_*` cases had none. The other changes keep their limits. Eight refusals that the mock coordinator did not reach have tests now.
+Not listed above: `integration/test_sites.py` stalls the store of the opened set instead of the statement, which is no longer stored. That is equivalent.

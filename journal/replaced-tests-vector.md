@@ -27,3 +27,10 @@ became `narrow_positions` under the production planner. Every test of `test_outl
 | progress: `large_tensors_are_wide_only…` | `retry_plans_eight_more_bits…`, `floor_is_relative_to_the_survivors_in_a_retry_too` |
 | precision: all three | `equal_sites_meet_the_floor_when_a_third_drops`, `largest_site_of_a_small_sample_may_vanish…`, `slow_class_of_the_alliance_uploads_under_21_bits` |
 | `word_vectors.json` | Regenerated for format 4 by the second implementation; the delta's vectors are unchanged. |
+
+## Independent check
+
+Compared with the diff by a model that wrote none of it. The four looser outcomes of the outlier rule and the 19% bin follow from the design that the issue orders, and stand.
+The replacement for the flipped bit still requires an identical version. The other replacements are as strict or stricter, with one gap:
+`one_round_with_a_high_total_count…` and the tests of falls showed that a fall costs later rounds no attempt, and nothing showed that for falls from dropouts.
+`test_attempts.py::TestFloorMargin` now does, after a fix. `sum_at_its_bound…` missed subnormal steps of narrow sites; `subnormal_updates_of_slow_sites_meet_the_floor` covers them.

@@ -105,8 +105,8 @@ def test_nothing_is_acknowledged_without_a_writable_majority(
                 assert (await control.client.get_manifest()).version == 1
         await control.wait_for_version(2)
 
-    # An upload takes 5 s, so the disks fail after the plan is committed and before any upload ends.
-    check_script(tmp_path, script, 2, replica_count=replica_count, up_mbps=0.5)
+    # An upload takes 10 s, so the disks fail after the plan and before any upload ends.
+    check_script(tmp_path, script, 2, replica_count=replica_count, up_mbps=0.25)
 
 
 @pytest.mark.parametrize("replica_count", [1, 3])
