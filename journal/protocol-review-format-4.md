@@ -7,7 +7,7 @@ amendments and the issue. It is no security audit. Each defect below has a test 
 
 | Kind | Trigger | Fix |
 | --- | --- | --- |
-| Missed floor, published | A narrow float64 tensor with a subnormal step. The decoder exempted the smallest step from its check, although dropped bits add noise there. The errors were up to 24 floors. | Such a tensor is not narrowed, and the exemption needs full width. |
+| Missed floor, published | A narrow float64 tensor with a subnormal step. The decoder exempted the smallest step from its check, although dropped bits add noise there. One error was 24 floors. | Such a tensor is not narrowed, and the exemption needs full width. |
 | Stall | A retry must repeat an opened set whose own median is lower than that of the first attempt's reporters. Its sites were outliers in every retry. | Retries keep at least the opened attempt's limits. |
 | Stall | The 8 extra bits after a missed floor made the uploads too long for the links, and stayed for the whole round. | Late uploads remove them, and do not count as their sites' failures. |
 | Stall | A site with an unchanged result missed the reveal request, trained again, and withdrew with `result_changed`. | It decides on the report request, which says whether a vector holds its result. |
@@ -35,11 +35,11 @@ The trunk pays the 8 bits too: 80 s at 2 Mbps and 20M parameters, against a whol
 ## What was tried without a find
 
 - **Numerics.** About 31,000 random sums through the production reports, planner, encoder and decoder, against an exact or float64 mean: four floating-point and six integer types,
-  empty tensors, subnormal to 1e250, counts to 2^48, 3 to 40 sites, narrow sites, dropouts, tolerances of 1e-9 to 0.1 and retry margins. 19 failed, all from the first defect. None overflowed or missed a floor without a dropout.
+  empty tensors, subnormal to 1e250, counts to 2^48, 3 to 40 sites, narrow sites, dropouts, tolerances of 1e-9 to 0.1 and retry margins. 19 failed, all from the first defect. After the fix, those and 3,000 more passed. None overflowed or missed a floor without a dropout.
   Their tensors fit one block, and almost none of them missed a floor, so the existing tests carry those two cases.
 - **Masks, nonces and shares,** by reading. Each share key has one kind, sender and recipient, and each bundle is created once. A self-mask share opens only under its sender's bound set and plan,
   so a site that was shown another set keeps its neighbors masked. A narrow site's dropped bits leave the others' low bits masked.
-- **Refusals.** Line coverage of the mock coordinator's tests showed eight refusals of a run's requests that none reached. Each has one now. Those for a site outside the committee, a second
+- **Refusals.** Line coverage of the mock coordinator's tests showed seven refusals of a run's requests that none reached. Each has one now. Those for a site outside the committee, a second
   process and a certificate of the wrong length remain in other tests or untested.
 - **The specification** agreed with the code in every width, order and formula that I compared. It lacked the rule for training again. I wrote no second implementation.
 

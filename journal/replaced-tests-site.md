@@ -25,5 +25,5 @@ Paths are under `tests/`.
 ## Independent check
 
 Compared with the diff by a model that wrote none of it. The five deleted files tested the comparison of models, which the issue deletes. Their replacement is a refusal, which existed for a revert and a
-replacement, but **not yet for a restore**, so the `restore_*` and `lost_version_*` cases had none. The other changes keep their limits. Eight refusals that the mock coordinator did not reach have tests now.
+replacement, but **not yet for a restore**, so the `restore_*` and `lost_version_*` cases had none. The other changes keep their limits. Seven refusals that the mock coordinator did not reach have tests now.
 Not listed above: `integration/test_sites.py` stalls the store of the opened set instead of the statement, which is no longer stored. That is equivalent.
