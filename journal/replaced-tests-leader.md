@@ -12,6 +12,7 @@ Paths are under `tests/deterministic/` unless they start with `tests/`.
 | `schedules.py`: `faulty_site` and `changed_scale` allow no abort | Stricter. |
 | `test_schedules.py::test_faults_reach_every_phase` has one diverging site | Only a run with an outlier has the phase `limits`. |
 | `tests/support/fault_scripts.py`: `wait_for_upload_phase` is `wait_for_training`; likewise two waits in `test_base_changes.py` and `test_retries.py` | The faults hit while sites train, as before. That is now the phase `report`. |
+| `tests/faults/test_failing_disks.py::test_nothing_is_acknowledged_*` also fails the disks during slow uploads, and no longer waits for an upload to start | If fsync fails during training, the report table is not stored and no upload starts. |
 | `injected_bugs.py`: `defer_no_upload` is `exclude_no_reporter` | The same bug in the new mechanism. |
 | `injected_bugs.py`: `ignore_min_survivors` expects the check of the size sum | That check fails first. `publish_too_few_survivors` reaches the check of P4. |
 

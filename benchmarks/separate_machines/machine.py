@@ -139,7 +139,7 @@ class Machine:
     async def kill_during_reveal(self, cluster):
         """Only the leader logs a phase. Polling its status this often would load it."""
         [name] = self.options.nodes
-        line = f"attempt {self.options.kill_in_reveal}: main run is in phase reveal"
+        line = f"attempt {self.options.kill_in_reveal} is in phase reveal"
         [log_path] = self.federation.path.glob("*.log")
         while line not in log_path.read_text():
             await asyncio.sleep(LOG_POLL_SECONDS)

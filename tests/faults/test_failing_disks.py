@@ -19,6 +19,7 @@ ALL_PROCESSES = (*BLOB_WRITERS, "etcd", "supervisor")
 MAX_FILE_BYTES = 200_000
 """Enough for the logs, and half of an upload or a model."""
 OBSERVATION_SECONDS = 5.0
+UPLOAD_MBPS, UPLOAD_SECONDS = 0.3, 10.0
 
 
 @contextlib.asynccontextmanager
@@ -81,27 +82,33 @@ def test_rounds_continue_on_the_other_replicas(tmp_path, inject_failure, roles, 
 
 @pytest.mark.parametrize("inject_failure", FAILURES)
 @pytest.mark.parametrize("replica_count", [1, 3])
+@pytest.mark.parametrize("phase", ["report", "upload"])
 def test_nothing_is_acknowledged_without_a_writable_majority(
-    tmp_path, inject_failure, replica_count
+    tmp_path, inject_failure, replica_count, phase
 ):
+    """Without its report table, a run starts no upload. So one case fails the disks later."""
+
     async def script(control):
         names = control.names[: replica_count // 2 + 1]
         await control.publish_until(1)
         await control.train_until(2)
-        await wait_for_training(control)
+        status = await control.wait_for_status(
+            f"the phase {phase}", lambda status: status.attempt and status.attempt.phase == phase
+        )
 
-        def list_new_uploads(event_type):
+        def list_uploads(event_type, start_time, end_time):
             items = control.history.list_events(event_type)
-            return {(item.run, item.site) for item in items if item.time > failed_at}
+            return {(item.run, item.site) for item in items if start_time < item.time <= end_time}
 
         with control.record_fault(*names):
             async with inject_failure(control, names, BLOB_WRITERS):
                 failed_at = time.time()
-                await control.wait_until("uploads", lambda: list_new_uploads(events.UploadStarted))
-                await asyncio.sleep(OBSERVATION_SECONDS)
-                committed_uploads = list_new_uploads(events.UploadCommitted)
-                assert committed_uploads.isdisjoint(list_new_uploads(events.UploadStarted))
+                earlier_uploads = list_uploads(events.UploadEnding, 0, failed_at)
+                assert len(earlier_uploads) < 2 * sum(status.attempt.site_counts.values())
+                await asyncio.sleep(UPLOAD_SECONDS + OBSERVATION_SECONDS)
+                assert list_uploads(events.UploadCommitted, 0, time.time()) <= earlier_uploads
                 assert (await control.client.get_manifest()).version == 1
         await control.wait_for_version(2)
 
-    check_script(tmp_path, script, 2, replica_count=replica_count, train_seconds=5)
+    options = {"train_seconds": 5} if phase == "report" else {"up_mbps": UPLOAD_MBPS}
+    check_script(tmp_path, script, 2, replica_count=replica_count, **options)

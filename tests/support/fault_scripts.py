@@ -4,14 +4,15 @@ from benchmarks.cluster_control import run_script
 from benchmarks.fault_matrix import list_report_failures
 
 
-def format_scenario(version_count, *, replica_count=3, train_seconds=0):
+def format_scenario(version_count, *, replica_count=3, train_seconds=0, up_mbps=None):
     """Every site is sampled, so that a site that is stuck on a faulty node shows as cut off."""
+    link = f"links = [{{fraction = 1.0, down_mbps = 1000, up_mbps = {up_mbps}, rtt_ms = 1}}]\n"
     return (
         f"versions = {version_count}\n"
         f"federation = {{sites = 15, replicas = {replica_count}}}\n"
         "model = {parameters = 100_000}\n"
         f"timing = {{round_seconds = 200, train_seconds = [{train_seconds}, {train_seconds}]}}\n"
-    )
+    ) + (link if up_mbps else "")
 
 
 def check_script(log_directory, script, version_count, **options):
