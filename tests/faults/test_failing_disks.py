@@ -19,7 +19,6 @@ ALL_PROCESSES = (*BLOB_WRITERS, "etcd", "supervisor")
 MAX_FILE_BYTES = 200_000
 """Enough for the logs, and half of an upload or a model."""
 OBSERVATION_SECONDS = 5.0
-UPLOAD_MBPS, UPLOAD_SECONDS = 0.3, 10.0
 
 
 @contextlib.asynccontextmanager
@@ -82,33 +81,47 @@ def test_rounds_continue_on_the_other_replicas(tmp_path, inject_failure, roles, 
 
 @pytest.mark.parametrize("inject_failure", FAILURES)
 @pytest.mark.parametrize("replica_count", [1, 3])
-@pytest.mark.parametrize("phase", ["report", "upload"])
 def test_nothing_is_acknowledged_without_a_writable_majority(
-    tmp_path, inject_failure, replica_count, phase
+    tmp_path, inject_failure, replica_count
 ):
-    """Without its report table, a run starts no upload. So one case fails the disks later."""
-
     async def script(control):
         names = control.names[: replica_count // 2 + 1]
         await control.publish_until(1)
         await control.train_until(2)
-        status = await control.wait_for_status(
-            f"the phase {phase}", lambda status: status.attempt and status.attempt.phase == phase
+        await control.wait_for_status(
+            "the upload phase", lambda status: status.attempt and status.attempt.phase == "upload"
         )
 
-        def list_uploads(event_type, start_time, end_time):
+        def list_new_uploads(event_type):
             items = control.history.list_events(event_type)
-            return {(item.run, item.site) for item in items if start_time < item.time <= end_time}
+            return {(item.run, item.site) for item in items if item.time > failed_at}
 
         with control.record_fault(*names):
             async with inject_failure(control, names, BLOB_WRITERS):
                 failed_at = time.time()
-                earlier_uploads = list_uploads(events.UploadEnding, 0, failed_at)
-                assert len(earlier_uploads) < 2 * sum(status.attempt.site_counts.values())
-                await asyncio.sleep(UPLOAD_SECONDS + OBSERVATION_SECONDS)
-                assert list_uploads(events.UploadCommitted, 0, time.time()) <= earlier_uploads
+                await control.wait_until("uploads", lambda: list_new_uploads(events.UploadEnding))
+                await asyncio.sleep(OBSERVATION_SECONDS)
+                assert not list_new_uploads(events.UploadCommitted)
                 assert (await control.client.get_manifest()).version == 1
         await control.wait_for_version(2)
 
-    options = {"train_seconds": 5} if phase == "report" else {"up_mbps": UPLOAD_MBPS}
-    check_script(tmp_path, script, 2, replica_count=replica_count, **options)
+    # An upload takes 5 s, so the disks fail after the plan is committed and before any upload ends.
+    check_script(tmp_path, script, 2, replica_count=replica_count, up_mbps=0.5)
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+@pytest.mark.skipif(not CAN_TRACE, reason="needs strace, root")
+def test_no_sum_opens_until_a_majority_has_stored_the_reports(tmp_path, replica_count):
+    async def script(control):
+        names = control.names[: replica_count // 2 + 1]
+        await control.publish_until(1)
+        await control.train_until(2)
+        await wait_for_training(control)
+        with control.record_fault(*names):
+            async with fail_fsync(control, names, BLOB_WRITERS):
+                await asyncio.sleep(train_seconds + OBSERVATION_SECONDS)
+                assert (await control.client.get_status()).attempt.phase == "report"
+        await control.wait_for_version(2)
+
+    train_seconds = 5
+    check_script(tmp_path, script, 2, replica_count=replica_count, train_seconds=train_seconds)
