@@ -12,6 +12,7 @@ Paths are under `tests/deterministic/` unless they start with `tests/`.
 | `schedules.py`: `faulty_site` and `changed_scale` allow no abort | Stricter. |
 | `test_schedules.py::test_faults_reach_every_phase` has one diverging site | Only a run with an outlier has the phase `limits`. |
 | `tests/support/fault_scripts.py`: `wait_for_upload_phase` is `wait_for_training`; likewise two waits in `test_base_changes.py` and `test_retries.py` | The faults hit while sites train, as before. That is now the phase `report`. |
+| `tests/faults/test_failing_disks.py::test_nothing_is_acknowledged_*` fails the disks during slow uploads; `test_no_sum_opens_*` fails them during training | If fsync fails during training, the report table is not stored and no upload starts. |
 | `injected_bugs.py`: `defer_no_upload` is `exclude_no_reporter` | The same bug in the new mechanism. |
 | `injected_bugs.py`: `ignore_min_survivors` expects the check of the size sum | That check fails first. `publish_too_few_survivors` reaches the check of P4. |
 
@@ -31,7 +32,7 @@ Paths are under `tests/deterministic/` unless they start with `tests/`.
 
 ## Changed outcomes
 
-The first five follow from limits that have no memory, and from the report deadline. They are losses.
+The first six follow from limits that have no memory, from the report deadline, and from the end of held uploads. They are losses.
 
 | Test | Before | Now |
 | --- | --- | --- |
@@ -40,6 +41,8 @@ The first five follow from limits that have no memory, and from the report deadl
 | `test_outlier_retries.py::fail_one_attempt` | Three small sites fail, which aborted | All sites fail. Without only those three, the large sites are the median and a version holds them: `test_medians_are_those_of_the_reporters` |
 | `test_known_outliers.py::test_limits_are_measured_again_*` | Half of the sites at 5,000 times the norm counted in a retry | They count at once at 2,000 times; at 5,000 times the federation waits until `admitted_update_norm` is signed |
 | `test_calibration_deadline.py`, now `test_first_attempt.py` | Expected failure; the slow site could be left out | Passes; trainers that ignore the report deadline can be left out too |
+| `tests/faults/test_retry_rule.py::test_retry_leaves_out_*` | A dropout before its upload cost a retry no attempt | One before its report costs none; one after the plan costs one |
+| `tests/faults/test_retry_rule.py::test_status_names_*` | No violation | The simulator's new check reports the exposure that `retry allow` accepted; no other violation is allowed |
 | `test_mirrors.py::test_round_is_delayed_*_without_a_mirror` | Delayed, and the site was lost | Delayed; the shorter upload can be repeated in time |
 | `test_wide_attempts.py` | A retry was wide | A nonnegative model is wide |
 | `test_promise_limits.py::test_round_reveals_one_kind_*` (still an expected failure) | A scale abort caused the retry | A missed floor causes it |
@@ -47,3 +50,12 @@ The first five follow from limits that have no memory, and from the report deadl
 
 These expected failures are ordinary tests: HANG-83, HANG-99, PROM-48, PROM-73, PROM-83, TEST-5, and PROM-54 at 1.3 Mbps; it remains at 1.2 Mbps.
 The unnamed site of PROM-25 passes for the first site, and stays an expected failure for the last.
+
+## Independent check
+
+Compared with the diff by a model that wrote none of it. The five losses are real, and stand: the issue orders limits from the same attempt's medians, and a report deadline.
+The mirror test is a control, and still shows the delay. The deleted tests of repeated models follow the issue.
+
+`wait_for_training` broke `tests/faults/test_failing_disks.py::test_nothing_is_acknowledged_without_a_writable_majority`: with a failing `fsync` no upload started, and both cases timed out.
+Its disks now fail during the uploads, and no upload at all may be acknowledged. `test_no_sum_opens_until_a_majority_has_stored_the_reports` keeps the fault during training.
+The reviewer wrote these two, so nobody else has checked them.
