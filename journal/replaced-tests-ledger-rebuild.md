@@ -13,7 +13,7 @@ requires ledger membership and a whole chain on each disk.
 | Old | New | Difference |
 | --- | --- | --- |
 | E `revocation_restart_completes_although_a_peer_fails_during_it` | E `..._during_which_a_peer_fails_completes_once_its_successor_runs`, `successor_serves_only_after_the_restarts...` | The cluster now waits for that peer or its successor, and loses nothing. [rebuild.md](rebuild.md#planned-restarts) says why. |
-| R `one_of_five_restarts_while_two_are_down` | The same | The second absent replica must have been removed too: a version or 15 s, where the first took 60 s. |
+| R `one_of_five_restarts_while_two_are_down` | The same | The second absent replica must have been removed too: a version or 10 s, where the first took 60 s. |
 | R `returning_replica_waits_for_the_peer_that_failed_meanwhile` | The same | The survivor's child no longer outlives the outage, because a rebuild restarts it. |
 | `test_admission.py`: `evidence_against_a_majority_of_disks_waits_for_the_operator` | O `wiped_majority_waits_for_the_recovery`, L `rebuild_waits_while_no_disk_has_a_released_entry` | Two rolled-back disks leave no evidence now. The third ledger is still merged in. |
 
@@ -30,7 +30,7 @@ requires ledger membership and a whole chain on each disk.
 | `test_damaged_disks.py`, `test_etcd_wal.py`: every override on damaged pages, sectors, segments and torn entries; xfails LOSS-77 | L `rebuild_needs_one_copy_of_each_entry_on_any_disk`, `damaged_replica_catches_up` (`etcd_files`, `truncated_tail`, `zeroed_files`); `tests/integration/test_corrupt_state.py` |
 | `test_damaged_disks.py`, `test_disk_bounds.py`, O: every refusal beside a more recent or unranked disk; xfail PROM-82 | `recover` takes that disk's entries instead: `tests/integration/test_recovery_choice.py`. An unreadable one: O `recovery_is_refused_beside_a_running_replica_that_cannot_read_its_ledger`. `restore` is tested in `tests/administration`. |
 | O `override_that_nobody_joined_is_only_as_recent_as_its_source` | C `unused_recovery_is_only_as_recent_as_its_source` |
-| O `override_supersedes_*`, `majority_keeps_*`, `rejection_by_one_peer_*` | O `recovery_supersedes_*`, `majority_keeps_*`. The rejected replica now joins unaided. |
+| O `override_supersedes_*`, `majority_keeps_*`, `rejection_by_one_peer_*` | O `recovery_supersedes_*`, `majority_keeps_*`. Both wait for the rejection, and one then restarts the only peer that saw it. The rejected replica now joins unaided. |
 | O `override_completes_after_a_crash_at_each_step`, xfail HANG-78 and its remedy | O `recovery_completes_after_a_power_loss_at_each_step`, `recovery_completes_if_only_the_other_replica_has_stored_its_start` |
 | O `snapshot_from_just_after_*`, `log_from_just_after_*` | O `snapshot_from_just_after_a_recovery_does_not_repeat_it`, which needs no second `recover` |
 | O `override_and_first_boot_refuse_the_wrong_directory` | C `refusals_leave_the_ledger_unchanged` |

@@ -1,0 +1,112 @@
+# The rebuild: etcd is disposable
+
+[docs/consensus.md](../docs/consensus.md) states the rules, and [ledger.md](ledger.md) covers the entries and their write order.
+This replaces [disk-guard-rule.md](disk-guard-rule.md).
+
+## The problem
+
+The disk guard let etcd restart on its own files, so it had to prove that those files had forgotten nothing. It parsed etcd's log and
+pages, and `recover` repaired them by hand. Records were still lost (LOSS-74, 77, 80), and three states needed an operator although
+no data was lost (HANG-48, 49, 78). With the ledger, etcd holds nothing that a client has seen, so it can always start empty.
+
+## Decisions
+
+| Question | Options | Choice and reason |
+| --- | --- | --- |
+| How a replica returns | As a learner; as a new voter | A new voter. A majority runs without it, so adding a voter never costs the quorum. etcd allows one learner, which needed turns, placeholders and a removal lock. The ledger now enforces the majority, whatever etcd's voters are. |
+| etcd's fsync | Keep; `--unsafe-no-fsync` | None, because no etcd reads a used directory. That deleted the adaptive election timeout. The test with 1 s for each fsync still passes. |
+| Who copies the chain at a join | The core; the supervisor | First the core alone. "Serving" then no longer meant "caught up", and the random fault test would have had to wait for the repair. So the supervisor copies first. |
+| Who coordinates | The first reachable name; any replica | Any. With the link A–C down, only B reaches all members. |
+| `recover` | A rebuild by the command; an offline commit | Offline, as documented before. One entry is the commit, so the staged replacement of `data/` is gone. |
+| etcd's alarms and other stuck states | A repair for each; one timeout | 15 s without a working leader ends in a rebuild. That deleted defragmentation and the `NOSPACE` procedure. |
+
+### What the design lacked, compared with the guard
+
+- **A full disk.** "Every participant stores the start entry" let one full member block a cold start. Such a participant now only
+  confirms its nonce. So does an empty one if the others suffice, so that nobody waits for its copy of the chain.
+- **A snapshot from just after `recover`.** The design counted it, beside a disk that had missed the recovery, as two faults. The guard
+  survived that. So a recovery entry names all replicas, and a token in `/dev/shm` narrows them once.
+- **A recovery beside a running majority.** Moving it to `forks` is not enough, because a rollback of that one disk brings back an
+  entry that outranks all later versions. A majority records the rejection.
+- **Two clusters from one configuration.** The first start entry adds a random ID, which replaces the guard's history ID.
+
+### Planned restarts
+
+A revocation restarts each etcd, to close the open connections of the revoked key. The guard restarted on the same directory after
+it had found a fresh entry in the log. A peer could therefore fail during that restart (HANG-52). Now that is "two members are down",
+and the cluster waits for the peer or its successor. Nothing is lost. Three ways to keep the guarantee were rejected:
+
+| Option | Why not |
+| --- | --- |
+| Restart on the same directory, unchecked | A truncated log lets etcd commit two entries at one offset, and a rebuild could select the unreleased one. |
+| Check the log, or let a second etcd check a copy | That keeps the parser, or `--force-new-cluster` and its defects. |
+| Let two replicas that have run without a break rebuild without the third | The absent one may hold an unreleased entry that removes one of the two. Later it and one rolled-back disk rebuild from that entry, and miss the newer generation. |
+
+The third is also why one of five replicas can restart beside two absent ones only after both have been removed. The window is
+kept small instead: one replica restarts at a time, only while all members answer, and a successor joins only afterwards, because
+that is when an operator stops the next replica.
+
+## The model check
+
+`tests/cluster/rebuild_model.py` calls the production rules. Its docstring lists what it assumes.
+
+| Replicas | Further entries | Recoveries | Search | States or steps | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 5 | 2 | 1 | Exhaustive | 298,465 | 0 |
+| 3 | 8 | 2 | 50,000 random walks | 947,512 | 0 |
+| 5 | 8 | 2 | 15,000 random walks | 374,871 | 0 |
+
+CI runs the two smallest exhaustive bounds and 900 walks, in about 15 s. It also removes six steps of the protocol and twelve rules, and
+each removal has a counterexample. The exhaustive bounds are small, because stale offers and crashes multiply the states. Most
+counterexamples were found with bounds of four or five entries, which only the random walks reach.
+
+The search found four mistakes in the first rules:
+
+1. **A partial copy counted as a ledger.** With two disks wiped, an interrupted `recover` left entries on one. A rebuild then ran
+   without the operator, and without advancing the counters. A disk now counts only with `released` or a start entry.
+2. **An unused recovery entry could outvote a used history**, if a faulty disk held a copy of it. It has no vote now.
+3. **The wrong guess: a full disk is intact.** Requiring the start entry on a majority of each known set of members seemed to suffice.
+   It does not, because an unreleased entry that nobody showed can name other members. If a faulty disk hides that entry and shows it
+   later, it and the full disk rebuild from it.
+4. The same holds if the head itself is unreleased, or if a leftover etcd commits during the rebuild.
+
+The last two have no fix short of waiting for the full disk. The rule stays, because it covers the plain case of a released head and
+one rolled-back disk. A disk that could not store a start entry counts as faulty, and the manual says so.
+
+The model omits etcd's internals, blobs, single replicas and gaps during `recover`. It tolerates two outcomes. A rejection that a
+rebuild has missed can undo a recovery until its first release. And after two recoveries on different replicas, the first one can
+still take effect beside an empty disk, if its replica took no part in the second; that disk has missed a recovery.
+
+An independent review by a model then found five faults that the search had missed, because the model accepted any unrejected
+recovery, and counted each disk that missed a recovery as faulty. [ledger-review.md](ledger-review.md) has them, and their fixes.
+
+## What the tests on real processes found
+
+- A damaged record in etcd's leader was copied by every join. A second report of damage within 60 s now forces a rebuild.
+- `recover` just after the first boot missed the history's ID, which only the start entry had, and caused a wait for "two histories".
+- `recover` asked a peer for blobs before that peer's workers ran, and a waiting replica served a discarded history under load.
+
+## The quicker removal
+
+A replica that pauses through one version is removed, and is a member again 0.12 s after it resumes (median of 6; 0.09 to 0.19 s, and
+up to 0.35 s at a load average of 80). It needs no join, because etcd's voters do not change. The real cost is that it cannot stand in
+for a second replica that fails during the pause. With the guard that held only after 60 s.
+
+## etcd releases
+
+| Defect | Effect now |
+| --- | --- |
+| Stale reads after a pause, before 3.4.42, 3.5.28 and 3.6.9 | Clients read from the ledger, commits compare the revision, and a join asks supervisors. A stale tail makes the core discard its etcd member. |
+| Corruption by defragmentation; `--force-new-cluster` | The supervisor and `recover` use neither. |
+| 3.6 turns promoted voters into learners | Nothing is promoted, so that check is deleted. |
+| 3.7 answers `keys_only` from memory | The scrub that relied on it is deleted. |
+| 3.7 renames `--experimental-peer-skip-client-san-verification` | 3.7 stays refused, because no build was available to test. |
+
+So the accepted releases are unchanged, and no warning was added. These defects are from etcd's changelogs, and were not reproduced. Only
+3.4.23 was run.
+
+## Cost
+
+A member that joins through a snapshot can miss its own announcement, and etcd then serves it only after a timeout of 6 s. It votes
+and its core stores entries meanwhile. The guard restarted such a learner on its directory, which is no longer allowed. Every cluster
+with over 5,000 commits in its generation can meet this on any restart: 1.3 to 7.6 s in 18 runs.
