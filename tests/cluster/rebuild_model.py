@@ -548,15 +548,17 @@ class Model:
         history = state.entries[index].history
         released = state.entries[state.released]
         recoveries = [i for i in list_recoveries(state) if (history & ~released.history) >> i & 1]
+        # Until its first release, a recovery may be undone by a rejection that it has missed.
+        is_undone = any(item.rejections >> state.released & 1 for item in state.replicas)
         if not recoveries:
-            # Until its first release, a recovery may be undone by a rejection that it has missed.
-            is_undone = any(item.rejections >> state.released & 1 for item in state.replicas)
             if not (history >> state.released & 1 or is_undone):
                 raise InvariantError(f"{action} omits the released entry {state.released}")
             return None
         recovery = recoveries[-1]
         is_aware = set(released.recovery_ids) < set(state.entries[recovery].recovery_ids)
-        if state.rejected >> recovery & 1 or not (is_aware or recovery > state.adoption):
+        if state.rejected >> recovery & 1 or not (
+            is_aware or is_undone or recovery > state.adoption
+        ):
             raise InvariantError(f"{action} adopts the outdated recovery {recovery}")
         return recovery
 
