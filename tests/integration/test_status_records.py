@@ -145,7 +145,7 @@ def test_attempts_pass_the_numbers_of_a_recovery_on_a_wrong_clock(create_deploym
     node = stop_only_replica(deployment := create_deployment())
     copy_directory(node.data_directory, tmp_path / "copy")
     wrong_time = time.time() + 30 * DAY_SECONDS
-    with mock.patch.object(recovery, "time", mock.Mock(time=lambda: wrong_time)):
+    with mock.patch.object(recovery, "time", mock.Mock(wraps=time, time=lambda: wrong_time)):
         asyncio.run(recovery.recover_from_disk(node))
     deployment.cluster.start_all_nodes()
     gates = [Gate("upload") for _ in ALL_SITES]
