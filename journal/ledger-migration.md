@@ -33,6 +33,8 @@ On a shared 32-core machine with a load average of 50 to 70.
 
 The etcd path was not measured with a long history. Five replicas were not migrated in any test.
 
+A second run of that upgrade, with format 4 on the wire and 3 s instead of 75, resumed after 4 s and kept all 24 versions.
+
 ## Backups
 
 - A backup stores the chain's entries unchanged and twice, so `recover --from` treats it as one more disk. `manifests/` and the command log in the index are gone.
