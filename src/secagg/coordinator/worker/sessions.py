@@ -5,7 +5,7 @@ import contextlib
 import logging
 import re
 from collections.abc import Iterable, Iterator
-from typing import NoReturn, cast
+from typing import NamedTuple, NoReturn, cast
 
 import numpy as np
 from aiohttp import WSCloseCode, WSMsgType, web
@@ -21,21 +21,24 @@ from secagg.errors import SecaggError, UnavailableError
 from secagg.protocol.messages import (
     MAX_SITE_MESSAGE_BYTES,
     NODE_BEHIND_CLOSE_CODE,
+    Answer,
     Credentials,
     Endpoints,
     MemberKeys,
     NodeMessage,
     Report,
+    ReportAnswer,
     SiteMessage,
     Status,
     UploadState,
 )
+from secagg.protocol.rounds.pacing import get_transfer_seconds
 from secagg.protocol.rounds.presence import Departure
 from secagg.protocol.rounds.requests import accept_answer, build_requests
 from secagg.protocol.rounds.scheduling import get_idle_seconds
 from secagg.protocol.rounds.site_processes import ProcessConflict, SiteProcess
 from secagg.protocol.rounds.state import Phase
-from secagg.protocol.rounds.view import StateView
+from secagg.protocol.rounds.view import RunView, StateView
 from secagg.protocol.wire import decode_message, encode
 from secagg.transport.errors import ErrorCode, RequestError
 from secagg.transport.read_batches import ReadBatcher
@@ -48,6 +51,8 @@ _IDLE_HEARTBEAT_FACTOR = 5
 _MAX_MISSED_HEARTBEATS = 5
 _READ_DELAY_FRACTION = 1 / 8
 """Of the heartbeat interval, for the sessions whose messages no phase awaits."""
+_MIN_DOWNLOAD_HEARTBEATS = 2
+"""A site whose download lasts this many more heartbeats does not report before the next one."""
 _SOFTWARE_VERSION_PATTERN = re.compile(r"[0-9A-Za-z.!+_-]{0,32}")
 _NO_CONFLICT = ProcessConflict()
 _DEPARTURE_BY_CLOSE_CODE = {
@@ -65,6 +70,14 @@ def _parse_process(request: web.Request) -> SiteProcess:
         )
     process_id = parse_integer(request, "process_id", default=0, maximum=2**62)
     return SiteProcess(process_id, software_version)
+
+
+class _ReplyInputs(NamedTuple):
+    """Everything that can change the messages of an open session."""
+
+    revision: int
+    is_opening: bool
+    credentials: Credentials
 
 
 class _Session:
@@ -92,6 +105,23 @@ class _Session:
         self.credentials = Credentials()
         self.step: tuple[bytes, Phase] | None = None
         self.member_keys_run = b""
+        self.has_reported = False
+        """Whether the site has answered the report request of `step`."""
+        self.cached_reply: tuple[_ReplyInputs, bytes] | None = None
+        """The encoded `status`, which answers each heartbeat while its inputs stay the same."""
+
+    def can_delay_messages(self, run: RunView | None) -> bool:
+        """Whether no phase awaits the site's next message, so that a batch may read it."""
+        if run is None:
+            return not self.is_active
+        # The nodes, not the sites, tell the leader that an upload is complete.
+        if self.index not in run.context.position_by_index or run.state.phase is Phase.UPLOAD:
+            return True
+        if run.state.phase is not Phase.REPORT or self.step != run.step or self.report is None:
+            return False
+        download = (self.report.download_bytes_left, self.report.download_rate)
+        min_seconds = _MIN_DOWNLOAD_HEARTBEATS * run.attempt.settings.heartbeat_seconds
+        return self.has_reported or get_transfer_seconds(download) > min_seconds
 
     def abort(self, departure: Departure = Departure.LOST) -> None:
         self.departure = departure
@@ -128,6 +158,8 @@ class SessionHub:
         self._endpoints = Endpoints(())
         self._is_ready = True
         """As announced to the sites. A loss counts only at a tick, and a recovery at once."""
+        self._revision = 0
+        """It rises with each change of the view, the sites' hints, the endpoints or `_is_ready`."""
         self._logged_violations: set[tuple[str, type[SecaggError]]] = set()
         self._batcher = ReadBatcher(self._get_read_delay)
         follower.on_attached = self._resend_sessions
@@ -159,7 +191,12 @@ class SessionHub:
                 session.received_at = asyncio.get_running_loop().time()
                 session.connection.quota.consume_token()
                 name = session.connection.identity.name
-                self._receive_message(session, decode_message(frame.data, SiteMessage, name))
+                message = decode_message(frame.data, SiteMessage, name)
+                if isinstance(message, Report):
+                    self._receive_report(session, message)
+                    await self._answer_heartbeat(session)
+                else:
+                    self._receive_answer(session, message)
             if frame.type is WSMsgType.CLOSE:
                 session.departure = _DEPARTURE_BY_CLOSE_CODE.get(frame.data, Departure.MOVED)
         except SecaggError as error:
@@ -205,28 +242,60 @@ class SessionHub:
     def _iterate_sessions(self) -> Iterator[_Session]:
         return (session for sessions in self._sessions.values() for session in sessions.values())
 
-    def _receive_message(self, session: _Session, message: SiteMessage) -> None:
-        if isinstance(message, Report):
-            if self._receipts and message.head_receipt:
-                head_version = self._follower.get_loaded_state().head_manifest.version
-                self._receipts.store_receipt(message.head_receipt, head_version)
-            previous, session.report = session.report, message
-            expires_at = previous.certificate_expires_at if previous else None
-            # A first report also clears the expiry of a certificate that was replaced offline.
-            has_new_expiry = previous is None or message.certificate_expires_at != expires_at
-            if has_new_expiry or (session.is_reporting and message != previous):
-                event = SiteEvent(session.index, message)
-                self._follower.send_event(event, is_urgent=False)
-            if message.process_ids != session.process.echoed_ids and not session.departure:
-                session.process = replace(session.process, echoed_ids=message.process_ids)
-                self._send_processes(session.index)
+    def _receive_report(self, session: _Session, report: Report) -> None:
+        if self._receipts and report.head_receipt:
+            head_version = self._follower.get_loaded_state().head_manifest.version
+            self._receipts.store_receipt(report.head_receipt, head_version)
+        if report == session.report:
+            return
+        previous, session.report = session.report, report
+        expires_at = previous.certificate_expires_at if previous else None
+        # A first report also clears the expiry of a certificate that was replaced offline.
+        has_new_expiry = previous is None or report.certificate_expires_at != expires_at
+        if has_new_expiry or session.is_reporting:
+            self._follower.send_event(SiteEvent(session.index, report), is_urgent=False)
+        if report.process_ids != session.process.echoed_ids and not session.departure:
+            session.process = replace(session.process, echoed_ids=report.process_ids)
+            self._send_processes(session.index)
+        self._update_read_batching(session)
+
+    async def _answer_heartbeat(self, session: _Session) -> None:
+        """A cached reply needs no other task. It never waits, because the write buffer is empty."""
+        view, cached = self._follower.view, session.cached_reply
+        if (
+            view is not None
+            and cached is not None
+            and cached[0] == self._get_reply_inputs(session, view)
+            and not session.transport.get_write_buffer_size()
+        ):
+            with contextlib.suppress(ConnectionError):  # A close frame may still be unread.
+                await session.websocket.send_bytes(cached[1])
+        else:
             session.status = None
             session.should_send.set()
-            return
+
+    def _receive_answer(self, session: _Session, answer: Answer) -> None:
         run = self._follower.view.run if self._follower.view else None
         position = run.context.position_by_index.get(session.index) if run else None
-        if run and position is not None and accept_answer(run, position, message):
-            self._follower.send_event(SiteEvent(session.index, message))
+        if run and position is not None and accept_answer(run, position, answer):
+            self._follower.send_event(SiteEvent(session.index, answer))
+            if isinstance(answer, ReportAnswer):
+                session.has_reported = True
+                self._update_read_batching(session)
+
+    def _get_reply_inputs(self, session: _Session, view: StateView) -> _ReplyInputs:
+        # An idle site learns that it is active with the reply to its next heartbeat.
+        lead_seconds = 3 * _IDLE_HEARTBEAT_FACTOR * view.state.current_settings.heartbeat_seconds
+        return _ReplyInputs(
+            self._revision,
+            get_idle_seconds(view.state, self._follower.clock.get_time()) <= lead_seconds,
+            self._credentials.create_message("site", session.connection.identity.name),
+        )
+
+    def _update_read_batching(self, session: _Session) -> None:
+        if (view := self._follower.view) is not None:
+            can_wait = session.can_delay_messages(view.run)
+            session.transport.set_read_batcher(self._batcher if can_wait else None)
 
     def _get_read_delay(self) -> float:
         settings = self._follower.get_loaded_state().current_settings
@@ -258,10 +327,8 @@ class SessionHub:
         # Until a sample is announced, any site may be needed at a moment's notice.
         is_candidate = is_in_next_sample or not (run or view.next_sample)
         settings = state.current_settings
-        # An idle site learns that it is active with the reply to its next heartbeat.
-        lead_seconds = 3 * _IDLE_HEARTBEAT_FACTOR * settings.heartbeat_seconds
-        is_opening = get_idle_seconds(state, self._follower.clock.get_time()) <= lead_seconds
-        is_active = position is not None or (is_candidate and is_opening)
+        inputs = self._get_reply_inputs(session, view)
+        is_active = position is not None or (is_candidate and inputs.is_opening)
         if (is_candidate or is_active) != session.is_reporting:
             session.is_reporting = not session.is_reporting
             if session.is_reporting and session.report is not None:
@@ -269,9 +336,6 @@ class SessionHub:
         if is_active != session.is_active:
             session.is_active = is_active
             session.watchdog.discount_ticks(2 * _IDLE_HEARTBEAT_FACTOR)
-        # The nodes, not the sites, tell the leader that an upload is complete.
-        can_wait = (position is None or run.state.phase is Phase.UPLOAD) if run else not is_active
-        session.transport.set_read_batcher(self._batcher if can_wait else None)
         conflict = self._follower.hints.process_conflicts.get(session.index, _NO_CONFLICT)
         status = Status(
             head_version=state.head_manifest.version,
@@ -299,13 +363,14 @@ class SessionHub:
             messages.append(status)
         if self._endpoints is not session.endpoints and self._endpoints.endpoints:
             messages.append(self._endpoints)
-        credentials = self._credentials.create_message("site", session.connection.identity.name)
-        if credentials != session.credentials:
-            session.credentials = credentials
-            messages.append(credentials)
+        if inputs.credentials != session.credentials:
+            session.credentials = inputs.credentials
+            messages.append(inputs.credentials)
+        session.cached_reply = (inputs, encode(status))
         session.status, session.endpoints = status, self._endpoints
         if run and position is not None and session.step != run.step:
             session.step = run.step
+            session.has_reported = False
             requests = build_requests(
                 run,
                 position,
@@ -315,6 +380,7 @@ class SessionHub:
             if any(isinstance(request, MemberKeys) for request in requests):
                 session.member_keys_run = run.state.digest
             messages += requests
+        self._update_read_batching(session)
         return messages
 
     def _get_upload_state(self, view: StateView, position: int | None) -> UploadState:
@@ -335,7 +401,11 @@ class SessionHub:
                 await follower.changed.wait()
                 continue
             previous_view, previous_hints = view, hints
+            previous_site_hints = (hints.run, hints.cut_off, hints.process_conflicts)
             view, hints = follower.view, follower.hints
+            site_hints = (hints.run, hints.cut_off, hints.process_conflicts)
+            if view is not previous_view or site_hints != previous_site_hints:
+                self._revision += 1
             if view is None:
                 continue
             if previous_view is not None and view.roster is not previous_view.roster:
@@ -356,6 +426,7 @@ class SessionHub:
         endpoints = self._follower.create_endpoints_message()
         if endpoints != self._endpoints:
             self._endpoints = endpoints
+            self._revision += 1
             if endpoints.is_sender_degraded:
                 for session in self._iterate_sessions():
                     session.should_send.set()
@@ -364,6 +435,7 @@ class SessionHub:
         """Sessions stay open, so that a slow election does not cost every site a handshake."""
         if is_ready != self._is_ready:
             self._is_ready = is_ready
+            self._revision += 1
             for session in self._iterate_sessions():
                 session.should_send.set()
 
