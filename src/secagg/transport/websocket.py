@@ -6,6 +6,9 @@ from typing import NoReturn
 
 from secagg.errors import UnavailableError
 
+_FIRST_TICK_FACTOR = 1.5
+"""Of the tick interval, from a message to the first tick. The next message arrives before it."""
+
 
 class Watchdog:
     """Counts ticks without a message, not seconds, so a stall of this process is no timeout."""
@@ -13,9 +16,12 @@ class Watchdog:
     def __init__(self, peer_name: str) -> None:
         self._peer_name = peer_name
         self._missed_tick_count = 0
+        self._postpone_tick: Callable[[], None] | None = None
 
     def reset(self) -> None:
         self._missed_tick_count = 0
+        if self._postpone_tick is not None:
+            self._postpone_tick()
 
     def discount_ticks(self, tick_count: int) -> None:
         self._missed_tick_count = max(0, self._missed_tick_count - tick_count)
@@ -23,11 +29,28 @@ class Watchdog:
     def tick(self, max_missed_ticks: int) -> None:
         self._missed_tick_count += 1
         if self._missed_tick_count > max_missed_ticks:
-            raise UnavailableError(f"{self._peer_name} missed {max_missed_ticks} heartbeats")
+            raise UnavailableError(f"{self._peer_name} missed {self._missed_tick_count} heartbeats")
 
     async def run(
         self, get_tick_seconds: Callable[[], float], get_max_missed_ticks: Callable[[], int]
     ) -> NoReturn:
-        while True:
-            await asyncio.sleep(get_tick_seconds())
-            self.tick(get_max_missed_ticks())
+        """Each message postpones the first tick, so a healthy peer causes no timer wake-up."""
+        loop, is_due = asyncio.get_running_loop(), asyncio.Event()
+        timer = loop.call_later(get_tick_seconds(), is_due.set)
+
+        def restart_timer(tick_count: float = _FIRST_TICK_FACTOR) -> None:
+            nonlocal timer
+            timer.cancel()
+            is_due.clear()
+            timer = loop.call_later(tick_count * get_tick_seconds(), is_due.set)
+
+        self._postpone_tick = restart_timer
+        try:
+            while True:
+                await is_due.wait()
+                if is_due.is_set():  # Otherwise a message has arrived since the timer expired.
+                    restart_timer(1)
+                    self.tick(get_max_missed_ticks() - 1)  # The first tick stands for two.
+        finally:
+            self._postpone_tick = None
+            timer.cancel()
