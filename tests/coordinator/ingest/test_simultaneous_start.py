@@ -13,6 +13,7 @@ from secagg.coordinator.ingest import transfer_queue
 from secagg.coordinator.ingest.bandwidth import ADJUSTMENT_SECONDS, BandwidthBudget
 from secagg.coordinator.ingest.state import IngestState
 from secagg.coordinator.ingest.transfer_queue import TransferQueue, TransferRequest
+from secagg.coordinator.ingest.upload_pacer import UploadPacer
 from tests.coordinator.ingest.views import create_view
 
 UPLOAD_SIZE = 20_000_000 * 25 // 8
@@ -51,7 +52,12 @@ class Node:
         self.state = IngestState(create_view(size=UPLOAD_SIZE))
         self.budget = BandwidthBudget()
         self.budget.worker_count = worker_count
-        self.queue = TransferQueue(self.budget, lambda: self.state.has_backlog(self.now))
+        self.pacer = UploadPacer(PLAN_TIME, 570.0, 570.0, lambda: self.now)
+        self.queue = TransferQueue(
+            self.budget, lambda: self.state.has_backlog(self.now), self.pacer
+        )
+        self.received_sizes = []
+        """The total after each step."""
         self.peak_staged_size, self._commit_at, self._load, self._tasks = 0, 0.0, 0.0, []
 
     async def run_until_committed(self):
@@ -61,14 +67,20 @@ class Node:
             staged_size = sum(upload.staged_size for upload in self.state.uploads.values())
             self.peak_staged_size = max(self.peak_staged_size, staged_size)
             self.state.set_free_size(self.disk_size - staged_size)
+            self.pacer.expected_end = self.estimate_end()
             self._request_admission()
             await asyncio.sleep(0)
             self.queue.start_transfers()
             step_index, self.now = step_index + 1, self.now + STEP_SECONDS
             self._receive_bytes()
+            self.received_sizes.append(sum(site.sent_size for site in self.sites))
             self._commit_uploads()
             if step_index % round(ADJUSTMENT_SECONDS / STEP_SECONDS) == 0:
                 self.budget.adjust_rate(self.now, 1 - self._load, is_link_full=False)
+
+    def estimate_end(self):
+        """Like the leader, assume that every upload runs at its link's rate from now on."""
+        return self.now + max((UPLOAD_SIZE - site.sent_size) / site.rate for site in self.sites)
 
     def _request_admission(self):
         for slot, site in enumerate(self.sites):
@@ -167,3 +179,44 @@ def test_faster_links_leave_bandwidth_to_slower_ones_that_ask_later(
     node = run_node(monkeypatch, (20, 5))
 
     assert (get_start_delay(node, 5) > 3) is is_delayed
+
+
+def get_peak_gbps(node):
+    """Return the highest mean over 10 s of three such nodes."""
+    step_count, sizes = round(10 / STEP_SECONDS), node.received_sizes
+    peak_size = max(end - start for start, end in zip(sizes, sizes[step_count:], strict=False))
+    return 3 * 8 * peak_size / 10 / 1e9
+
+
+def get_end_time(node):
+    return max(site.committed_at for site in node.sites)
+
+
+def run_unpaced_node(monkeypatch, link_names, **options):
+    with monkeypatch.context() as patch:
+        patch.setattr(UploadPacer, "can_start", lambda *_: True)
+        return run_node(patch, link_names, **options)
+
+
+def test_pacing_lowers_the_traffic_peak_of_the_main_job(monkeypatch):
+    options = {"link_names": (1000, 20, 5, 2), "worker_count": 4, "node_rate": 1250e6}
+
+    assert get_peak_gbps(run_node(monkeypatch, **options)) < 2.5
+    assert get_peak_gbps(run_unpaced_node(monkeypatch, **options)) > 5
+
+
+@pytest.mark.parametrize("link_names", [(1000, 20, 5, 2), (1000, 20, 5), (1000, 20), (1000, 2)])
+@pytest.mark.parametrize("node_rate", [55e6, 80e6, 125e6, 1250e6])
+def test_pacing_does_not_lengthen_the_phase(monkeypatch, link_names, node_rate):
+    paced_node = run_node(monkeypatch, link_names, node_rate=node_rate)
+    unpaced_node = run_unpaced_node(monkeypatch, link_names, node_rate=node_rate)
+
+    assert get_end_time(paced_node) <= get_end_time(unpaced_node) + COMMIT_SECONDS
+
+
+@pytest.mark.parametrize("node_rate", [44e6, 50e6])
+def test_pacing_leaves_a_saturated_node_busy(monkeypatch, node_rate):
+    """The node is the critical path. Its budget settles at 84 to 100% of its rate in any case."""
+    node = run_node(monkeypatch, (1000, 20, 5, 2), node_rate=node_rate)
+
+    assert get_end_time(node) - PLAN_TIME < 1.1 * len(node.sites) * UPLOAD_SIZE / node_rate

@@ -19,6 +19,7 @@ from secagg.coordinator.ingest.messages import Reservation, ReserveUpload
 from secagg.coordinator.ingest.mirroring import Mirroring
 from secagg.coordinator.ingest.state import IngestState, Stage, Upload
 from secagg.coordinator.ingest.transfer_queue import TransferQueue, TransferRequest
+from secagg.coordinator.ingest.upload_pacer import UploadPacer
 from secagg.coordinator.link_messages import SiteEvent
 from secagg.coordinator.services import NodeServices
 from secagg.errors import UnavailableError
@@ -43,7 +44,15 @@ class RunIngest:
         self.digest = run.state.digest
         self.state = IngestState(run)
         self.changed = Notifier()
-        self.queue = TransferQueue(budget, lambda: self.state.has_backlog(self._get_time()))
+        self._pacer = UploadPacer(
+            run.state.phase_started_at,
+            run.attempt.upload_deadline,
+            self._settings.upload_window_seconds,
+            self._get_time,
+        )
+        self.queue = TransferQueue(
+            budget, lambda: self.state.has_backlog(self._get_time()), self._pacer
+        )
         self.mirroring = Mirroring(
             services, self.state, lambda: self.queue.is_waiting_for_bandwidth
         )
@@ -136,9 +145,14 @@ class RunIngest:
         self._has_closed_slots.clear()
         await self._release_disk_space()
         self.state.expire_reservations(self._get_time())
+        self._update_pacer()
         self.queue.start_transfers()
         if self.queue.is_waiting_for_disk:
             self.changed.notify()
+
+    def _update_pacer(self) -> None:
+        if (hints := self._services.follower.hints).run == self.digest:
+            self._pacer.expected_end = hints.expected_upload_end
 
     async def _report_overdue_commits(self) -> NoReturn:
         """The sites of a degraded node leave it, and send their uploads to another."""
@@ -181,6 +195,7 @@ class RunIngest:
                 phase_started_at=self._started_at,
                 reserve_disk=lambda: state.reserve_upload(slot, call.rate, self._get_time()),
             )
+            self._update_pacer()
             await self._wait_for_admission(slot, request)
         if not self._is_open(slot):
             raise RequestError(ErrorCode.UPLOAD_CLOSED, "the run no longer accepts this upload")

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 from secagg.concurrency import get_monotonic_time
 from secagg.coordinator.ingest.bandwidth import BandwidthBudget
+from secagg.coordinator.ingest.upload_pacer import UploadPacer
 from secagg.protocol.rounds.pacing import (
     MIN_QUEUED_BYTES,
     get_slack_seconds,
@@ -64,15 +65,19 @@ class TransferRequest:
 
 class TransferQueue:
     def __init__(
-        self, budget: BandwidthBudget, has_backlog: Callable[[], bool] = lambda: False
+        self,
+        budget: BandwidthBudget,
+        has_backlog: Callable[[], bool] = lambda: False,
+        pacer: UploadPacer | None = None,
     ) -> None:
-        self._budget, self._has_backlog = budget, has_backlog
+        self._budget, self._has_backlog, self._pacer = budget, has_backlog, pacer
         self._requests: list[TransferRequest] = []
         self.is_waiting_for_disk = False
+        self._is_waiting_for_pacer = False
 
     @property
     def is_waiting_for_bandwidth(self) -> bool:
-        return bool(self._requests) and not self.is_waiting_for_disk
+        return bool(self._requests) and not (self.is_waiting_for_disk or self._is_waiting_for_pacer)
 
     async def acquire_transfer_slot(self, request: TransferRequest, timeout_seconds: float) -> None:
         """Raise RequestError with the code BUSY if the site must ask again."""
@@ -88,12 +93,22 @@ class TransferQueue:
         if not request.has_started.is_set():
             raise RequestError(ErrorCode.BUSY, "other transfers are ahead; try again")
 
+    def _is_paced(self, request: TransferRequest, waiting_size: int) -> bool:
+        """While disk space is short, every upload that fits must use it at once."""
+        if self._pacer is None or request.is_urgent or self.is_waiting_for_disk:
+            return False
+        return not self._pacer.can_start(request.size, request.rate, waiting_size)
+
     def start_transfers(self) -> None:
         """If the slowest transfer lacks disk space, the fastest may release its own in time."""
-        self.is_waiting_for_disk = False
+        self.is_waiting_for_disk = self._is_waiting_for_pacer = False
+        waiting_size = sum(item.size for item in self._requests)
         while self._requests:
             index = -1 if self.is_waiting_for_disk else 0
             request = self._requests[index]
+            if self._is_paced(request, waiting_size):
+                self._is_waiting_for_pacer = True
+                return
             budget_fraction = request.get_budget_fraction(get_monotonic_time())
             if not request.is_urgent and (
                 self._has_backlog() or not self._budget.request_capacity(budget_fraction)
@@ -101,6 +116,9 @@ class TransferQueue:
                 return
             if request.reserve_disk():
                 del self._requests[index]
+                if self._pacer is not None:
+                    self._pacer.record_start(request.size, request.rate, waiting_size)
+                waiting_size -= request.size
                 self._budget.start_transfer(
                     request.key, request.rate, get_monotonic_time(), is_exempt=request.is_slow
                 )
