@@ -330,6 +330,9 @@ class Transport(asyncio.Transport):
             self._is_reading_paused = False
             self.loop.call_soon(self._read_segments)
 
+    def set_write_buffer_limits(self, high=None, low=None):
+        """`_SEND_BUFFER_BYTES` stands for the buffers below the TLS layer, which stay the same."""
+
     def get_write_buffer_size(self):
         return self._unsent_size
 

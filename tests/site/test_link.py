@@ -154,6 +154,13 @@ def test_probe_that_lasts_a_second_is_not_enlarged():
     assert sizes == [312_500] * 6
 
 
+def test_probe_that_lasts_almost_a_second_is_only_doubled():
+    rate, sizes = estimate_rate(MODEL_BYTES, 600, 400_000)
+
+    assert rate == pytest.approx(400_000, abs=1)
+    assert sizes == [312_500] + [625_000] * 5
+
+
 def test_fast_link_is_probed_once():
     assert estimate_rate(MODEL_BYTES, 600, 10**8)[1] == [312_500]
 

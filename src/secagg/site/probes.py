@@ -97,4 +97,6 @@ async def iterate_probes(
         # The first latency may include a handshake.
         is_too_short = seconds < SAMPLE_SECONDS or (index > 0 and link_seconds < seconds / 4)
         if is_too_short and size < max_size and index < PROBE_COUNT // 2:
-            size, seconds, sample_count = min(_GROWTH_FACTOR * size, max_size), math.inf, 0
+            # On a slow link, the full factor would make each further probe take several seconds.
+            size = min((2 if 2 * seconds > SAMPLE_SECONDS else _GROWTH_FACTOR) * size, max_size)
+            seconds, sample_count = math.inf, 0

@@ -8,7 +8,7 @@ import os
 import socket
 import ssl
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterator, Mapping
-from typing import Any, Self
+from typing import Any, Self, cast
 
 import aiohttp
 import msgspec
@@ -173,7 +173,17 @@ class _CountingHandler(ResponseHandler):
         super().data_received(data)
 
 
+class _ShortQueueHandler(_CountingHandler):
+    """By default the TLS layer queues two more chunks, which count as sent and die with a reset."""
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        cast(asyncio.Transport, transport).set_write_buffer_limits(CHUNK_BYTES // 4)
+        super().connection_made(transport)
+
+
 class HttpClient:
+    _handler_type: type[ResponseHandler] = _CountingHandler
+
     def __init__(
         self,
         ssl_context: ssl.SSLContext,
@@ -189,8 +199,7 @@ class HttpClient:
             ssl=ssl_context, limit=0, keepalive_timeout=30, socket_factory=socket_factory
         )
         # aiohttp's tracing reports only the bodies that are read whole.
-        handler_type: type[ResponseHandler] = _CountingHandler
-        connector._factory = functools.partial(handler_type, loop=asyncio.get_running_loop())
+        connector._factory = functools.partial(self._handler_type, loop=asyncio.get_running_loop())
         self._session = aiohttp.ClientSession(
             connector=connector,
             request_class=_Request,
@@ -315,6 +324,8 @@ async def _read_error(endpoint: Endpoint, response: aiohttp.ClientResponse) -> E
 
 class NodeClient(HttpClient):
     """The client of a site or an operator. Without `proxy`, HTTPS_PROXY and NO_PROXY apply."""
+
+    _handler_type = _ShortQueueHandler
 
     def __init__(
         self,
