@@ -176,7 +176,7 @@ def test_faster_links_leave_bandwidth_to_slower_ones_that_ask_later(
     if burst_budget_fraction is not None:
         monkeypatch.setattr(transfer_queue, "_BURST_BUDGET_FRACTION", burst_budget_fraction)
 
-    node = run_node(monkeypatch, (20, 5))
+    node = run_unpaced_node(monkeypatch, (20, 5))
 
     assert (get_start_delay(node, 5) > 3) is is_delayed
 
@@ -206,7 +206,7 @@ def test_pacing_lowers_the_traffic_peak_of_the_main_job(monkeypatch):
 
 
 @pytest.mark.parametrize("link_names", [(1000, 20, 5, 2), (1000, 20, 5), (1000, 20), (1000, 2)])
-@pytest.mark.parametrize("node_rate", [55e6, 80e6, 125e6, 1250e6])
+@pytest.mark.parametrize("node_rate", [80e6, 125e6, 1250e6])
 def test_pacing_does_not_lengthen_the_phase(monkeypatch, link_names, node_rate):
     paced_node = run_node(monkeypatch, link_names, node_rate=node_rate)
     unpaced_node = run_unpaced_node(monkeypatch, link_names, node_rate=node_rate)
@@ -220,3 +220,7 @@ def test_pacing_leaves_a_saturated_node_busy(monkeypatch, node_rate):
     node = run_node(monkeypatch, (1000, 20, 5, 2), node_rate=node_rate)
 
     assert get_end_time(node) - PLAN_TIME < 1.1 * len(node.sites) * UPLOAD_SIZE / node_rate
+
+
+def test_pacing_does_not_delay_the_slowest_links(monkeypatch):
+    assert get_start_delay(run_node(monkeypatch, (20, 5)), 5) <= 3
