@@ -21,3 +21,10 @@ all subsets (`tests/protocol/test_retry_rule.py`). With several revealed sets it
 The review of the design noted that the leader now builds minimal differences by itself, and the rule
 compared only pairs: R, R - A, R - B and R - A - B - {x} all pass, and give x. The rule now also refuses
 a set that puts a single site in the span of the revealed sums.
+
+## Format 4: sites keep earlier rounds
+
+With one round in each site's record, a `recover` from an old disk lost version 2 without knowing it, and the new version 2 without one site gave that
+site's update. `test_quorum_loss_with_an_old_disk_keeps_files_and_needs_consent` caught it. A site's refusal to run `accept-loss` is no protection: its absence
+is what isolates it. Requiring `--accept-disclosure` whenever later versions cannot be ruled out would affect nearly every recovery of a small federation,
+also those that lose nothing. Sites now keep the opened sets of 256 rounds by exact base. That needs no comparison of models, and a revert has another head, so it is unaffected.

@@ -46,16 +46,25 @@ def test_file_of_format_3_keeps_its_sums_and_limits(tmp_path):
     join_run(tmp_path, attempt=8, base_version=5)
     with open_guard(tmp_path) as guard:
         asyncio.run(guard.update_base_record(base, lambda record: record))
-    assert read_guard_state(tmp_path).base_records == (expected,)
+    assert read_guard_state(tmp_path).base_records[0] == expected
 
 
-def test_records_of_one_head_outlive_a_signed_base_but_not_the_next_version():
+def test_only_records_with_sums_outlive_their_head():
     own = BaseRecord(BaseId(1, b"head", b"own"), KnownSums((pack_indexes([0, 1, 2]),)))
     signed = BaseRecord(BaseId(1, b"head", b"signed"))
     following = BaseRecord(BaseId(2, b"next", b"own"))
 
     assert insert_record([own], signed) == (signed, own)
-    assert insert_record([signed, own], following) == (following,)
+    assert insert_record([signed, own], following) == (following, own)
+
+
+@pytest.mark.parametrize(("site_count", "expected_count"), [(10, 256), (8192, 8)])
+def test_records_of_earlier_rounds_are_bounded(site_count, expected_count):
+    sums, records = KnownSums((pack_indexes(range(site_count)),)), ()
+    for version in range(300):
+        records = insert_record(records, BaseRecord(BaseId(version, b"%d" % version, b""), sums))
+
+    assert [item.base.version for item in records] == list(range(299, 298 - expected_count, -1))
 
 
 def test_overlapping_changes_of_a_record_are_both_stored(tmp_path):

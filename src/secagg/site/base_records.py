@@ -1,4 +1,4 @@
-"""What a site has sent and opened in the current round, and the retry check that follows."""
+"""What a site has sent and opened in each recent round, and the retry check that follows."""
 
 from collections.abc import Iterable
 
@@ -15,6 +15,8 @@ from secagg.protocol.vector.update import Update
 from secagg.protocol.wire import Document, encode
 
 _FINGERPRINT_VALUE_COUNT = 4096
+MAX_EARLIER_RECORD_COUNT = 256
+MAX_EARLIER_SET_BYTES = 256 * 2**10
 
 
 class BaseRecord(Document, frozen=True):
@@ -30,14 +32,24 @@ def get_record(records: Iterable[BaseRecord], base: BaseId) -> BaseRecord:
 
 
 def insert_record(records: Iterable[BaseRecord], record: BaseRecord) -> tuple[BaseRecord, ...]:
-    """Return `record`, then the records of the other bases under the same head.
+    """Return `record`, the records of other bases under its head, then those of earlier rounds.
 
-    Each of those is the head's own model or one that the authority signed. A coordinator could
-    otherwise erase a record by alternating between two of them.
+    A base under the same head is the head's own model or one that the authority signed. All are
+    kept, or a coordinator could erase a record by alternating between two of them. An earlier
+    round runs again if a recovery loses its version, and then only the sites know its sums.
     """
-    head_digest = record.base.head_digest
-    others = (item for item in records if item.base != record.base)
-    return (record, *(item for item in others if item.base.head_digest == head_digest))
+    kept = [record]
+    earlier: list[BaseRecord] = []
+    set_bytes = 0
+    for item in records:
+        if item.base.head_digest == record.base.head_digest:
+            if item.base != record.base:
+                kept.append(item)
+        elif item.sums.revealed_sets:
+            set_bytes += sum(map(len, item.sums.revealed_sets))
+            if set_bytes <= MAX_EARLIER_SET_BYTES:
+                earlier.append(item)
+    return (*kept, *earlier[:MAX_EARLIER_RECORD_COUNT])
 
 
 def list_survivor_indexes(context: RunContext, statement: Statement) -> list[int]:

@@ -43,7 +43,7 @@ class GuardState(Document, frozen=True, kw_only=True):
     """The manifest digest of the highest verified version; None before version 1."""
     head_receipt: bytes = b""
     base_records: tuple[BaseRecord, ...] = ()
-    """Of the latest round in which the site reported or revealed."""
+    """Of the latest rounds in which the site reported or revealed, the newest first."""
 
     @property
     def last_attempt(self) -> int:
