@@ -18,7 +18,7 @@ from secagg.coordinator.ingest.state import Stage
 from secagg.coordinator.link_messages import Hints
 from secagg.errors import UnavailableError
 from secagg.protocol.rounds import transitions
-from secagg.protocol.rounds.state import Checkpoint
+from secagg.protocol.rounds.state import Checkpoint, Phase
 from secagg.protocol.settings import Settings
 from secagg.protocol.wire import decode, list_positions
 from secagg.transport.errors import ErrorCode, RequestError
@@ -31,8 +31,7 @@ from tests.support.polling import wait_until
 class Node:
     def __init__(self, path):
         self.rounds = MemoryCoordinator(Membership(5, 3))
-        self.rounds.close_keys()
-        self.rounds.close_shares()
+        self.rounds.advance_to_phase(Phase.UPLOAD)
         self.uploads, self.path = self.rounds.create_uploads(), path
         self.events = []
         self.failures = []
