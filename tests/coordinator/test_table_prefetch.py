@@ -4,6 +4,7 @@ from types import SimpleNamespace
 from secagg.concurrency import Notifier
 from secagg.coordinator.core.repair import prefetch_share_tables
 from secagg.errors import UnavailableError
+from secagg.protocol.rounds.state import Phase
 
 
 def test_each_committed_table_is_fetched_until_it_is_stored():
@@ -16,7 +17,12 @@ def test_each_committed_table_is_fetched_until_it_is_stored():
                 raise UnavailableError("no replica is reachable")
             stored.put_nowait(blob)
 
-        run = SimpleNamespace(mask_key_shares=SimpleNamespace(blob="keys"), checkpoints=[])
+        run = SimpleNamespace(
+            phase=Phase.SIZE_CONFIRM,
+            mask_key_shares=SimpleNamespace(blob="keys"),
+            report_table=None,
+            checkpoints=[],
+        )
         follower = SimpleNamespace(
             state=SimpleNamespace(attempt=SimpleNamespace(run=run)), changed=Notifier()
         )
@@ -26,10 +32,13 @@ def test_each_committed_table_is_fetched_until_it_is_stored():
         )
         task = asyncio.create_task(prefetch_share_tables(services))
         assert await stored.get() == "keys"
+        run.report_table = SimpleNamespace(blob="reports")
+        follower.changed.notify()
+        assert await stored.get() == "reports"
         run.checkpoints.append(SimpleNamespace(self_mask_shares=[SimpleNamespace(blob="self")]))
         follower.changed.notify()
         assert await stored.get() == "self"
-        assert requested == ["keys", "keys", "self"]
+        assert requested == ["keys", "keys", "reports", "self"]
         task.cancel()
 
     asyncio.run(check())
