@@ -16,7 +16,9 @@ def test_each_committed_table_is_fetched_until_it_is_stored():
                 raise UnavailableError("no replica is reachable")
             stored.put_nowait(blob)
 
-        run = SimpleNamespace(mask_key_shares=SimpleNamespace(blob="keys"), checkpoints=[])
+        run = SimpleNamespace(
+            mask_key_shares=SimpleNamespace(blob="keys"), report_table=None, checkpoints=[]
+        )
         follower = SimpleNamespace(
             state=SimpleNamespace(attempt=SimpleNamespace(run=run)), changed=Notifier()
         )
