@@ -12,9 +12,10 @@ import resource
 import sys
 from collections.abc import Sequence
 
+from secagg.cluster.cpu_quota import get_usable_core_count
 from secagg.cluster.status import StatusWriter
 from secagg.cluster.supervisor import run_supervisor
-from secagg.concurrency import get_core_count, run_until_first_returns
+from secagg.concurrency import run_until_first_returns
 from secagg.configuration import Genesis, NodeDirectory
 from secagg.coordinator.garbage_collection import collect_garbage_forever
 from secagg.coordinator.supervisor.monitoring import serve_monitoring
@@ -39,7 +40,7 @@ def select_worker_count(directory: NodeDirectory) -> int:
     if config.worker_count is not None:
         return config.worker_count
     sharing_count = max(1, sum(item.host == config.address.host for item in config.replicas))
-    available_count = get_max_worker_count(get_core_count(), sharing_count)
+    available_count = get_max_worker_count(get_usable_core_count(), sharing_count)
     if not directory.genesis_path.exists():
         return available_count
     genesis = decode(directory.genesis_path.read_bytes(), Genesis)

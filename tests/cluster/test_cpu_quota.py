@@ -1,0 +1,66 @@
+"""`worker_count=auto` obeys the CPU quota of either version of control groups."""
+
+import pytest
+
+from secagg.cluster import cpu_quota
+from secagg.cluster.cpu_quota import get_usable_core_count
+from secagg.coordinator.supervisor import main
+from tests.support.federations import create_small_federation
+
+
+def write_groups(root, membership, files):
+    files = {f"sys/fs/cgroup/{name}": text for name, text in files.items()}
+    for name, text in {"proc/self/cgroup": membership, **files}.items():
+        (root / name).parent.mkdir(parents=True, exist_ok=True)
+        (root / name).write_text(f"{text}\n")
+
+
+@pytest.fixture(autouse=True)
+def set_affinity(monkeypatch):
+    monkeypatch.setattr(cpu_quota, "get_core_count", lambda: 32)
+
+
+@pytest.mark.parametrize(
+    ("membership", "files", "expected_count"),
+    [
+        pytest.param("0::/", {}, 32, id="no_controller"),
+        pytest.param("0::/", {"cpu.max": "max 100000"}, 32, id="unlimited"),
+        pytest.param("0::/", {"cpu.max": "250000 100000"}, 3, id="container"),
+        pytest.param("0::/", {"cpu.max": "10000 100000"}, 1, id="fraction"),
+        pytest.param("0::/", {"cpu.max": "6400000 100000"}, 32, id="above_the_affinity"),
+        pytest.param(
+            "0::/slice/service",
+            {"slice/cpu.max": "200000 100000", "slice/service/cpu.max": "800000 100000"},
+            2,
+            id="ancestor",
+        ),
+        pytest.param(
+            "3:cpuset:/\n2:cpu,cpuacct:/docker/1234",
+            {"cpu/cpu.cfs_quota_us": "400000", "cpu/cpu.cfs_period_us": "100000"},
+            4,
+            id="version_1_container",
+        ),
+        pytest.param(
+            "1:cpu:/",
+            {"cpu/cpu.cfs_quota_us": "-1", "cpu/cpu.cfs_period_us": "100000"},
+            32,
+            id="version_1_unlimited",
+        ),
+        pytest.param("malformed", {"cpu.max": ""}, 32, id="malformed"),
+    ],
+)
+def test_core_count_is_the_smallest_limit(tmp_path, membership, files, expected_count):
+    write_groups(tmp_path, membership, files)
+
+    assert get_usable_core_count(tmp_path) == expected_count
+
+
+def test_automatic_worker_count_stays_within_the_quota(tmp_path, monkeypatch):
+    (node,) = create_small_federation(tmp_path / "federation").node_directories
+    node.genesis_path.unlink()  # The size of the federation would be the lower limit.
+    monkeypatch.setattr(main, "get_usable_core_count", lambda: get_usable_core_count(tmp_path))
+    assert main.select_worker_count(node) == 16
+
+    write_groups(tmp_path, "0::/", {"cpu.max": "200000 100000"})
+
+    assert main.select_worker_count(node) == 2
