@@ -7,10 +7,26 @@ import ssl
 from pathlib import Path
 from typing import Any, cast
 
+from cryptography import x509
+
 from secagg.configuration import ClientDirectory, CredentialDirectory, NodeDirectory
 from secagg.errors import ConfigurationError
 from secagg.identity.certificate_watcher import CertificateWatcher
+from secagg.identity.certificates import create_subject
 from secagg.identity.revocations import RevocationSet, load_revocations
+
+_HOST_MISMATCH_CODES = (62, 64)
+"""OpenSSL's X509_V_ERR_HOSTNAME_MISMATCH and X509_V_ERR_IP_ADDRESS_MISMATCH."""
+
+
+class _NodeMismatchError(ssl.SSLCertVerificationError):
+    pass
+
+
+def is_other_node_error(error: Exception) -> bool:
+    """Whether the peer's certificate was refused because it names another node or host."""
+    is_host_mismatch = getattr(error, "verify_code", None) in _HOST_MISMATCH_CODES
+    return is_host_mismatch or isinstance(error, _NodeMismatchError)
 
 
 class _RevocableConnection(ssl.SSLObject):
@@ -18,9 +34,14 @@ class _RevocableConnection(ssl.SSLObject):
 
     def do_handshake(self) -> None:
         super().do_handshake()
-        revocations = cast(_RevocationContext, self.context).revocations
+        context = cast(_RevocationContext, self.context)
         certificate = self.getpeercert(binary_form=True) or b""
-        if refusal := revocations.admit_connection(
+        if (name := context.node_name) is not None:
+            subject = x509.load_der_x509_certificate(certificate).subject
+            if subject != create_subject("node", name):
+                message = f"the certificate is that of {subject.rfc4514_string()}, expected {name}"
+                raise _NodeMismatchError(ssl.SSL_ERROR_SSL, message)
+        if refusal := context.revocations.admit_connection(
             self, certificate, _RevocableConnection.end_input
         ):
             raise ssl.SSLCertVerificationError(ssl.SSL_ERROR_SSL, refusal)
@@ -37,6 +58,8 @@ class _RevocationContext(ssl.SSLContext):
     revocations: RevocationSet
     directory: CredentialDirectory
     watcher: CertificateWatcher
+    node_name: str | None = None
+    """If set, the peer's certificate must be that of this node."""
 
     def _reload_certificate(self) -> None:
         # A failed load leaves a context unusable, so a scratch context goes first.
@@ -62,9 +85,17 @@ def create_client_context(directory: ClientDirectory) -> ssl.SSLContext:
     return _create_context(directory, directory.node_ca_path, is_server=False)
 
 
+def create_named_node_context(directory: ClientDirectory, node_name: str) -> ssl.SSLContext:
+    """For a load balancer's address, which no certificate names. Only one node is accepted."""
+    context = _create_context(directory, directory.node_ca_path, is_server=False)
+    context.node_name = node_name
+    context.check_hostname = False
+    return context
+
+
 def _create_context(
     directory: ClientDirectory | NodeDirectory, ca_path: Path, *, is_server: bool
-) -> ssl.SSLContext:
+) -> _RevocationContext:
     context = _RevocationContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
     context.revocations = load_revocations(directory)
     context.directory, context.watcher = directory, CertificateWatcher(directory)

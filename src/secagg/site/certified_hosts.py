@@ -23,6 +23,10 @@ class EndpointFilter:
     def __init__(self, directory: ClientDirectory) -> None:
         self._node_ca = load_certificate(directory.node_ca_path)
         self._configured_names = {item.name for item in directory.config.endpoints}
+        addresses = {(item.host, item.port) for item in directory.config.endpoints}
+        is_shared = len(addresses) == 1 and len(self._configured_names) > 1
+        self._load_balancer = addresses.pop() if is_shared else None
+        """The only configured address. It may be the site's only route, so all nodes get it."""
 
     def select_endpoints(self, message: Endpoints) -> list[Endpoint]:
         """A configured name needs no certificate, because `NodeSelector` ignores its address."""
@@ -38,6 +42,8 @@ class EndpointFilter:
         ]
         if len(endpoints) < len(message.endpoints):
             warn_once(logger, "ignoring an announced node whose certificate has another address")
+        if self._load_balancer is not None:
+            return [Endpoint(item.name, *self._load_balancer) for item in endpoints]
         return endpoints
 
 

@@ -17,7 +17,7 @@ from yarl import URL
 
 from secagg.configuration import ClientDirectory, format_url
 from secagg.errors import ProtocolError, UnavailableError
-from secagg.identity.tls import create_client_context
+from secagg.identity.tls import create_client_context, create_named_node_context
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.wire import BytesLike
 from secagg.transport.errors import (
@@ -27,7 +27,8 @@ from secagg.transport.errors import (
     RequestError,
     RequestTimeoutError,
 )
-from secagg.transport.proxy import ProxyConnector, select_proxy
+from secagg.transport.node_routing import RoutingConnector, find_shared_addresses
+from secagg.transport.proxy import select_proxy
 from secagg.transport.traffic import client_traffic
 
 CHUNK_BYTES = 256 * 1024
@@ -195,7 +196,7 @@ class HttpClient:
         self.connect_timeout_seconds: float | None = None
         """If set, it replaces the `timeout_seconds` of each request for the handshakes."""
         self._get_proxy = get_proxy
-        connector = ProxyConnector(
+        connector = self._connector = RoutingConnector(
             ssl=ssl_context, limit=0, keepalive_timeout=30, socket_factory=socket_factory
         )
         # aiohttp's tracing reports only the bodies that are read whole.
@@ -209,6 +210,10 @@ class HttpClient:
             read_bufsize=CHUNK_BYTES,
             middlewares=(_refuse_redirect, _explain_refused_upgrade),
         )
+
+    def _select_context(self, endpoint: Endpoint) -> ssl.SSLContext:
+        """Each context has its own pool of connections."""
+        return self.ssl_context
 
     async def __aenter__(self) -> Self:
         return self
@@ -246,6 +251,7 @@ class HttpClient:
                 headers=headers,
                 data=body,
                 proxy=self._get_proxy(endpoint),
+                ssl=self._select_context(endpoint),
                 server_hostname=_get_server_hostname(endpoint),
                 timeout=aiohttp.ClientTimeout(
                     connect=self.connect_timeout_seconds or timeout_seconds,
@@ -294,6 +300,7 @@ class HttpClient:
                     return await self._session.ws_connect(
                         format_url(endpoint.host, endpoint.port) + path,
                         proxy=self._get_proxy(endpoint),
+                        ssl=self._select_context(endpoint),
                         server_hostname=_get_server_hostname(endpoint),
                         max_msg_size=max_message_bytes,
                         timeout=aiohttp.ClientWSTimeout(ws_close=0.1),
@@ -342,3 +349,16 @@ class NodeClient(HttpClient):
             get_proxy=lambda endpoint: select_proxy(endpoint, proxy),
             socket_factory=socket_factory,
         )
+        self._directory = directory
+        self._shared_addresses = find_shared_addresses(self.endpoints)
+        self._contexts_by_name: dict[str, ssl.SSLContext] = {}
+        self._connector.node_count = len(self.endpoints)
+
+    def _select_context(self, endpoint: Endpoint) -> ssl.SSLContext:
+        if (endpoint.host, endpoint.port) not in self._shared_addresses:
+            return self.ssl_context
+        contexts, name = self._contexts_by_name, endpoint.name
+        if name not in contexts:
+            contexts[name] = create_named_node_context(self._directory, name)
+            self._connector.node_count = max(self._connector.node_count, len(contexts))
+        return contexts[name]
