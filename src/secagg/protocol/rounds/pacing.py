@@ -104,6 +104,9 @@ class Pacing:
             narrow_upload_size=estimate_upload_size(parameter_count, is_narrow=True),
         )
 
+    def shorten_window(self, seconds: float) -> Self:
+        return dataclasses.replace(self, window_seconds=self.window_seconds - seconds)
+
     def scale_uploads(self, upload_size: int) -> Self:
         """Replace the estimate by the size under a plan, which omits unchanged segments."""
         narrow_size = self.narrow_upload_size * upload_size // max(self.upload_size, 1)

@@ -155,10 +155,12 @@ class Attempt(Document, frozen=True, kw_only=True):
     signed_policy: bytes
     roster: BlobRef
     run: Run
+    extra_reserve_seconds: float = 0.0
+    """Taken from the upload window; see `publication_reserve`."""
 
     @property
     def upload_deadline(self) -> float:
-        return self.opened_at + self.settings.upload_window_seconds
+        return self.opened_at + self.settings.upload_window_seconds - self.extra_reserve_seconds
 
     @property
     def deadline(self) -> float:
@@ -217,6 +219,8 @@ class ClusterState(Document, frozen=True, kw_only=True):
     """The cadence slot in which the last attempt opened."""
     next_sample: bytes | None = None
     last_upload: UploadMeasurement | None = None
+    publication_seconds: tuple[float, ...] = ()
+    """The durations of the latest publications, oldest first; see `publication_reserve`."""
     revealed_sets: tuple[bytes, ...] = ()
     """The survivor sets whose vectors this round has opened; see `KnownSums`."""
     retry: RetryState = RetryState()

@@ -18,6 +18,7 @@ from secagg.protocol.messages import KeysAnswer, SharesAnswer
 from secagg.protocol.operations import AbortReason, AttemptRecord, Exclusion
 from secagg.protocol.rounds.floor_margin import update_floor_margin
 from secagg.protocol.rounds.known_sums import KnownSums
+from secagg.protocol.rounds.publication_reserve import get_extra_reserve_seconds, record_publication
 from secagg.protocol.rounds.retries import derive_retry_state
 from secagg.protocol.rounds.retry_rule import RetryRule
 from secagg.protocol.rounds.state import (
@@ -126,6 +127,7 @@ def open_attempt(
         signed_policy=state.signed_policy,
         roster=state.roster,
         run=Run(descriptor=encode(descriptor), phase_start_times={Phase.KEYS: now}),
+        extra_reserve_seconds=get_extra_reserve_seconds(state),
     )
     slot_at, period = state.slot_at, state.settings.round_seconds
     if slot_at is None or state.settings.back_to_back:
@@ -398,7 +400,7 @@ def publish_version(
     )
     head = encode(manifest)
     state = replace(
-        state,
+        record_publication(state, view.state, now),
         head=head,
         signed_base=None,
         revealed_sets=(),
@@ -451,6 +453,7 @@ def abort_for_deadline(state: ClusterState, view: RunView, now: float) -> Propos
         f"round_seconds={view.attempt.settings.round_seconds:g} passed in phase "
         f"{view.state.phase}; check that a majority of replicas is up, or raise round_seconds"
     )
+    state = record_publication(state, view.state, now)
     return abort_attempt(state, view, AbortReason.DEADLINE_PASSED, message, now)
 
 

@@ -8,6 +8,7 @@ import numpy as np
 from secagg.protocol.descriptor import RunContext
 from secagg.protocol.membership import Roster, verify_policy, verify_roster
 from secagg.protocol.rounds.pacing import Pacing
+from secagg.protocol.rounds.publication_reserve import get_extra_reserve_seconds
 from secagg.protocol.rounds.report_layout import create_report_layout, describe_oversized_reports
 from secagg.protocol.rounds.state import Attempt, ClusterState, Phase, Run, ShareTableRef
 from secagg.protocol.sharing.group_key import get_key_row
@@ -220,9 +221,10 @@ class StateView:
     @cached_property
     def pacing(self) -> Pacing:
         state = self.state
-        return Pacing.from_manifest(
+        pacing = Pacing.from_manifest(
             state.base_manifest, self.base_model.parameter_count, state.current_settings
         )
+        return pacing.shorten_window(get_extra_reserve_seconds(state))
 
     @cached_property
     def report_size_error(self) -> str | None:

@@ -1,0 +1,54 @@
+"""The upload window ends early enough for a publication as slow as the latest ones."""
+
+import pytest
+from msgspec.structs import replace
+
+from secagg.protocol.rounds import transitions
+from secagg.protocol.rounds.publication_reserve import get_extra_reserve_seconds
+from secagg.protocol.vector.decoding import DecodedVersion
+from tests.protocol.membership_fixtures import Membership
+from tests.protocol.memory_run import MemoryCoordinator, propose_publication, unmask_sum
+
+
+@pytest.mark.parametrize(
+    ("durations", "expected_seconds"),
+    [
+        pytest.param((), 0, id="unmeasured"),
+        pytest.param((3, 12, 12), 0, id="within_the_default"),
+        pytest.param((3, 3, 90), 0, id="one_failover"),
+        pytest.param((50,), 95, id="slow"),
+        pytest.param((500, 500), 170, id="limited"),
+    ],
+)
+def test_reserve_follows_the_median_duration(durations, expected_seconds):
+    state = replace(MemoryCoordinator(Membership(5, 3)).state, attempt=None)
+
+    seconds = get_extra_reserve_seconds(replace(state, publication_seconds=durations))
+
+    assert seconds == pytest.approx(expected_seconds)
+
+
+def test_slow_publication_fits_after_the_next_extended_upload_deadline():
+    rounds = MemoryCoordinator(Membership(5, 3))
+    rounds.advance_to_reveal()
+    rounds.open_vector()
+    version = unmask_sum(rounds.view, rounds.collect_reveals())
+    assert isinstance(version, DecodedVersion)
+
+    rounds.commit(propose_publication(rounds.view, rounds.blobs, version, 50.0))
+    rounds.open_attempt()
+
+    attempt = rounds.state.attempt
+    assert (attempt.deadline - attempt.upload_deadline) / 2 > 50
+    assert rounds.view.pacing.window_seconds == attempt.upload_deadline - attempt.opened_at
+
+
+@pytest.mark.parametrize("is_frozen", [True, False])
+def test_missed_deadline_counts_only_after_the_uploads(is_frozen):
+    rounds = MemoryCoordinator(Membership(5, 3))
+    if is_frozen:
+        rounds.advance_to_reveal()
+
+    proposal = transitions.abort_for_deadline(rounds.state, rounds.run, 600.0)
+
+    assert proposal.state.publication_seconds == ((600.0,) if is_frozen else ())
