@@ -11,6 +11,7 @@ import safetensors.numpy
 from aiohttp import web
 
 from secagg.coordinator.blob_stream import BlobStream
+from secagg.coordinator.distances import Distances
 from secagg.coordinator.http import HANDLER_OPTIONS
 from secagg.coordinator.replication import BlobReplicator
 from secagg.coordinator.worker.main import list_blob_routes
@@ -62,30 +63,37 @@ async def stall_requests(request, handler):
 
 
 @contextlib.asynccontextmanager
-async def start_replicas(path, middlewares_by_index=None):
+async def start_replicas(path, middlewares_by_index=None, distances=None):
     """Yield the first replica's replicator, and the stores of all three."""
     federation = create_small_federation(path / "federation")
     stores = [BlobStore(path / str(index)) for index in range(3)]
     async with contextlib.AsyncExitStack() as stack:
         endpoints = []
-        for index, store in enumerate(stores):
+        client = HttpClient(create_client_context(federation.get_site_directory("site-1")))
+
+        def create_replicator(index):
+            peers = SimpleNamespace(
+                config=SimpleNamespace(name=str(index)),
+                client=client,
+                list_replicas=lambda: endpoints,
+                majority_size=len(stores) // 2 + 1,
+                distances=distances or Distances(),
+                linked_nodes=(),
+                get_worker_endpoint=lambda endpoint: endpoint,
+            )
+            return BlobReplicator(stores[index], peers)
+
+        for index in range(len(stores)):
             application = web.Application(middlewares=(middlewares_by_index or {}).get(index, ()))
-            application.add_routes(list_blob_routes(BlobReplicator(store, None)))
+            application.add_routes(list_blob_routes(create_replicator(index)))
             runner = web.AppRunner(application, handler_cancellation=True, **HANDLER_OPTIONS)
             await runner.setup()
             server = serve_tls(federation.node_directories[0], runner.server)
             endpoints.append(
                 Endpoint(str(index), "127.0.0.1", await stack.enter_async_context(server))
             )
-        client = HttpClient(create_client_context(federation.get_site_directory("site-1")))
-        peers = SimpleNamespace(
-            config=endpoints[0],
-            client=await stack.enter_async_context(client),
-            list_replicas=lambda: endpoints,
-            majority_size=len(endpoints) // 2 + 1,
-            get_worker_endpoint=lambda endpoint: endpoint,
-        )
-        yield BlobReplicator(stores[0], peers), stores
+        await stack.enter_async_context(client)
+        yield create_replicator(0), stores
 
 
 def create_complete_stream():

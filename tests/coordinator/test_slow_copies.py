@@ -4,6 +4,7 @@ import asyncio
 from types import SimpleNamespace
 
 from secagg.coordinator import replication
+from secagg.coordinator.distances import Distances
 from secagg.protocol.wire import create_blob_ref
 from secagg.storage.blobs import BlobStore
 
@@ -28,6 +29,7 @@ def test_required_copy_outlasts_the_limit_and_a_background_copy_does_not(tmp_pat
         client=SimpleNamespace(request=send_request),
         list_replicas=lambda: replicas,
         majority_size=2,
+        distances=Distances(),
         get_worker_endpoint=lambda replica: replica,
     )
 
@@ -52,7 +54,12 @@ def test_only_the_newest_background_copies_wait_for_a_paused_replica(tmp_path):
                 pending_contents.remove(data)
 
     async def store_blobs():
-        peers = SimpleNamespace(list_replicas=lambda: replicas, majority_size=2)
+        peers = SimpleNamespace(
+            config=replicas[0],
+            list_replicas=lambda: replicas,
+            majority_size=2,
+            distances=Distances(),
+        )
         replicator = replication.BlobReplicator(BlobStore(tmp_path), peers)
         replicator._store = store_copy
         for data in contents:
@@ -85,7 +92,9 @@ def test_copy_of_a_base_outlives_the_requests_that_wait_for_it(tmp_path):
 def test_slow_repair_asks_no_second_peer(tmp_path, monkeypatch):
     monkeypatch.setattr(replication, "_HEDGE_SECONDS", STALL_SECONDS)
     replicas = [SimpleNamespace(name=name) for name in "abc"]
-    peers = SimpleNamespace(config=replicas[0], list_replicas=lambda: replicas)
+    peers = SimpleNamespace(
+        config=replicas[0], list_replicas=lambda: replicas, distances=Distances()
+    )
     replicator, names = replication.BlobReplicator(BlobStore(tmp_path), peers), []
 
     async def fetch_slowly(node, blob, has_response):

@@ -242,7 +242,11 @@ class Follower:
                     endpoint, LINK_PATH, timeout_seconds=3, max_message_bytes=MAX_LINK_MESSAGE_BYTES
                 )
                 failure_count = 0
-                with translate_network_errors(endpoint):
+                connection = websocket.get_extra_info("socket")
+                with (
+                    self._peers.distances.track_connection(replica.name, connection),
+                    translate_network_errors(endpoint),
+                ):
                     await self._use_link(_Link(replica, websocket))
             except (UnavailableError, RequestError) as error:
                 logger.debug("link failed: %s", error)

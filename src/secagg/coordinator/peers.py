@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from functools import cached_property
 
 from secagg.configuration import NodeAddress, NodeConfig
+from secagg.coordinator.distances import Distances
 from secagg.protocol.health import Degradations
 from secagg.protocol.messages import Endpoint
 from secagg.transport.client import HttpClient, LocalEndpoint
@@ -14,6 +15,7 @@ class Peers:
     def __init__(self, config: NodeConfig, client: HttpClient) -> None:
         self.config, self.client = config, client
         self.majority_size = len(config.replicas) // 2 + 1
+        self.distances = Distances()
         self.leader_name: str | None = None
         self.linked_nodes: Sequence[NodeAddress] = ()
         """Replicas and aggregators that follow the leader, in name order."""
@@ -45,7 +47,10 @@ class Peers:
         return resolve_local_host(self.config.listen_host)
 
     def list_replicas(self) -> list[NodeAddress]:
-        """In this order: this node, the leader, connected, other, degraded, unreachable ones."""
+        """In this order: this node, the leader, connected, other, degraded, unreachable ones.
+
+        Within each group, the nearest comes first.
+        """
         connected_names = {node.name for node in self.connected_nodes}
         replicas = self.config.replicas
         # Each node starts after itself, so that the nodes prefer different peers.
@@ -58,6 +63,7 @@ class Peers:
                 node.name != self.config.name,
                 node.name != self.leader_name,
                 node.name not in connected_names,
+                self.distances.get_round_trip_seconds(node.name),
             ),
         )
 

@@ -6,11 +6,14 @@ import functools
 import itertools
 import logging
 from collections.abc import (
+    AsyncGenerator,
     AsyncIterable,
     AsyncIterator,
     Awaitable,
     Callable,
     Coroutine,
+    Hashable,
+    Iterable,
     Iterator,
     Sequence,
 )
@@ -22,8 +25,16 @@ import numpy as np
 
 from secagg.concurrency import retry_until_available, run_in_thread_to_completion
 from secagg.configuration import NodeAddress
+from secagg.coordinator.blob_pull import (
+    PULL_PATH,
+    STORED_MARKER,
+    DerivedModel,
+    Pull,
+    store_pulled_blobs,
+)
 from secagg.coordinator.blob_stream import BlobStream
 from secagg.coordinator.peers import Peers
+from secagg.coordinator.range_download import RANGE_BYTES, iterate_ranges
 from secagg.coordinator.replication_progress import ReplicationProgress
 from secagg.errors import ProtocolError, SecaggError, UnavailableError
 from secagg.protocol.rounds.state import ClusterState
@@ -37,6 +48,7 @@ logger = logging.getLogger(__name__)
 
 _HEDGE_SECONDS = 0.5
 _HEDGE_BYTES_PER_SECOND = 100e6
+_DISTANT_HEDGE_BYTES_PER_SECOND = 15e6
 _SHARED_TRANSFER_COUNT = 4
 """A transfer that serves all processes of a node is hedged later, because each one repeats it."""
 _STALL_SECONDS = 30.0
@@ -54,22 +66,26 @@ def get_blob_path(attempt: int, digest: bytes) -> str:
     return f"/v1/blobs/{attempt}/{digest.hex()}"
 
 
-def _get_hedge_seconds(blob: BlobRef, transfer_count: int) -> float:
-    return _HEDGE_SECONDS + transfer_count * blob.size / _HEDGE_BYTES_PER_SECOND
-
-
 class BlobReplicator:
     def __init__(self, local: BlobStore, peers: Peers, *, should_hold_model: bool = True) -> None:
         """Without `should_hold_model`, a view has only the header of its base model."""
         self.local, self._peers = local, peers
         self.progress = ReplicationProgress()
         self._should_hold_model = should_hold_model
-        self._loads: dict[tuple[object, BlobRef], asyncio.Task[object]] = {}
+        self._shared_tasks: dict[Hashable, asyncio.Task[object]] = {}
         # The leader's view and the follower's view in one process share their copies.
         self._view_blobs: WeakValueDictionary[bytes, memoryview] = WeakValueDictionary()
         self._background_tasks: list[asyncio.Task[None]] = []
         """The oldest first."""
         self._replications: dict[BlobRef, asyncio.Task[None]] = {}
+
+    def _get_hedge_seconds(self, blob: BlobRef, transfer_count: int) -> float:
+        """Return the time for `transfer_count` transfers from or to the preferred peer."""
+        is_distant = any(
+            self._peers.distances.is_distant(node.name) for node in self._list_other_replicas()[:1]
+        )
+        rate = _DISTANT_HEDGE_BYTES_PER_SECOND if is_distant else _HEDGE_BYTES_PER_SECOND
+        return _HEDGE_SECONDS + transfer_count * blob.size / rate
 
     async def load_view(
         self, state: ClusterState, previous: StateView | None, *, with_tables: bool = True
@@ -119,15 +135,27 @@ class BlobReplicator:
         *,
         is_urgent: bool = True,
     ) -> ContentT:
-        """Concurrent callers share one result."""
-        key = (read, blob)
-        if (task := self._loads.get(key)) is None:
-            task = self._loads[key] = asyncio.create_task(
-                self._read_or_request_repair(read, blob, is_urgent)
-            )
-            task.add_done_callback(lambda _: self._loads.pop(key))
+        task = self._start_once(
+            (read, blob), lambda: self._read_or_request_repair(read, blob, is_urgent)
+        )
+        return await asyncio.shield(task)
+
+    def _start_once(
+        self, key: Hashable, operation: Callable[[], Coroutine[Any, Any, ContentT]]
+    ) -> asyncio.Task[ContentT]:
+        """Concurrent callers with the same `key` share one task."""
+        if (task := self._shared_tasks.get(key)) is None:
+            task = self._shared_tasks[key] = asyncio.create_task(operation())
+            task.add_done_callback(lambda _: self._shared_tasks.pop(key))
             task.add_done_callback(_consume_exception)
-        return cast(ContentT, await asyncio.shield(task))
+        return cast(asyncio.Task[ContentT], task)
+
+    async def open_local_blob(self, attempt: int, digest: bytes) -> BlobReader | None:
+        """Repair nothing. The concurrent range requests of a peer share one verification."""
+        task = self._start_once(
+            (attempt, digest), lambda: asyncio.to_thread(self.local.open_blob, attempt, digest)
+        )
+        return await asyncio.shield(task)
 
     async def load_despite_disk_errors(self, blob: BlobRef) -> memoryview:
         """Like `load_blob`, but keep the bytes only in memory if the local disk fails or stalls."""
@@ -152,12 +180,16 @@ class BlobReplicator:
             bodies.append(await load_locally())
 
         async def fetch(node: NodeAddress) -> None:
-            body = await self._peers.client.request(
-                self._peers.get_worker_endpoint(node),
-                "GET",
-                get_blob_path(blob.attempt, blob.digest),
-                max_response_bytes=blob.size,
-            )
+            if (stream_count := self._peers.distances.get_stream_count(node.name)) > 1:
+                batches = self._iterate_ranges(node, blob, stream_count)
+                body = b"".join([data async for batch in batches for data in batch])
+            else:
+                body = await self._peers.client.request(
+                    self._peers.get_worker_endpoint(node),
+                    "GET",
+                    get_blob_path(blob.attempt, blob.digest),
+                    max_response_bytes=blob.size,
+                )
             if await asyncio.to_thread(compute_digest, body) != blob.digest:
                 raise ProtocolError(f"received bytes do not match blob {blob.digest.hex()}")
             bodies.append(body)
@@ -203,7 +235,8 @@ class BlobReplicator:
         )
         if data is None:
             # One process fetches while the others, which need the same blob, wait for the file.
-            async with self.local.lock_blob(blob, _get_hedge_seconds(blob, _SHARED_TRANSFER_COUNT)):
+            timeout_seconds = self._get_hedge_seconds(blob, _SHARED_TRANSFER_COUNT)
+            async with self.local.lock_blob(blob, timeout_seconds):
                 await asyncio.to_thread(self.local.restore_quarantined_blob, blob)
                 if await asyncio.to_thread(self.local.get_inode, blob) in (None, failed_inode):
                     has_response = asyncio.Event()
@@ -224,6 +257,11 @@ class BlobReplicator:
         return data
 
     async def _fetch(self, node: NodeAddress, blob: BlobRef, has_response: asyncio.Event) -> None:
+        async def report_progress() -> None:
+            has_response.set()
+
+        if (stream_count := self._peers.distances.get_stream_count(node.name)) > 1:
+            return await self._fetch_ranges(node, blob, stream_count, report_progress)
         async with self._peers.client.open_response(
             self._peers.get_worker_endpoint(node),
             "GET",
@@ -232,6 +270,33 @@ class BlobReplicator:
         ) as response:
             has_response.set()
             await self.receive_blob(blob.attempt, blob.digest, response.content)
+
+    async def _fetch_ranges(
+        self,
+        node: NodeAddress,
+        blob: BlobRef,
+        stream_count: int,
+        report_progress: Callable[[], Awaitable[None]],
+    ) -> None:
+        async def iterate_reported_batches() -> AsyncIterator[Sequence[BytesLike]]:
+            async for batch in batches:
+                await report_progress()
+                yield batch
+
+        async with contextlib.aclosing(self._iterate_ranges(node, blob, stream_count)) as batches:
+            await self._write_batches(blob.attempt, blob.digest, iterate_reported_batches())
+
+    def _iterate_ranges(
+        self, node: NodeAddress, blob: BlobRef, stream_count: int
+    ) -> AsyncGenerator[list[bytes], None]:
+        return iterate_ranges(
+            self._peers.client,
+            self._peers.get_worker_endpoint(node),
+            get_blob_path(blob.attempt, blob.digest),
+            size=blob.size,
+            stream_count=stream_count,
+            timeout_seconds=_STALL_SECONDS,
+        )
 
     async def receive_blob(
         self, attempt: int, expected_digest: bytes | None, stream: aiohttp.StreamReader
@@ -299,36 +364,122 @@ class BlobReplicator:
         return task.done()
 
     async def store_stream_on_majority(self, stream: BlobStream) -> BlobRef:
-        """Like `store_on_majority` with `copy_to_all`, but the copies start with the first chunk.
+        """Like `store_on_majority` with `copy_to_all`, but near copies start with the first chunk.
 
         A replica counts only if the digest that it computed is that of the complete `stream`.
         """
-        replicas, majority_size = self._peers.list_replicas(), self._peers.majority_size
+        (blob,) = await self._store_streams([stream], None)
+        return blob
+
+    async def store_model_on_majority(
+        self, model: BlobStream, delta: BlobStream, base: BlobRef
+    ) -> tuple[BlobRef, BlobRef]:
+        """Like `store_stream_on_majority` for both. A distant replica gets only `delta`.
+
+        It counts once it has rebuilt the model from `base`, and has verified and fsynced it.
+        """
+        delta_blob, model_blob = await self._store_streams([delta, model], base)
+        return model_blob, delta_blob
+
+    async def _store_streams(
+        self, streams: Sequence[BlobStream], base: BlobRef | None
+    ) -> list[BlobRef]:
+        """`streams` is one blob, or a delta and the model that it yields from `base`."""
+        peers, replicas = self._peers, self._peers.list_replicas()
+        distant_names = {node.name for node in replicas if peers.distances.is_distant(node.name)}
         early_copies = {
-            replica.name: asyncio.create_task(self._store_stream(replica, stream, None))
-            for replica in replicas[:majority_size]
+            (replica.name, stream): asyncio.create_task(self._store_stream(replica, stream, None))
+            for replica in replicas[: peers.majority_size]
+            if replica.name not in distant_names
+            for stream in streams
         }
         for task in early_copies.values():
             task.add_done_callback(_consume_exception)
+        local_copies = [task for key, task in early_copies.items() if key[0] == peers.config.name]
 
-        async def complete_copy(replica: NodeAddress) -> None:
+        async def complete_stream(replica: NodeAddress, stream: BlobStream, blob: BlobRef) -> None:
             with contextlib.suppress(*_TRANSFER_ERRORS):
-                if replica.name in early_copies and await early_copies.pop(replica.name) == blob:
+                early_copy = early_copies.pop((replica.name, stream), None)
+                if early_copy is not None and await early_copy == blob:
                     return
             await self._store_stream(replica, stream, blob)
 
+        async def complete_copy(replica: NodeAddress) -> None:
+            model = DerivedModel(blobs[-1], base) if base else None
+            if not (
+                replica.name in distant_names
+                and blobs[-1].size > RANGE_BYTES
+                and await self._request_pull(replica, blobs[0], local_copies, model)
+            ):
+                await _gather_or_cancel(
+                    complete_stream(replica, *pair) for pair in zip(streams, blobs, strict=True)
+                )
+
         try:
-            blob = await stream.compute_blob_ref()
+            blobs = await _gather_or_cancel(stream.compute_blob_ref() for stream in streams)
             await retry_until_available(
                 lambda: self._run_hedged(
-                    blob, map(complete_copy, replicas), majority_size, run_all=True
+                    blobs[-1],
+                    map(complete_copy, replicas),
+                    peers.majority_size,
+                    run_all=True,
+                    # A distant replica would otherwise learn of the version, and fetch all of it.
+                    is_parallel=bool(distant_names),
                 ),
                 0.1,
             )
         finally:
             for task in early_copies.values():
                 task.cancel()
-        return blob
+        return blobs
+
+    async def _request_pull(
+        self,
+        replica: NodeAddress,
+        blob: BlobRef,
+        local_copies: Sequence[asyncio.Task[Any]],
+        model: DerivedModel | None = None,
+    ) -> bool:
+        """Make `replica` download what `local_copies` store. Return whether it is durable there.
+
+        The caller otherwise sends the bytes from memory, which needs neither this node's disk nor
+        its workers.
+        """
+        if local_copies:
+            await asyncio.wait(local_copies, timeout=self._get_hedge_seconds(blob, 1))
+        if not local_copies or not all(map(_has_succeeded, local_copies)):
+            return False
+        peers, last_chunk = self._peers, b""
+        pull = Pull(peers.config.name, peers.distances.get_stream_count(replica.name), blob, model)
+        try:
+            with self.progress.track_transfer(replica.name) as transfer:
+                async with peers.client.open_response(
+                    peers.get_worker_endpoint(replica),
+                    "POST",
+                    PULL_PATH,
+                    body=encode(pull),
+                    timeout_seconds=_STALL_SECONDS,
+                ) as response:
+                    async for chunk in response.content.iter_any():
+                        last_chunk, transfer.has_progress = chunk, True
+        except _TRANSFER_ERRORS as error:
+            logger.info(
+                "%s cannot pull a blob of attempt %d: %s", replica.name, blob.attempt, error
+            )
+        return last_chunk.endswith(STORED_MARKER)
+
+    async def pull_blob(self, pull: Pull, report_progress: Callable[[], Awaitable[None]]) -> None:
+        """Return only after the blobs of `pull` are durable on the local disk."""
+        nodes = (*self._peers.list_replicas(), *self._peers.linked_nodes)
+        if (
+            source := next((item for item in nodes if item.name == pull.source_name), None)
+        ) is None:
+            raise UnavailableError(f"source_name={pull.source_name!r} is not a linked node")
+
+        async def download_blob(blob: BlobRef) -> None:
+            await self._fetch_ranges(source, blob, pull.stream_count, report_progress)
+
+        await store_pulled_blobs(self.local, pull, download_blob)
 
     async def _store_stream(
         self, replica: NodeAddress, stream: BlobStream, blob: BlobRef | None
@@ -345,9 +496,18 @@ class BlobReplicator:
         return decode(body, BlobRef)
 
     async def _store(self, replica: NodeAddress, blob: BlobRef, data: BytesLike) -> None:
+        def start_local_copy() -> asyncio.Task[None]:
+            return self._start_once(
+                blob, lambda: asyncio.to_thread(self.local.write_known_blob, blob, data)
+            )
+
         if replica.name == self._peers.config.name:
-            await asyncio.to_thread(self.local.write_known_blob, blob, data)
-        else:
+            await asyncio.shield(start_local_copy())
+        elif not (
+            blob.size > RANGE_BYTES
+            and self._peers.distances.is_distant(replica.name)
+            and await self._request_pull(replica, blob, [start_local_copy()])
+        ):
             await self._send_blob(replica, blob, data)
 
     async def _send_blob(self, replica: NodeAddress, blob: BlobRef, body: Body) -> None:
@@ -376,6 +536,7 @@ class BlobReplicator:
         required_count: int,
         *,
         run_all: bool = False,
+        is_parallel: bool = False,
         transfer_count: int = 1,
         should_hedge: Callable[[], bool] = lambda: True,
     ) -> None:
@@ -383,10 +544,10 @@ class BlobReplicator:
         running: set[asyncio.Task[None]] = set()
         errors: list[str] = []
         disk_error: OSError | None = None
-        hedge_seconds = _get_hedge_seconds(blob, transfer_count)
+        hedge_seconds = self._get_hedge_seconds(blob, transfer_count)
 
         # Large copies share this process's core, so those that a commit waits for go first.
-        is_parallel = run_all and blob.size <= _MAX_PARALLEL_BYTES
+        is_parallel |= run_all and blob.size <= _MAX_PARALLEL_BYTES
 
         def start_next() -> bool:
             if (operation := next(operations, None)) is not None:
@@ -438,6 +599,20 @@ class BlobReplicator:
 async def _iterate_batches(stream: aiohttp.StreamReader) -> AsyncIterator[list[BytesLike]]:
     async for batch in iterate_batches(stream, _WRITE_BATCH_BYTES, _STALL_SECONDS):
         yield [batch]
+
+
+async def _gather_or_cancel(operations: Iterable[Coroutine[Any, Any, ContentT]]) -> list[ContentT]:
+    """Like `asyncio.gather`, but a failure cancels the other operations."""
+    tasks = [asyncio.create_task(operation) for operation in operations]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
+def _has_succeeded(task: asyncio.Task[Any]) -> bool:
+    return task.done() and not task.cancelled() and task.exception() is None
 
 
 def _consume_exception(task: asyncio.Task[Any]) -> None:

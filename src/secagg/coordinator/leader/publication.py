@@ -26,7 +26,7 @@ from secagg.protocol.vector.decoding import (
     VersionDecoder,
     plan_decoding,
 )
-from secagg.protocol.wire import list_positions
+from secagg.protocol.wire import BlobRef, list_positions
 
 logger = logging.getLogger(__name__)
 
@@ -152,11 +152,17 @@ class Publication:
 
         evidence = BlobStream(attempt, transitions.encode_evidence(run))
         evidence.mark_complete()
-        # Every reader applies a delta to the previous version, which a signed base is not.
-        streams = [model, evidence] if job.view.state.signed_base else [model, evidence, delta]
-        copies = [
-            asyncio.create_task(replicator.store_stream_on_majority(stream)) for stream in streams
-        ]
+
+        async def store_model() -> tuple[BlobRef, BlobRef | None]:
+            # Every reader applies a delta to the previous version, which a signed base is not.
+            if (state := job.view.state).signed_base:
+                return await replicator.store_stream_on_majority(model), None
+            return await replicator.store_model_on_majority(model, delta, state.head_manifest.model)
+
+        copies = (
+            asyncio.create_task(store_model()),
+            asyncio.create_task(replicator.store_stream_on_majority(evidence)),
+        )
         try:
             await self._sum.unmask_vector(secrets, decode_block)
             version = decoder.verify_blocks(blocks)
@@ -165,7 +171,7 @@ class Publication:
             await self._enter_step(run, "replicate")
             model.mark_complete()
             delta.mark_complete()
-            model_blob, evidence_blob, *delta_blobs = await asyncio.gather(*copies)
+            (model_blob, delta_blob), evidence_blob = await asyncio.gather(*copies)
         finally:
             for task in copies:
                 task.cancel()
@@ -174,7 +180,7 @@ class Publication:
         return lambda leader, now: transitions.publish_version(
             leader.view.state,
             run,
-            (model_blob, delta_blobs[0] if delta_blobs else None, evidence_blob),
+            (model_blob, delta_blob, evidence_blob),
             version=version,
             now=now,
             wall_time=time.time(),

@@ -6,6 +6,7 @@ from aiohttp import web
 
 from secagg.cluster.receipts import HeadReceipts, is_single_replica
 from secagg.concurrency import run_until_first_returns
+from secagg.coordinator.blob_pull import PROGRESS_MARKER, PULL_PATH, STORED_MARKER, Pull
 from secagg.coordinator.http import (
     create_response,
     get_content_length,
@@ -34,8 +35,10 @@ from secagg.transport.errors import ErrorCode, RequestError
 def list_blob_routes(blobs: BlobReplicator) -> list[web.RouteDef]:
     async def send_local_blob(request: web.Request) -> web.StreamResponse:
         attempt, digest = parse_integer(request, "attempt"), parse_digest(request, "digest")
-        read = blobs.local.verify_on_disk if "verify" in request.query else blobs.local.open_blob
-        reader = await asyncio.to_thread(read, attempt, digest)
+        if "verify" in request.query:
+            reader = await asyncio.to_thread(blobs.local.verify_on_disk, attempt, digest)
+        else:
+            reader = await blobs.open_local_blob(attempt, digest)
         if reader is None:
             raise RequestError(ErrorCode.NOT_FOUND, f"this node has no blob {digest.hex()}")
         return await send_blob(request, reader)
@@ -53,6 +56,13 @@ def list_blob_routes(blobs: BlobReplicator) -> list[web.RouteDef]:
         attempt = parse_integer(request, "attempt")
         return create_response(await blobs.receive_blob(attempt, None, request.content))
 
+    async def pull_blob(request: web.Request) -> web.StreamResponse:
+        pull, response = decode(await read_body(request, 2**10), Pull), web.StreamResponse()
+        await response.prepare(request)
+        await blobs.pull_blob(pull, lambda: response.write(PROGRESS_MARKER))
+        await response.write(STORED_MARKER)
+        return response
+
     async def send_batch(request: web.Request) -> web.Response:
         batch = decode(await read_body(request, 2**20), list[BlobRef])
         return create_response(await asyncio.to_thread(blobs.local.read_unverified_blobs, batch))
@@ -63,6 +73,7 @@ def list_blob_routes(blobs: BlobReplicator) -> list[web.RouteDef]:
         web.put(path, receive_blob),
         web.post("/v1/blobs/{attempt}", receive_stream),
         web.post("/v1/blobs", send_batch),
+        web.post(PULL_PATH, pull_blob),
     ]
 
 

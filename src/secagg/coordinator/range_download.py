@@ -1,0 +1,62 @@
+"""Downloads one file over several connections, because packet loss limits the rate of each."""
+
+import asyncio
+from collections import deque
+from collections.abc import AsyncGenerator
+
+from secagg.errors import ProtocolError
+from secagg.protocol.messages import Endpoint
+from secagg.protocol.vector.model import split_range
+from secagg.transport.client import HttpClient
+
+RANGE_BYTES = 256 * 1024
+"""A request costs one idle round trip, and the slowest connection's last range ends the file."""
+_BUFFERED_RANGES_PER_STREAM = 8
+"""How far the other connections may run ahead of a slow one."""
+
+
+async def iterate_ranges(
+    client: HttpClient,
+    endpoint: Endpoint,
+    path: str,
+    *,
+    size: int,
+    stream_count: int,
+    timeout_seconds: float,
+) -> AsyncGenerator[list[bytes], None]:
+    """Yield the `size` bytes in order. Each batch holds all consecutive ranges that have arrived.
+
+    The caller must close the generator, and verify the bytes.
+    """
+    streams = asyncio.Semaphore(stream_count)
+
+    async def download_range(start: int, stop: int) -> bytes:
+        async with streams:
+            body = await client.request(
+                endpoint,
+                "GET",
+                path,
+                headers={"Range": f"bytes={start}-{stop - 1}"},
+                timeout_seconds=timeout_seconds,
+                max_response_bytes=stop - start,
+            )
+        if len(body) != stop - start:
+            raise ProtocolError(
+                f"{endpoint.name} sent {len(body)} bytes at offset={start}, expected {stop - start}"
+            )
+        return body
+
+    ranges = deque(split_range(size, RANGE_BYTES))
+    downloads: deque[asyncio.Task[bytes]] = deque()
+    try:
+        while ranges or downloads:
+            while ranges and len(downloads) < _BUFFERED_RANGES_PER_STREAM * stream_count:
+                downloads.append(task := asyncio.create_task(download_range(*ranges.popleft())))
+                task.add_done_callback(lambda task: task.cancelled() or task.exception())
+            batch = [await downloads.popleft()]
+            while downloads and downloads[0].done():
+                batch.append(downloads.popleft().result())
+            yield batch
+    finally:
+        for task in downloads:
+            task.cancel()

@@ -1,0 +1,209 @@
+"""Replication to distant replicas, over real TLS connections: pulls, ranges and rebuilt models."""
+
+import asyncio
+import socket
+import struct
+from collections import Counter
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+import safetensors.numpy
+from aiohttp import web
+
+from secagg.coordinator import blob_pull
+from secagg.coordinator.blob_pull import PULL_PATH
+from secagg.coordinator.blob_stream import BlobStream
+from secagg.coordinator.distances import MAX_STREAM_COUNT, Distances, read_round_trip_seconds
+from secagg.coordinator.peers import Peers
+from secagg.coordinator.range_download import RANGE_BYTES
+from secagg.protocol.vector.delta import create_delta
+from secagg.protocol.vector.model import Model
+from secagg.protocol.wire import create_blob_ref
+from tests.coordinator.test_blob_streams import ATTEMPT, refuse_requests, start_replicas
+from tests.support.corruption import CORRUPTIONS
+from tests.support.polling import wait_until
+
+BASE_VALUES = np.random.default_rng(0).integers(2**30, size=2**19, dtype=np.int32)
+CHANGES = np.random.default_rng(1).integers(-100, 100, size=2**19, dtype=np.int32)
+BASE, MODEL, OTHER_MODEL = (
+    safetensors.numpy.save({"weight": BASE_VALUES + factor * CHANGES}) for factor in range(3)
+)
+DELTA, OTHER_DELTA = (create_delta(Model(BASE), Model(data), []) for data in (MODEL, OTHER_MODEL))
+BASE_BLOB, MODEL_BLOB = create_blob_ref(0, BASE), create_blob_ref(ATTEMPT, MODEL)
+DELTA_BLOB = create_blob_ref(ATTEMPT, DELTA)
+
+
+def create_connection(round_trip_seconds):
+    return Mock(getsockopt=lambda *_: struct.pack("148xI", round(round_trip_seconds * 1e6)))
+
+
+def create_distances(seconds_by_name):
+    distances = Distances()
+    for name, seconds in seconds_by_name.items():
+        distances._connections[name] = create_connection(seconds)
+    return distances
+
+
+DISTANCES = create_distances({"1": 0.03, "2": 0.08})
+
+
+def create_request_counter(counts):
+    @web.middleware
+    async def count_requests(request, handler):
+        counts[request.method, request.match_info.get("digest", request.path)] += 1
+        return await handler(request)
+
+    return count_requests
+
+
+async def store_model(replicator, delta=DELTA):
+    streams = [BlobStream(ATTEMPT, data) for data in (MODEL, delta)]
+    for stream in streams:
+        stream.mark_complete()
+    return await replicator.store_model_on_majority(*streams, BASE_BLOB)
+
+
+def has_version(store):
+    return all(store.read_blob(ATTEMPT, blob.digest) for blob in (MODEL_BLOB, DELTA_BLOB))
+
+
+def test_distant_replicas_download_only_the_delta_in_ranges(tmp_path):
+    async def check():
+        counts = Counter()
+        middlewares = {index: [create_request_counter(counts)] for index in range(3)}
+        async with start_replicas(tmp_path, middlewares, DISTANCES) as (replicator, stores):
+            for store in stores:
+                store.write_blob(0, BASE)
+            assert await store_model(replicator) == (MODEL_BLOB, DELTA_BLOB)
+            assert sum(map(has_version, stores)) >= 2
+            await wait_until(lambda: all(map(has_version, stores)))
+            assert stores[1].read_blob(0, BASE_BLOB.digest) == BASE
+        range_count = -(-len(DELTA) // RANGE_BYTES)
+        assert range_count > 1
+        assert counts == {("POST", PULL_PATH): 2, ("GET", DELTA_BLOB.digest.hex()): 2 * range_count}
+
+    asyncio.run(check())
+
+
+@pytest.mark.parametrize(
+    "corrupt_file", [*CORRUPTIONS, pytest.param(lambda path, _: path.unlink(), id="missing")]
+)
+def test_replica_without_an_intact_base_counts_only_with_the_whole_model(tmp_path, corrupt_file):
+    async def check():
+        middlewares = {2: [refuse_requests]}
+        async with start_replicas(tmp_path, middlewares, DISTANCES) as (replicator, stores):
+            stores[1].write_blob(0, BASE)
+            corrupt_file(stores[1].get_path(0, BASE_BLOB.digest), len(BASE) // 2)
+            await store_model(replicator)
+            assert list(map(has_version, stores)) == [True, True, False]
+
+    asyncio.run(check())
+
+
+@pytest.mark.parametrize("delta", [OTHER_DELTA, b"\0" * 1000], ids=["other_result", "malformed"])
+def test_delta_that_does_not_yield_the_model_is_not_trusted(tmp_path, delta):
+    async def check():
+        middlewares = {2: [refuse_requests]}
+        async with start_replicas(tmp_path, middlewares, DISTANCES) as (replicator, stores):
+            stores[1].write_blob(0, BASE)
+            await store_model(replicator, delta)
+            assert stores[1].read_blob(ATTEMPT, MODEL_BLOB.digest) == MODEL
+            assert len(stores[1].list_digests(ATTEMPT)) == 2
+
+    asyncio.run(check())
+
+
+def test_stored_delta_alone_does_not_count(tmp_path, monkeypatch):
+    async def check():
+        counts = Counter()
+        middlewares = {1: [create_request_counter(counts), refuse_puts], 2: [refuse_requests]}
+        async with start_replicas(tmp_path, middlewares, DISTANCES) as (replicator, stores):
+            task = asyncio.create_task(store_model(replicator))
+            await wait_until(lambda: counts["POST", PULL_PATH] >= 3 or task.done())
+            assert stores[1].has_blob(DELTA_BLOB)
+            assert not task.done()
+            task.cancel()
+
+    @web.middleware
+    async def refuse_puts(request, handler):
+        return web.Response(status=503) if request.method == "PUT" else await handler(request)
+
+    monkeypatch.setattr(blob_pull, "rebuild_from_delta", Mock(side_effect=OSError("disk is full")))
+    asyncio.run(check())
+
+
+@pytest.mark.parametrize("fault", ["failed_disk", "refusing_worker"])
+def test_sender_that_cannot_serve_a_pull_sends_from_memory(tmp_path, fault):
+    async def check():
+        middlewares = {0: [refuse_requests]} if fault == "refusing_worker" else {}
+        async with start_replicas(tmp_path, middlewares, DISTANCES) as (replicator, stores):
+            if fault == "failed_disk":
+                stores[0].directory.touch()
+            await store_model(replicator)
+            assert sum(map(has_version, stores)) >= 2
+            blob = create_blob_ref(ATTEMPT, OTHER_MODEL)
+            await replicator.store_on_majority(blob, OTHER_MODEL, copy_to_all=False)
+            assert sum(store.has_blob(blob) for store in stores) >= 2
+
+    asyncio.run(check())
+
+
+@pytest.mark.parametrize("has_disk", [True, False])
+def test_fetch_from_a_distant_replica_uses_concurrent_ranges(tmp_path, has_disk):
+    async def check():
+        barrier = asyncio.Event()
+        waiting_requests = []
+
+        @web.middleware
+        async def wait_for_eight_requests(request, handler):
+            waiting_requests.append(request)
+            if len(waiting_requests) == 8:
+                barrier.set()
+            await barrier.wait()
+            return await handler(request)
+
+        middlewares = {1: [wait_for_eight_requests]}
+        async with start_replicas(tmp_path, middlewares, DISTANCES) as (replicator, stores):
+            stores[1].write_blob(ATTEMPT, MODEL)
+            if not has_disk:
+                stores[0].directory.touch()
+            assert await replicator.load_despite_disk_errors(MODEL_BLOB) == MODEL
+            assert all("Range" in request.headers for request in waiting_requests)
+
+    asyncio.run(check())
+
+
+def test_checkpoint_reaches_only_the_nearest_replica_by_a_pull(tmp_path):
+    async def check():
+        counts = Counter()
+        middlewares = {1: [create_request_counter(counts)], 2: [refuse_requests]}
+        async with start_replicas(tmp_path, middlewares, DISTANCES) as (replicator, stores):
+            await replicator.store_on_majority(MODEL_BLOB, MODEL, copy_to_all=False)
+            assert stores[1].read_blob(ATTEMPT, MODEL_BLOB.digest) == MODEL
+        assert counts == {("POST", PULL_PATH): 1}
+
+    asyncio.run(check())
+
+
+@pytest.mark.parametrize(
+    ("seconds", "expected_count"), [(0.0002, 1), (0.004, 1), (0.03, 17), (0.15, MAX_STREAM_COUNT)]
+)
+def test_stream_count_follows_the_round_trip(seconds, expected_count):
+    assert create_distances({"peer": seconds}).get_stream_count("peer") == expected_count
+
+
+def test_kernel_reports_the_round_trip_of_an_open_connection():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        with socket.create_connection(listener.getsockname()) as connection:
+            assert 0 < read_round_trip_seconds(connection) < 1
+        assert read_round_trip_seconds(connection) == read_round_trip_seconds(listener) == 0
+
+
+def test_nearest_replica_precedes_the_other_followers():
+    replicas = [SimpleNamespace(name=name) for name in "abc"]
+    peers = Peers(SimpleNamespace(name="a", replicas=replicas), None)
+    with peers.distances.track_connection("b", create_connection(0.15)):
+        assert [node.name for node in peers.list_replicas()] == ["a", "c", "b"]
+    assert [node.name for node in peers.list_replicas()] == ["a", "b", "c"]
