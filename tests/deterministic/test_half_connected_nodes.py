@@ -96,7 +96,7 @@ def check_complete_rounds(world):
 def test_busy_leader_that_cannot_replicate_is_replaced_although_its_probes_pass(
     firewall, monkeypatch, replica_count, phase, mode
 ):
-    async def return_required_rate(probe, required_rate):
+    async def return_required_rate(probe, required_rate, **options):
         return required_rate
 
     monkeypatch.setattr(PathProbe, "measure_rate", return_required_rate)

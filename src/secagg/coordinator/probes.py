@@ -25,6 +25,7 @@ from secagg.coordinator.http import parse_integer, send_bytes
 from secagg.coordinator.services import NodeServices
 from secagg.errors import SecaggError
 from secagg.protocol.health import CPU_STEP_SECONDS, MAX_PROBE_BYTES, PROBE_SECONDS
+from secagg.protocol.vector.model import split_range
 from secagg.storage.files import sync_probe_file
 from secagg.storage.store import Store
 
@@ -32,6 +33,13 @@ _PROBE_PATH = "/v1/probe"
 _SHORT_PROBE_BYTES = 128 * 1024
 _STEP_SECONDS = PROBE_SECONDS / 8
 _FULL_PROBE_VALID_SECONDS = 60.0
+_PING_BYTES = 1
+_IDLE_SECONDS_PER_PATH = 60.0
+"""An idle cluster as a whole sends one short download in this time: 190 MB a day."""
+_IDLE_FULL_PROBE_VALID_SECONDS = 86_400.0
+_SLOW_PATH_BACKOFF_FRACTION = 0.1
+_DISTANCE_ROUND_TRIP_COUNT = 12
+"""Of a download on new connections: three for the request, five for slow start, and four losses."""
 _ABSENT_KEY = "secagg/probe"
 
 
@@ -70,25 +78,67 @@ class PathProbe:
     """Measures one peer's rate. `measure_download` returns the rate of a download of a given size.
 
     A short download understates the rate of a long path. A full one then corrects it, and its
-    result stands for as long as the short one takes about the same time.
+    result stands for as long as the short one takes about the same time. Without an open attempt,
+    most probes only check that the peer answers.
     """
 
     def __init__(self, measure_download: Callable[[int], Awaitable[float]]) -> None:
         self._measure_download = measure_download
-        self._short_rate = self._full_rate = 0.0
-        self._expires_at = -math.inf
+        self._short_seconds = self._full_rate = self._last_rate = 0.0
+        self._full_measured_at = self._measured_at = -math.inf
+        self._slow_since: float | None = None
+        """The first of the consecutive measurements below the required rate."""
 
-    async def measure_rate(self, required_rate: float) -> float:
+    async def measure_rate(
+        self,
+        required_rate: float,
+        *,
+        distance_seconds: float = 0.0,
+        idle_period_seconds: float | None = None,
+    ) -> float:
+        """A download may take `distance_seconds` longer than `PROBE_SECONDS`.
+
+        `idle_period_seconds` is the most time between downloads, or None in an open attempt.
+        """
+        now, is_idle = get_monotonic_time(), idle_period_seconds is not None
+        if idle_period_seconds is not None and not self._is_due(idle_period_seconds, now):
+            if await self._measure_download(_PING_BYTES) > 0:
+                return self._last_rate
+            rate = 0.0
+        else:
+            valid_seconds = _IDLE_FULL_PROBE_VALID_SECONDS if is_idle else _FULL_PROBE_VALID_SECONDS
+            rate = await self._measure_transfers(required_rate, distance_seconds, valid_seconds)
+        if rate >= required_rate or rate == 0:
+            self._slow_since = None
+        elif self._slow_since is None:
+            self._slow_since = now
+        self._last_rate, self._measured_at = rate, now
+        return rate
+
+    def _is_due(self, idle_period_seconds: float, now: float) -> bool:
+        """A silent path costs no bytes. One that stays slow is measured ever more rarely."""
+        if self._slow_since is not None:
+            backoff_seconds = _SLOW_PATH_BACKOFF_FRACTION * (now - self._slow_since)
+            idle_period_seconds = min(idle_period_seconds, backoff_seconds)
+        return self._last_rate == 0 or now >= self._measured_at + idle_period_seconds
+
+    async def _measure_transfers(
+        self, required_rate: float, distance_seconds: float, valid_seconds: float
+    ) -> float:
         full_size = int(required_rate * PROBE_SECONDS)
         short_size = min(_SHORT_PROBE_BYTES, full_size)
+        distance_factor = 1 + distance_seconds / PROBE_SECONDS
         rate = await self._measure_download(short_size)
-        if rate >= required_rate or rate < short_size / PROBE_SECONDS:
-            return rate
-        is_similar = self._short_rate / 2 < rate < 2 * self._short_rate
-        if not is_similar or get_monotonic_time() > self._expires_at:
-            self._short_rate, self._full_rate = rate, await self._measure_download(full_size)
+        if rate >= required_rate or rate * distance_factor < short_size / PROBE_SECONDS:
+            return rate * distance_factor
+        # Each lost packet adds round trips, which says nothing about the link's rate.
+        shorter_seconds, longer_seconds = sorted((short_size / rate, self._short_seconds))
+        is_similar = longer_seconds < 2 * shorter_seconds + distance_seconds
+        if not is_similar or get_monotonic_time() > self._full_measured_at + valid_seconds:
+            self._short_seconds = short_size / rate
+            self._full_rate = await self._measure_download(full_size) * distance_factor
             is_sufficient = self._full_rate >= required_rate
-            self._expires_at = get_monotonic_time() + _FULL_PROBE_VALID_SECONDS * is_sufficient
+            self._full_measured_at = get_monotonic_time() if is_sufficient else -math.inf
         return self._full_rate
 
 
@@ -192,36 +242,53 @@ class Probes:
             if node.name != config.name
         }
         self._health.latencies.keep_paths({node.name for node in self._paths})
+        state, path_count = self._services.follower.state, len(self._paths) * len(config.replicas)
+        is_idle = state is not None and state.attempt is None
 
-        async def probe_path(name: str, path: PathProbe) -> None:
-            rate = await path.measure_rate(required_rate)
-            rates = self._health.report.probe_rates | {name: rate}
+        async def probe_path(peer: NodeAddress, path: PathProbe) -> None:
+            rate = await path.measure_rate(
+                required_rate,
+                distance_seconds=self._get_distance_seconds(peer),
+                idle_period_seconds=_IDLE_SECONDS_PER_PATH * path_count if is_idle else None,
+            )
+            rates = self._health.report.probe_rates | {peer.name: rate}
             self._health.set_measurements(
                 probe_rates={
                     node.name: rates[node.name] for node in self._paths if node.name in rates
                 }
             )
 
-        await asyncio.gather(*(probe_path(node.name, path) for node, path in self._paths.items()))
+        await asyncio.gather(*(probe_path(node, path) for node, path in self._paths.items()))
+
+    def _get_distance_seconds(self, node: NodeAddress) -> float:
+        round_trip_seconds = self._services.peers.distances.get_round_trip_seconds(node.name)
+        return _DISTANCE_ROUND_TRIP_COUNT * round_trip_seconds
 
     async def _download(self, node: NodeAddress, size: int) -> float:
-        """Return the rate in bytes a second. The download ends after `PROBE_SECONDS`."""
+        """Return the rate in bytes a second, over as many connections as a blob would get."""
         peers, byte_count, started_at = self._services.peers, 0, get_monotonic_time()
-        latency_seconds = PROBE_SECONDS
+        latency_seconds = timeout_seconds = PROBE_SECONDS + self._get_distance_seconds(node)
+        stream_count = min(
+            peers.distances.get_stream_count(node.name), math.ceil(size / _SHORT_PROBE_BYTES)
+        )
 
-        async def receive_bytes() -> None:
+        async def receive_bytes(part_size: int) -> None:
             nonlocal byte_count, latency_seconds
             endpoint = peers.get_worker_endpoint(node)
-            async with peers.client.open_response(
-                endpoint, "GET", _PROBE_PATH, params={"size": size}, timeout_seconds=None
-            ) as response:
-                latency_seconds = get_monotonic_time() - started_at
-                async for chunk in response.content.iter_any():
-                    byte_count += len(chunk)
-                    self._health.probe_traffic.received_bytes += len(chunk)
+            with contextlib.suppress(SecaggError):
+                async with peers.client.open_response(
+                    endpoint, "GET", _PROBE_PATH, params={"size": part_size}, timeout_seconds=None
+                ) as response:
+                    latency_seconds = min(latency_seconds, get_monotonic_time() - started_at)
+                    async for chunk in response.content.iter_any():
+                        byte_count += len(chunk)
+                        self._health.probe_traffic.received_bytes += len(chunk)
 
-        with contextlib.suppress(SecaggError):
-            await run_until_first_returns(receive_bytes(), sleep_excluding_stalls(PROBE_SECONDS))
+        async def receive_parts() -> None:
+            parts = split_range(size, math.ceil(size / stream_count))
+            await asyncio.gather(*(receive_bytes(stop - start) for start, stop in parts))
+
+        await run_until_first_returns(receive_parts(), sleep_excluding_stalls(timeout_seconds))
         self._health.latencies.record_latency(node.name, latency_seconds)
-        seconds = get_monotonic_time() - started_at if byte_count == size else PROBE_SECONDS
-        return byte_count / min(seconds, PROBE_SECONDS) if seconds else math.inf
+        seconds = get_monotonic_time() - started_at if byte_count == size else timeout_seconds
+        return byte_count / min(seconds, timeout_seconds) if seconds else math.inf

@@ -52,7 +52,7 @@ class HealthReport(Document, frozen=True, kw_only=True):
     """Elapsed, for each step of the CPU probe."""
     step_cpu_seconds: float = 0.0
     probe_rates: dict[str, float] = {}  # noqa: RUF012 - msgspec copies the default
-    """Of one download from each other node."""
+    """Of one download from each other node, without the time that its distance explains."""
     is_replication_stalled: bool = False
     """For `Workload.stall_seconds`, too few replicas for a majority have accepted blob bytes."""
     certificate_expires_at: float | None = None
@@ -95,7 +95,7 @@ class Workload:
     """What a round demands of each node. Rates are in bytes a second."""
 
     flow_rate: float
-    """Of one connection, so that a model crosses it in half of the reserve for publication."""
+    """Of one transfer, so that a model crosses it in half of the reserve for publication."""
     node_rate: float
     """Of all connections in one direction, so that the node's share of the uploads fits."""
     interval_seconds: float

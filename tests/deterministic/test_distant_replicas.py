@@ -1,0 +1,57 @@
+"""The fault schedules keep every promise if replicas pull their blobs and rebuild their models."""
+
+from unittest.mock import Mock
+
+import pytest
+
+from secagg.coordinator import blob_pull, range_download, replication
+from secagg.coordinator.distances import Distances
+from secagg.coordinator.probes import Probes
+from tests.deterministic.environment import get_process_loop
+from tests.deterministic.federation import Layout
+from tests.deterministic.schedules import run_schedule
+from tests.deterministic.world import open_world
+
+
+@pytest.fixture
+def rebuild(monkeypatch):
+    """Make every other node distant, and every blob large. Return the spy of the rebuilds."""
+
+    def get_round_trip_seconds(distances, name):
+        return 0.0 if name == get_process_loop().machine.name else 0.03
+
+    monkeypatch.setattr(Distances, "get_round_trip_seconds", get_round_trip_seconds)
+    monkeypatch.setattr(replication, "RANGE_BYTES", 0)
+    monkeypatch.setattr(range_download, "RANGE_BYTES", 2**14)
+    spy = Mock(wraps=blob_pull.rebuild_from_delta)
+    monkeypatch.setattr(blob_pull, "rebuild_from_delta", spy)
+    return spy
+
+
+@pytest.mark.parametrize("kind", ["minority", "mixed", "rival_leader"])
+@pytest.mark.parametrize("seed", range(4))
+def test_schedules_keep_every_promise(rebuild, kind, seed):
+    world = run_schedule(kind, seed)
+
+    assert world.checker.head_version >= 1
+    assert rebuild.called or len(world.nodes) == 1
+
+
+def test_idle_cluster_sends_few_probe_bytes_and_degrades_no_node(monkeypatch):
+    sizes, download = [], Probes._download
+
+    def record_size(probes, node, size):
+        sizes.append(size)
+        return download(probes, node, size)
+
+    monkeypatch.setattr(Probes, "_download", record_size)
+    with open_world(0, Layout(round_seconds=600, back_to_back=False)) as world:
+        world.wait_for_version(1, 600)
+        world.run_for(10)
+        sizes.clear()
+        world.run_for(200)
+
+        assert world.phase == "idle"
+        assert not world.degraded_names
+    assert len(sizes) >= 500
+    assert sum(size > 1 for size in sizes) <= 6
