@@ -89,22 +89,26 @@ def finish_migration(node: NodeDirectory) -> None:
     if not committed_directory.exists():
         return
     sync_directory(node.data_directory)
-    # The name must not change between two calls, or a database would be parted from its log.
-    commit_time = time.gmtime(committed_directory.stat().st_mtime)
-    archive_name = _ARCHIVE_PREFIX + time.strftime("%Y%m%dT%H%M%SZ", commit_time)
     # A ledger exists here only if the operator returned to the previous release in between.
-    for path in (
-        *list_sqlite_paths(node),
-        get_etcd_directory(node),
-        get_guard_path(node),
-        node.ledger_directory,
-    ):
-        if path.exists():
-            archive = path.parent / archive_name  # `data/consensus` may be a mount point.
-            archive.mkdir(mode=0o700, exist_ok=True)
-            path.rename(archive / path.name)
-            sync_directory(archive)
-            sync_directory(path.parent)
-            logger.info("moved %s of the previous release to %s", path.name, archive)
+    paths = (get_etcd_directory(node), get_guard_path(node), node.ledger_directory)
+    # The time must not change between two calls, or a database would be parted from its log.
+    _archive_paths((*list_sqlite_paths(node), *paths), committed_directory.stat().st_mtime)
     committed_directory.rename(node.ledger_directory)
     sync_directory(node.data_directory)
+
+
+def archive_sqlite_store(node: NodeDirectory) -> None:
+    """Keep the ledger. The database moves last, so that a repeated call continues the last one."""
+    change_time = get_sqlite_path(node).stat().st_mtime
+    _archive_paths(list_sqlite_paths(node)[::-1], change_time, "-unused")
+
+
+def _archive_paths(paths: Sequence[Path], archive_time: float, suffix: str = "") -> None:
+    archive_name = _ARCHIVE_PREFIX + time.strftime("%Y%m%dT%H%M%SZ", time.gmtime(archive_time))
+    for path in filter(Path.exists, paths):
+        archive = path.parent / (archive_name + suffix)  # `data/consensus` may be a mount point.
+        archive.mkdir(mode=0o700, exist_ok=True)
+        path.rename(archive / path.name)
+        sync_directory(archive)
+        sync_directory(path.parent)
+        logger.info("moved %s of the previous release to %s", path.name, archive)

@@ -4,12 +4,12 @@ import logging
 
 from secagg.cluster.etcd_process import runs_etcd_member
 from secagg.cluster.migration import files
-from secagg.cluster.migration.export import DamagedStoreError
 from secagg.cluster.migration.replicated import ReplicatedMigration
 from secagg.cluster.migration.single_replica import migrate_single_replica
 from secagg.cluster.status import StatusWriter, SupervisorState
 from secagg.concurrency import run_in_thread_to_completion, wait_until_cancelled
 from secagg.configuration import NodeDirectory
+from secagg.errors import ConfigurationError
 
 logger = logging.getLogger(__name__)
 
@@ -23,7 +23,7 @@ async def migrate_replica(node: NodeDirectory, status: StatusWriter) -> None:
     elif node.config.is_replica:
         try:
             await run_in_thread_to_completion(lambda: migrate_single_replica(node))
-        except DamagedStoreError as error:
+        except ConfigurationError as error:
             logger.error("not serving: %s", error)
             status.set_status(SupervisorState.WAITING, str(error))
             await wait_until_cancelled()

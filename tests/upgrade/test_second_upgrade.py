@@ -1,0 +1,92 @@
+"""A single replica on which the previous release has run again after the migration."""
+
+import contextlib
+import sqlite3
+
+import pytest
+
+from secagg.cluster.migration.files import get_sqlite_path
+from secagg.cluster.migration.single_replica import migrate_single_replica
+from secagg.configuration import Genesis
+from secagg.protocol.rounds.state import ClusterState, get_roster_key, get_version_key
+from secagg.protocol.wire import create_blob_ref, decode, encode
+from tests.integration.base_case import ALL_SITES
+from tests.support.commands import read_json_output
+from tests.support.directories import hash_files
+from tests.support.killed_programs import kill_at_each_step
+from tests.support.ledger_files import read_stored_state
+from tests.support.replica_group import Replica
+from tests.upgrade.released import HEAD_VERSION
+from tests.upgrade.test_sqlite_migration import (
+    MIGRATION_PROGRAM,
+    STATE_KEY,
+    extract_replica,
+    read_content,
+)
+
+
+def create_initial_store(node, has_records):
+    """The previous release does this if it starts on a directory without `store.sqlite`."""
+    genesis = decode(node.genesis_path.read_bytes(), Genesis)
+    roster = create_blob_ref(0, genesis.signed_roster)
+    state = ClusterState(
+        head=genesis.manifest,
+        signed_policy=genesis.signed_policy,
+        roster=roster,
+        settings=genesis.settings,
+    )
+    records = {
+        STATE_KEY: encode(state),
+        get_version_key(0): genesis.manifest,
+        get_roster_key(roster.digest): encode(roster),
+    }
+    with contextlib.closing(sqlite3.connect(get_sqlite_path(node))) as connection, connection:
+        connection.execute("PRAGMA user_version = 1")
+        connection.execute("CREATE TABLE records (key, value, revision)")
+        for record in records.items() if has_records else ():
+            connection.execute("INSERT INTO records VALUES (?, ?, 1)", record)
+
+
+def restore_archived_store(node):
+    for path in list(node.data_directory.glob("before-ledger-*/store.sqlite*")):
+        path.rename(node.data_directory / path.name)
+
+
+@pytest.mark.parametrize("has_records", [False, True])
+def test_initial_store_does_not_replace_the_ledger(tmp_path, has_records):
+    node = extract_replica(tmp_path)
+    migrate_single_replica(node)
+    expected_content = read_content(node)
+    create_initial_store(node, has_records)
+
+    for _ in kill_at_each_step(node.path, program=MIGRATION_PROGRAM):
+        assert read_stored_state(node) == expected_content[0]
+
+    assert read_content(node) == expected_content
+
+
+def train_one_version(deployment):
+    [name] = deployment.cluster.nodes
+    deployment.cluster.start_nodes(name)
+    deployment.change_settings(max_versions=HEAD_VERSION + 1)
+    deployment.start_training()
+    deployment.wait_for_version(HEAD_VERSION + 1)
+    deployment.stop_sites(*ALL_SITES)
+    deployment.cluster.stop_nodes(name)
+
+
+def test_store_that_lacks_a_version_of_the_ledger_is_not_converted(extract_federation):
+    deployment = extract_federation(1, 3)
+    [(name, node)] = deployment.cluster.nodes.items()
+    train_one_version(deployment)
+    restore_archived_store(node)
+    expected_files = hash_files(node.ledger_directory)
+
+    deployment.cluster.start_nodes(name)
+
+    Replica(node.path).wait_for_reason(f"lacks version {HEAD_VERSION + 1}")
+    deployment.cluster.stop_nodes(name)
+    assert hash_files(node.ledger_directory) == expected_files
+    get_sqlite_path(node).unlink()
+    with deployment:
+        assert read_json_output("model", "verify", deployment.path)["model_count"] == 42
