@@ -14,6 +14,7 @@ from secagg.administration.backup_update import update_backup
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.failover import MissingFileError
 from secagg.administration.watermark import Watermark
+from secagg.cluster.rebuild_rules import create_recovery_id
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
 from secagg.protocol.rounds.state import get_version_key
 from secagg.protocol.signed_base import sign_base
@@ -145,7 +146,12 @@ def test_lagging_replica_removes_no_command_from_the_backup(client, backup):
 
 def test_backup_continues_after_a_recovery_that_took_no_effect(client, backup):
     head = read_head(client.node)
-    recovery = replace(create_successor(head, head.state), generation=9, recovery_ids=(b"id",))
+    recovery = replace(
+        create_successor(head, head.state),
+        generation=9,
+        offset=1,
+        recovery_ids=(create_recovery_id(9, b"id"),),
+    )
     client.ledger.write_entries([recovery])
     client.ledger.write_released(recovery.id)
     client.get_status = AsyncMock(side_effect=UnavailableError("no leader"))

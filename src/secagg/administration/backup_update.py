@@ -21,6 +21,7 @@ from secagg.administration.backup_ledger import ChainCopy
 from secagg.administration.client import ClusterClient, EncodedManifest, iterate_available_evidence
 from secagg.administration.failover import MissingFileError
 from secagg.administration.progress import ProgressCallback, ignore_progress
+from secagg.cluster.rebuild_rules import is_recovery_entry
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
 from secagg.identity.revocations import load_revocations
 from secagg.protocol import chain, wire
@@ -35,7 +36,8 @@ from secagg.storage.history import (
     read_intact_blob,
     rebuild_model,
 )
-from secagg.storage.ledger.entry import Entry
+from secagg.storage.ledger.chain import knows_recoveries
+from secagg.storage.ledger.entry import Entry, EntryHeader
 from secagg.storage.parity import correct_blob, get_parity_path, write_parity
 
 
@@ -99,9 +101,8 @@ class _BackupRun:
         head = await client.get_head(self._read_pinned_manifests())
         await self._require_stored_head(head, stored_entry)
         entry = await client.get_released_entry(head.manifest.version, leader_name)
-        if not leader_name and stored_entry and stored_entry.recovery_ids == entry.recovery_ids:
-            # A replica without a quorum may lag behind the previous run.
-            entry = max(entry, stored_entry, key=lambda item: item.header.position)
+        if not leader_name and stored_entry and _is_later_entry(stored_entry.header, entry.header):
+            entry = stored_entry
         state = wire.decode(entry.state, ClusterState)
         verify_policy(config.authority_key, state.signed_policy)
         signed_renewals = await self._copy_renewals(state.renewals)
@@ -325,6 +326,15 @@ class _BackupRun:
         _write_protected(store, blob, file.getbuffer())
         self._downloaded_count += 1
         return True
+
+
+def _is_later_entry(stored: EntryHeader, served: EntryHeader) -> bool:
+    """A replica without a quorum may lag behind the previous run, or may have missed a recovery.
+
+    A recovery entry without a successor may never have taken effect, so it does not count.
+    """
+    is_unused = is_recovery_entry(stored)
+    return not is_unused and knows_recoveries(stored, served) and stored.position > served.position
 
 
 def _write_protected(store: BlobStore, blob: BlobRef, data: BytesLike) -> None:
