@@ -52,6 +52,7 @@ that is when an operator stops the next replica.
 
 | Replicas | Further entries | Recoveries | Search | States or steps | Violations |
 | --- | --- | --- | --- | --- | --- |
+| 3 | 3 | 2 | Exhaustive | 2,509,047 | 0 |
 | 5 | 2 | 1 | Exhaustive | 298,465 | 0 |
 | 3 | 8 | 2 | 50,000 random walks | 947,512 | 0 |
 | 5 | 8 | 2 | 15,000 random walks | 374,871 | 0 |

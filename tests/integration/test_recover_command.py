@@ -105,6 +105,31 @@ def test_old_backup_discards_nothing_that_followed_a_restore(create_deployment, 
     assert read_history(deployment) == history
 
 
+def test_backup_from_before_a_rollback_does_not_replace_the_disks_history(
+    create_deployment, tmp_path
+):
+    deployment, _ = train_and_stop(create_deployment, 1)
+    cluster = deployment.cluster
+    [(name, node)] = cluster.nodes.items()
+    cluster.snapshot_node(name, "earlier")
+    cluster.start_nodes(name)
+    for max_versions in range(70, 76):
+        deployment.change_settings(max_versions=max_versions)
+    run_command("backup", deployment.path, tmp_path / "backup", "--timeout", 90)
+    cluster.stop_nodes(name)
+    cluster.roll_back_node(name, "earlier")
+    cluster.start_nodes(name)
+    deployment.change_settings(max_versions=77)
+    wait_for_whole_ledgers(deployment)
+    cluster.stop_nodes(name)
+    expected_files = read_ledger_files(node)
+
+    arguments = ("coordinator", "recover", node.path, "--yes", "--from", tmp_path / "backup")
+
+    assert "continue this disk's history" in " ".join(read_error_output(*arguments).split())
+    assert read_ledger_files(node) == expected_files
+
+
 def test_recover_ends_the_wait_after_two_unaware_recoveries(create_deployment):
     deployment, history = train_and_stop(create_deployment, 3)
     cluster = deployment.cluster

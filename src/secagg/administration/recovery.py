@@ -235,6 +235,7 @@ async def _select_source(
     if is_recovery_entry(head.header):
         head = await _find_later_history(pool, head, [survey.own_summary, *other_summaries]) or head
     source = _read_source(node, head, await pool.load_chain(head.header), pool.read_entry)
+    _require_own_history(node, source)
     losses = [describe_gap(gap, source.records, pool.read_entry) for gap in source.chain.gaps[::-1]]
     # A file name and the file `released` each outlast damage to an entry's content.
     named_ids = [item.lost_id for item in (survey.own_summary, *other_summaries) if item.lost_id]
@@ -248,6 +249,28 @@ async def _select_source(
             f"ends with version {version} in the entry {header.id}. It will be discarded."
         )
     return source, losses
+
+
+def _require_own_history(node: NodeDirectory, source: _Source) -> None:
+    """A single replica can fork without a recovery, by a rollback or by a second migration."""
+    ledger = open_node_ledger(node)
+    released_id = ledger.read_released()
+    released = ledger.read_entry(released_id) if released_id else None
+    if released is None or released.recovery_ids != source.head.recovery_ids:
+        return
+    if ledger.read_entry(source.head.id):  # This disk's own entries have only one history.
+        return
+    state = upgrade_state(released.state).state
+    version = state.head_manifest.version
+    known_ids = {header.id for header in source.chain.headers}
+    has_version = source.records.get(get_version_key(version)) == state.head
+    if released.header.chain_tip in known_ids or (source.chain.gaps and has_version):
+        return
+    raise ConfigurationError(
+        f"nothing was changed, because the entry {source.head.id} of another source does not "
+        f"continue this disk's history, which has version {version}. To keep this disk's history, "
+        "repeat the command without that source. To replace it, run `secagg restore`"
+    )
 
 
 def _select_regular_head(summaries: Iterable[LedgerSummary]) -> EntryHeader | None:
