@@ -31,7 +31,7 @@ and its copy, or to etcd's database and its log. New names are in the same file 
 | `test_operations.py`: `backup_and_restore` | A restore now keeps the attempt log, and names `ledger/forks` instead of `replaced-*`. |
 | `damaged_or_foreign_backup_is_refused_and_can_be_repaired` | Damages entries instead of manifest files. The node's data is moved away first, because a restore would take the files from it. The index holds no commands, so the test alters its settings. |
 | `refused_recover_on_a_stale_replica_leaves_the_running_ones_alone` | The serving majority is now the first refusal. It compares the generation instead of searching the log. |
-| `quorum_loss_with_an_old_disk_keeps_files_and_needs_consent` | **Weaker:** while it waits for the loss to be reported, a read may succeed on the returning replica. **Weaker:** it no longer requires an abort by the retry rule, because sites now keep only the sums of their latest round. That is a known issue. `recovery_during_reveal_keeps_the_retry_rule` still covers the latest round. |
+| `quorum_loss_with_an_old_disk_keeps_files_and_needs_consent` | **Weaker:** while it waits for the loss to be reported, a read may succeed on the returning replica. |
 | `test_override_snapshot.py` | The same wait without the newer disk. With it, the cluster continues without a second `recover`. |
 | `test_restored_aggregators.py` | The aggregator is expected at once, because the backup has its record. |
 | `tests/faults/test_lost_disks.py::replica_without_its_disk_forms_no_quorum_with_a_stale_one` | A waiting replica may now serve version 1. The test requires that it serves neither version 2 nor a leader's status. |

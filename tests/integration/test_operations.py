@@ -145,7 +145,16 @@ def test_quorum_loss_with_an_old_disk_keeps_files_and_needs_consent(create_deplo
     guard_path = deployment.get_site_directory(SITE_D).data_directory / "guard.bin"
     guard_state = Guard(guard_path).state
     resume_training(deployment)
-    # The sites keep only the sums of their latest round, so the retry rule misses version 2.
+    deployment.change_settings(max_versions=4)
+    # With the lost version 2, a sum without D would give the update of D.
+    deployment.wait_for_status(
+        lambda status: (
+            (record := status.last_attempt) and record.abort_reason is AbortReason.RETRY_RULE
+        ),
+        "the retry rule aborts an attempt",
+    )
+    assert deployment.get_status().head_version == 1
+    run_command("retry", "allow", deployment.path)
     train_until(deployment, 4, consenting_sites)
 
     # D has not consented, so it refuses the new chain even now that it is longer.
