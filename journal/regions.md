@@ -1,0 +1,82 @@
+# Replicas in three regions
+
+Method: three replicas in network namespaces, joined by a router with round trips of 30, 80 and 150 ms, 300 Mbps, 0.1% loss and CUBIC;
+20M float32 parameters, six sites, 600 s rounds. The machine had 32 cores and a load of 30 to 110 from other work.
+"Publication" is the sum of the steps in the leader's log line `seconds by step`.
+
+## Publication
+
+**Problem.** Publication took 49 and 52 s of a 30 s reserve. The leader streamed the model (80 MB) and the delta on one connection each.
+CUBIC sends about 1.22 × 1,448 / √0.001 = 56 KB in each round trip: 1.9 MB/s at 30 ms, 0.4 at 150. The link's own limit for a delta is about 1.3 s.
+The same fault hit checkpoints, which I had not expected to matter more: the first attempt took 209 s, of which 157 were uploads, and two
+replicas counted as lost for late checkpoints.
+
+| Variant | Publication | Attempt |
+| --- | --- | --- |
+| Before | 49, 52 s | 209, 97 s |
+| The delta alone, on one connection | 34, 36 s (read from the status) | 233, 154 s |
+| Several connections alone, with model and delta (load 75) | 10.5, 7.7 s | 28, 18 s |
+| Both (load 35) | 3.4 to 3.7 s in four versions | 11 s |
+| Both (load 75) | 3.5 to 4.7 s in four versions | 14 to 19 s |
+| Both, after the leader's region is lost: 150 ms, 200 Mbps | 9.0, 7.1 s | Limited by the sites' links |
+
+With one trainer of six late, the attempt published with five after 563 s. Losing the leader's region during the uploads cost no attempt (one run).
+
+Without the WAN, three alternating runs of three versions each, at loads of 43 to 112:
+
+| Variant | Median | Range |
+| --- | --- | --- |
+| Before | 1.43 s | 1.21 to 4.83 s |
+| Now: a near replica still gets the model while it is decoded | 1.25 s | 0.78 to 4.21 s |
+| Every replica pulls the delta and rebuilds | 3.06 s | 1.99 to 4.26 s |
+
+The first two differ by less than the noise. The third is why only distant replicas rebuild.
+
+**Options.**
+
+- *Push parts on several connections.* Not built. A node's workers share their port, so the parts would reach different processes. These would have to
+  write one file unverified, and read it again to hash it. Fetches would need a second mechanism.
+- *Pull ranges (chosen).* One process gets all parts, hashes them in order and holds the blob's lock. Fetches and repairs use the same code. It costs the
+  overlap with decoding (under 1 s) and needs the sender's disk; if that fails, the old stream from memory follows.
+- *Count a replica that has only the delta.* Rejected: if its base were corrupt, the leader's disk would hold the only copy. A replica counts after it has
+  rebuilt, verified and fsynced the model, so P1's argument is unchanged.
+- *Distance from the probes' latency.* My first plan. It includes the scheduling delay of two event loops, and only cores probe, while workers also
+  fetch. The kernel's `tcpi_min_rtt` of the existing links has neither fault. It does not see through a TCP proxy.
+
+Two timeouts also assumed 100 MB/s: the hedge, and the wait for another process's download. With them, a follower would have fetched the whole model
+while its pull was running. They assume 15 MB/s if the preferred peer is distant.
+
+**Reserve.** It is 2.5 times the median of the last three publications, counted from the upload cutoff, because half of the reserve may go to late
+uploads. At 4 s it stays at the default of 30 s, so it gains nothing in this setup; at the former 50 s it would be 125 s. The first attempt has no
+measurement. The maximum would have let one failover shorten the slow sites' window for three rounds.
+
+## Probes
+
+**Problem.** One connection cannot deliver 5.3 MB in 1 s at 150 ms. The replica counted as lost, and a failed large probe was repeated every 2 s.
+
+- *Several connections and 12 round trips of allowance:* two near replicas and one at 150 ms, CUBIC: degraded for 0 of 90 s. The earlier release was degraded for 133 of 150 s, with BBR.
+- *One byte while idle, and a rate every 6 minutes:* all traffic between the three idle replicas fell from 491 to 4.3 GB a day (90 s, extrapolated; this
+  includes the previous change). Of that, etcd has 1.7, the links to the cores 1.3 and the supervisors 0.7, which leaves at most 0.6 for probes and unattributed packets. Those 90 s held no
+  rate measurement, which adds a calculated 0.2. A simulated day of the probes' requests, at 600 bytes of overhead each, gives under 0.5.
+
+- *Subtracting round trips from the short probe alone* was rejected on paper: at 150 ms, any link above about 1 Mbps would pass.
+- *Judging nodes only by what they commit* was not built or compared. An idle node commits nothing, so it would need the probes to return.
+- The short probe's duration on a lossy path varies by several round trips. "Within a factor of two" would have repeated the large probe, so the comparison allows
+  the same 12 round trips.
+
+## Load balancer
+
+**Problem.** A certificate names only its node's host, so two of three connections failed. Accepting any node would not have helped: the session, the staged
+prefix and each resumed request must reach the same node.
+
+- *One more name in every certificate, and forwarding between nodes:* not built. It needs new certificates, and sends two thirds of all uploads across regions.
+- *Connect again until the right certificate answers (chosen).* It needs no new certificate or setting, and costs about three handshakes for each connection with three nodes.
+  At a shared address, the node's name replaces the host check. The name is unique, which a host need not be.
+
+Nine sites behind a round robin: 4 of 4 versions counted all nine, both with the nodes' names and with the balancer's address (5 s trainers; the latter also with 35 s).
+A source hash also counted all nine, but lengthened a round of 10 s trainers to 12 to 14 s.
+
+## Changed tests
+
+No assertion changed. Mock peers in `test_slow_copies.py` and `test_blob_streams.py` gained `distances`, and the mock of `measure_rate` in
+`test_half_connected_nodes.py` accepts its new keyword arguments.
