@@ -350,12 +350,13 @@ def test_cluster_resumes_beside_a_member_whose_disk_is_full_or_fails(replicas, c
     start_replicas(*replicas)
     replicas[0].write_value("key", b"1")
     kill_replicas(*replicas)
-    failing = replicas.pop(index)
+    failing = replicas[index]
+    others = [replica for replica in replicas if replica is not failing]
 
     failing.start(preamble=DISK_ERROR_PREAMBLE.format(code=code, method=method))
-    start_replicas(*replicas)
+    start_replicas(*others)
 
-    assert replicas[0].read_value("key") == b"1"
+    assert others[0].read_value("key") == b"1"
 
 
 @pytest.mark.parametrize("fault", ["read_error", "hung_read", "killed_at_its_first_write"])
