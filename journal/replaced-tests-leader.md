@@ -40,7 +40,7 @@ The first six follow from limits that have no memory, from the report deadline, 
 | `test_outlier_retries.py::test_retry_excludes_listed_outliers_beside_large_sites`, two cases of 4 small, 2 large and 3 huge counts | The huge counts were left out | They count unless `max_sample_count` is signed: `test_only_a_signed_limit_excludes_counts_near_a_large_median`. The retry test has 5 small sites instead. |
 | `test_outlier_retries.py::fail_one_attempt` | Three small sites fail, which aborted | All sites fail. Without only those three, the large sites are the median and a version holds them: `test_medians_are_those_of_the_reporters` |
 | `test_known_outliers.py::test_limits_are_measured_again_*` | Half of the sites at 5,000 times the norm counted in a retry | They count at once at 2,000 times; at 5,000 times the federation waits until `admitted_update_norm` is signed |
-| `test_calibration_deadline.py`, now `test_first_attempt.py` | Expected failure; the slow site could be left out | Passes; trainers that ignore the report deadline can be left out too. In 2 of 8 seeds they delay the plan until the slow upload cannot finish, and **one attempt aborts**, which the test did not allow before. |
+| `test_calibration_deadline.py`, now `test_first_attempt.py` | Expected failure; the slow site could be left out | Passes; trainers that ignore the report deadline can be left out too. No attempt may abort, as before: after the report deadline, only reporters that can still upload count toward `min_survivors`. |
 | `tests/faults/test_retry_rule.py::test_retry_leaves_out_*` | A dropout before its upload cost a retry no attempt | One before its report costs none; one after the plan costs one |
 | `tests/faults/test_retry_rule.py::test_status_names_*` | No violation | The simulator's new check reports the exposure that `retry allow` accepted; no other violation is allowed |
 | `test_mirrors.py::test_round_is_delayed_*_without_a_mirror` | Delayed, and the site was lost | Delayed; the shorter upload can be repeated in time |

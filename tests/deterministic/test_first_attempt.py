@@ -13,19 +13,12 @@ def test_first_attempt_ends_within_round_seconds(seed):
     layout = Layout(parameter_count=2**19, round_seconds=60)
     with open_world(seed, layout) as world:
         world.checker.max_error, world.checker.is_exclusion_allowed = 2e-4, True
-        world.checker.is_abort_allowed = True
         world.workload.max_training_seconds = 45
         world.sites[0].uplink.bytes_per_second = 4 * layout.parameter_count / 40
         world.wait_for_version(1, 3 * layout.round_seconds)
 
-    records = world.checker.attempts
-    for record in records:
-        assert record.ended_at - record.opened_at <= layout.round_seconds
-        # The slow uplink moves the report deadline forward, which the longest trainers then miss.
-        for reason, indexes in record.exclusions.items():
-            assert reason is Exclusion.TRAINING_TIMED_OUT or parse_indexes(indexes) == [0]
-    if len(records) > 1:
-        # Overrunning trainers delayed the plan so long that the slow upload could not finish.
-        [aborted, retry] = records
-        assert Exclusion.TRAINING_TIMED_OUT in aborted.exclusions
-        assert retry.survivor_count == layout.site_count
+    [record] = world.checker.attempts
+    assert record.ended_at - record.opened_at <= layout.round_seconds
+    # The slow uplink moves the report deadline forward, which the longest trainers then miss.
+    for reason, indexes in record.exclusions.items():
+        assert reason is Exclusion.TRAINING_TIMED_OUT or parse_indexes(indexes) == [0]

@@ -201,6 +201,17 @@ class PhaseCollection:
                 demands.append((report_deadline, (download_size, 0)))
             self._update_lateness(position, report, demands, now)
 
+    def list_timely_reporters(self, view: StateView, now: float) -> list[int]:
+        """Return the reporters whose narrow upload would meet its deadline if it began now."""
+        pacing = view.expected_pacing
+
+        def is_timely(position: int) -> bool:
+            report = self._presence.get_report(self.view.context.sample[position])
+            seconds_left = self.get_upload_deadline(position) - now
+            return get_site_slack(seconds_left, report, 0, pacing.narrow_upload_size) >= 0
+
+        return list(filter(is_timely, self.answers))
+
     def update_upload_estimates(self, now: float) -> None:
         """Find the pending uploads that cannot finish by their deadlines."""
         if not self._is_estimate_due(now):

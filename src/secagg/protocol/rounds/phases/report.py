@@ -27,8 +27,7 @@ class ReportPlanner(PhasePlanner):
 
     def plan_step(self, view: StateView, now: float) -> Proposal | None:
         collection, run = self.collection, self.collection.view
-        if self._sufficient_since is None and not run.context.find_set_error(collection.answers):
-            self._sufficient_since = now
+        self._update_sufficiency(view, now)
         # The upload's size is a guess before the plan, so it must not cause an abort.
         if self._sufficient_since is not None:
             collection.update_report_estimates(view, self._get_deadline(), now)
@@ -49,6 +48,20 @@ class ReportPlanner(PhasePlanner):
         if self._should_abort(now):
             return self._abort_without_survivors(view.state, collection.answers, now)
         return None
+
+    def _update_sufficiency(self, view: StateView, now: float) -> None:
+        """After the report deadline, a reporter counts only if its upload can still arrive."""
+        collection, run = self.collection, self.collection.view
+        is_overdue = now >= run.attempt.report_deadline
+        if self._sufficient_since is not None and not is_overdue:
+            return
+        reporters = (
+            collection.list_timely_reporters(view, now) if is_overdue else collection.answers
+        )
+        if run.context.find_set_error(reporters):
+            self._sufficient_since = None
+        elif self._sufficient_since is None:
+            self._sufficient_since = now
 
     def _get_deadline(self) -> float:
         """Trainers that all overrun finish at about the same time, so the last get a grace."""
