@@ -16,7 +16,7 @@ LAYERS = [
     {"coordinator", "site"},
     {"cluster"},
     {"transport"},
-    {"identity", "model_files"},
+    {"identity", "model_files", "model_parts"},
     {"storage"},
     {
         "configuration",

@@ -33,7 +33,7 @@ def test_each_tensor_is_classified():
 def test_unreadable_newest_model_does_not_prevent_a_replacement(tmp_path):
     class ClientWithoutModels:
         async def get_head(self):
-            return SimpleNamespace(manifest=SimpleNamespace(version=7, model=None))
+            return SimpleNamespace(manifest=SimpleNamespace(version=7, model=None, frozen=None))
 
         async def download_blob(self, *arguments):
             raise UnavailableError("no replica has the file")

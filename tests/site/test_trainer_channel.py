@@ -70,7 +70,7 @@ def test_arguments_and_result_cross_the_channel_unchanged(seed):
 
     with start_host(train) as channel:
         send_call(channel, Call(context), create_model(base).data)
-        message, data = channel.receive()
+        message, data, _ = channel.receive()
 
     [(arrays, received_context)] = calls
     assert (received_context, message) == (context, Returned(2**48, metrics))

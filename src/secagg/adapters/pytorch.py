@@ -2,10 +2,13 @@
 
 The federated tensors are those of `state_dict()`: parameters and persistent buffers. Tensors that
 occupy the same memory are tied, and the model file holds each such group once. Excluded entries
-are saved in the site's directory after each call.
+are saved in the site's directory after each call. Frozen tensors are loaded only where the module
+differs from them, and are neither copied nor returned.
 """
 
+import json
 import os
+import warnings
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
@@ -17,10 +20,12 @@ from numpy.typing import NDArray
 from safetensors.torch import load_file, save_file
 
 from secagg.adapters.pytorch_entries import ModuleEntries
+from secagg.adapters.pytorch_frozen import FrozenChecksums, select_frozen_names
 from secagg.adapters.pytorch_loading import load_tensors
 from secagg.adapters.pytorch_reuse import ReuseGuard
 from secagg.adapters.pytorch_state import ExcludedState
 from secagg.errors import ConfigurationError
+from secagg.model_parts import FROZEN_NAMES_KEY
 from secagg.site.processes.trainer_host import require_finite_model
 from secagg.site.trainer_state import PYTORCH_STATE_NAME, get_call_outcome
 from secagg.site.training import InvalidResultError, TrainContext, Trainer, TrainResult
@@ -43,19 +48,23 @@ def create_trainer(
     """
     state = ExcludedState(module, exclude)
     guard = ReuseGuard(module)
+    frozen = FrozenChecksums()
 
     def train(model: dict[str, NDArray[Any]], context: TrainContext) -> TrainResult:
         has_failed = guard.prepare_call()
         tensors = {name: _view_as_tensor(array) for name, array in model.items()}
-        load_tensors(module, tensors, exclude)
+        frozen.set_expected_values({name: model[name] for name in context.frozen_names}, tensors)
+        model = {name: array for name, array in model.items() if name not in context.frozen_names}
+        load_tensors(module, tensors, exclude, frozen.list_equal_names(module.state_dict()))
         start = state.begin_call(context.data_directory, has_failed=has_failed)
         with guard.monitor_call(get_call_outcome(context)):
             sample_count, metrics = _unpack_fit_result(fit(module, context))
             entries = ModuleEntries(module, exclude)
             entries.validate_model(tensors)
+            frozen.require_unchanged_values(entries.state)
             # The copy lets the caller use `module` while the site uploads.
-            for name, tensor in tensors.items():
-                tensor.copy_(entries.federated[name].detach())
+            for name in model:
+                tensors[name].copy_(entries.federated[name].detach())
             if entries.excluded:
                 require_finite_model(model)
                 state.save_result(start, entries.excluded)
@@ -65,15 +74,24 @@ def create_trainer(
 
 
 def save_model(
-    module: torch.nn.Module, path: str | os.PathLike[str], *, exclude: Sequence[str] = ()
+    module: torch.nn.Module,
+    path: str | os.PathLike[str],
+    *,
+    exclude: Sequence[str] = (),
+    frozen: Sequence[str] | None = None,
 ) -> None:
-    """Write the model file for `secagg init --model`."""
+    """Write the model file for `secagg init --model`.
+
+    The file marks as frozen the entries that match a glob pattern of `frozen`, or by default the
+    parameters with `requires_grad=False`.
+    """
     entries = ModuleEntries(module, exclude)
     tensors = {
         name: entries.federated[name].to("cpu").clone(memory_format=torch.contiguous_format)
         for name, *_ in entries.federated_groups
     }
-    save_file(tensors, os.fspath(path))
+    frozen_names = select_frozen_names(module, entries, frozen)
+    save_file(tensors, os.fspath(path), {FROZEN_NAMES_KEY: json.dumps(sorted(frozen_names))})
 
 
 def load_model(
@@ -111,6 +129,8 @@ def _unpack_fit_result(result: Any) -> tuple[int, Mapping[str, Any]]:
 
 
 def _view_as_tensor(array: NDArray[Any]) -> torch.Tensor:
-    if array.dtype == ml_dtypes.bfloat16:
-        return torch.from_numpy(array.view(np.int16)).view(torch.bfloat16)
-    return torch.from_numpy(array)
+    with warnings.catch_warnings():  # A frozen array is read-only, and its view is only read.
+        warnings.filterwarnings("ignore", "The given NumPy array is not writable")
+        if array.dtype == ml_dtypes.bfloat16:
+            return torch.from_numpy(array.view(np.int16)).view(torch.bfloat16)
+        return torch.from_numpy(array)

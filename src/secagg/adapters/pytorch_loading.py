@@ -3,7 +3,7 @@
 import contextlib
 import copy
 import ctypes
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from typing import Any, TypeVar
 
 import torch
@@ -40,14 +40,19 @@ def copy_entry(value: T) -> T:
 
 
 def load_tensors(
-    module: torch.nn.Module, tensors: Mapping[str, torch.Tensor], exclude: Sequence[str]
+    module: torch.nn.Module,
+    tensors: Mapping[str, torch.Tensor],
+    exclude: Sequence[str],
+    loaded_names: Container[str] = (),
 ) -> ModuleEntries:
+    """The module already holds the values of `loaded_names`, which are not read."""
     entries = ModuleEntries(module, exclude)
     entries.validate_model(tensors)
-    checksums = {name: _compute_checksum(value) for name, value in entries.excluded.items()}
+    tensors = {name: tensor for name, tensor in tensors.items() if name not in loaded_names}
+    checksums = {name: compute_checksum(value) for name, value in entries.excluded.items()}
     entries = replace_entries(module, entries, tensors, exclude)
     for name, expected in checksums.items():
-        if expected is not None and _compute_checksum(entries.state.get(name)) != expected:
+        if expected is not None and compute_checksum(entries.state.get(name)) != expected:
             raise ConfigurationError(
                 f"a hook or an override of load_state_dict changes the excluded tensor {name!r}"
             )
@@ -57,7 +62,7 @@ def load_tensors(
     return entries
 
 
-def _compute_checksum(value: Any) -> object:
+def compute_checksum(value: Any) -> object:
     """Return None unless `value` is a dense tensor. A copy would double a frozen base's memory."""
     if not is_dense_tensor(value):
         return None

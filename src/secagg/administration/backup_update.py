@@ -83,6 +83,7 @@ class _BackupRun:
         """The serial number and the blob of each stored roster, by digest."""
         self._missing_rosters: set[bytes] = set()
         self._omitted_deltas: set[int] = set()
+        self._has_frozen_part: dict[BlobRef, bool] = {}
         self._incomplete_versions: set[int] = set()
         self._unverified_versions = set(
             self._previous.unverified_versions if self._previous else ()
@@ -119,7 +120,8 @@ class _BackupRun:
         whole_versions = await self._copy_versions(items, report_progress)
         if base := state.signed_base:
             verify_base(config.authority_key, base, items[-1].digest)
-            if not await self._copy_blob(len(items), "base", base.model):
+            has_frozen = await self._copy_frozen_part(len(items), base.frozen)
+            if not (await self._copy_blob(len(items), "base", base.model) and has_frozen):
                 self._incomplete_versions.add(len(items))
         # The directory has stored those of every status, even of a cluster that has lost them.
         revocations = (
@@ -298,10 +300,17 @@ class _BackupRun:
                 has_model = True
                 if manifest.delta != delta:
                     self._omitted_deltas.add(version)
-            if not (has_model and has_base):
+            has_frozen = await self._copy_frozen_part(version, manifest.frozen)
+            if not (has_model and has_base and has_frozen):
                 self._incomplete_versions.add(version)
             report_progress(version + 1, len(items))
         return frozenset(whole_versions)
+
+    async def _copy_frozen_part(self, version: int, blob: BlobRef | None) -> bool:
+        """Many versions name one part, which each run reads or requests only once."""
+        if blob is not None and blob not in self._has_frozen_part:
+            self._has_frozen_part[blob] = await self._copy_blob(version, "frozen", blob)
+        return blob is None or self._has_frozen_part[blob]
 
     async def _copy_delta(self, manifest: Manifest) -> BlobRef | None:
         """Return the delta if the backup now has it."""
@@ -312,7 +321,7 @@ class _BackupRun:
         return manifest.delta if is_copied else None
 
     async def _copy_blob(
-        self, version: int, kind: Literal["model", "delta", "base"], blob: BlobRef
+        self, version: int, kind: Literal["model", "delta", "base", "frozen"], blob: BlobRef
     ) -> bool:
         """Return False if neither the backup nor the cluster has the file."""
         store = self._backup.blobs

@@ -1,5 +1,6 @@
 """What a backup can restore, and which of its files are damaged. Nothing is written."""
 
+import itertools
 from dataclasses import dataclass
 
 from secagg.administration.backup import REPAIR_REMEDY, Backup, BackupIndex
@@ -75,13 +76,17 @@ def verify_backup(
         elif manifest.version:
             lost_certificates.add(manifest.version)
         report_progress(manifest.version + 1, len(manifests))
+    for previous, manifest in itertools.pairwise(manifests):
+        chain.verify_frozen_part(previous, manifest)
+    lost_frozen_blobs = {item.frozen for item in manifests} - {None, *blobs}
+    lost_models.update(item.version for item in manifests if item.frozen in lost_frozen_blobs)
     base = index.signed_base if version == index.head_version else None
     verify_base(index.authority_key, base, index.head_digest)
-    if base and backup.read_blob(base.model) is not None:
-        blobs.append(base.model)
+    base_blobs = list(filter(None, [base.model, base.frozen])) if base else []
+    blobs += (blob for blob in base_blobs if backup.read_blob(blob) is not None)
     damage = _describe_damage(backup, lost_models, lost_certificates | unverified_versions)
     damage += history.losses
-    if base and base.model not in blobs:
+    if base and not set(base_blobs) <= set(blobs):
         damage.append(f"The backup lacks the pending {base.description}; repeat that command.")
         base = None
     unusable = lost_models | lost_certificates
@@ -93,7 +98,7 @@ def verify_backup(
             f"{backup.path} cannot restore version {version}. {' '.join(damage)} "
             f"{REPAIR_REMEDY}{alternative}"
         )
-    return VerifiedBackup(history, model, blobs, damage, base)
+    return VerifiedBackup(history, model, list(dict.fromkeys(blobs)), damage, base)
 
 
 def _describe_damage(

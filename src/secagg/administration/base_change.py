@@ -2,19 +2,20 @@
 
 import asyncio
 import io
+from collections.abc import Sequence
 from pathlib import Path
 
 from secagg.administration.authority import lock_authority
 from secagg.administration.client import ClusterClient
 from secagg.administration.directories import FederationDirectory
+from secagg.administration.model_comparison import load_replacement
 from secagg.errors import ConfigurationError, UnavailableError
-from secagg.model_files import load_model
 from secagg.protocol.differencing import require_disclosure_acceptance
 from secagg.protocol.operations import ChangeBase
 from secagg.protocol.rounds.report_layout import describe_oversized_reports
 from secagg.protocol.signed_base import sign_base
 from secagg.protocol.vector.model import Model
-from secagg.protocol.wire import BytesLike, create_blob_ref
+from secagg.protocol.wire import BlobRef, BytesLike, create_blob_ref
 from secagg.transport.errors import ErrorCode, RequestError
 
 
@@ -24,10 +25,17 @@ async def change_base(
     source: int | Path,
     *,
     accepts_disclosure: bool = False,
+    frozen_patterns: Sequence[str] | None = None,
 ) -> int:
     """`source` is a version or a file. Return the number of the version that is trained from it."""
     with lock_authority(directory) as authority:
-        data = await _load_source(client, source)
+        frozen_data = None
+        if isinstance(source, Path):
+            parts = await load_replacement(client, source, frozen_patterns)
+            data, frozen_data = parts
+            frozen = parts.create_frozen_ref()
+        else:
+            data, frozen = await _load_version(client, source)
         model = create_blob_ref(0, data)
         source_version = None if isinstance(source, Path) else source
         state = authority.read_state()
@@ -40,6 +48,8 @@ async def change_base(
             state.roster,
             is_accepted=accepts_disclosure,
         )
+        if frozen and frozen_data:
+            await client.upload_base(frozen, frozen_data)
         await client.upload_base(model, data)
         loop = asyncio.get_running_loop()
         deadline = loop.time() + client.timeout_seconds
@@ -51,6 +61,7 @@ async def change_base(
                 model,
                 source_version,
                 accepts_disclosure=accepts_disclosure,
+                frozen=frozen,
             )
             next_version = head.manifest.version + 1
             try:
@@ -73,9 +84,8 @@ async def change_base(
             head = later[-1]
 
 
-async def _load_source(client: ClusterClient, source: int | Path) -> BytesLike:
-    if isinstance(source, Path):
-        return load_model(source)
+async def _load_version(client: ClusterClient, source: int) -> tuple[BytesLike, BlobRef | None]:
+    """Return the trained part, and the name of the frozen part, which the replicas still store."""
     manifest, status = await client.get_manifest(source), await client.get_status()
     if source == status.head_version and status.signed_base is None:
         raise ConfigurationError(
@@ -84,4 +94,4 @@ async def _load_source(client: ClusterClient, source: int | Path) -> BytesLike:
         )
     file = io.BytesIO()
     await client.download_blob(source, "model", manifest.model, file)
-    return file.getbuffer()
+    return file.getbuffer(), manifest.frozen

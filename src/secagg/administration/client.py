@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import io
 import itertools
 import os
 import secrets
@@ -28,8 +29,9 @@ from secagg.administration.watermark import Watermark
 from secagg.configuration import NodeAddress
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
 from secagg.identity.renewal import apply_credentials
+from secagg.model_parts import iterate_joined_chunks
 from secagg.protocol import chain, wire
-from secagg.protocol.manifest import Evidence, Manifest
+from secagg.protocol.manifest import Evidence, Manifest, get_frozen_path
 from secagg.protocol.membership import Roster, verify_roster
 from secagg.protocol.messages import Credentials, Endpoint
 from secagg.protocol.operations import (
@@ -505,9 +507,7 @@ class ClusterClient:
         temporary_path = output_path.with_name(f".{secrets.token_hex(8)}{TEMPORARY_SUFFIX}")
         try:
             with temporary_path.open("xb") as file:
-                await self.download_blob(
-                    manifest.version, "model", manifest.model, file, report_progress
-                )
+                await self._write_model(manifest, file, report_progress)
                 file.flush()
                 os.fsync(file.fileno())
             temporary_path.replace(output_path)
@@ -516,18 +516,30 @@ class ClusterClient:
         sync_directory(output_path.parent)
         return manifest
 
+    async def _write_model(
+        self, manifest: Manifest, file: IO[bytes], report_progress: ProgressCallback
+    ) -> None:
+        version = manifest.version
+        if manifest.frozen is None:
+            return await self.download_blob(version, "model", manifest.model, file, report_progress)
+        trained, frozen = io.BytesIO(), io.BytesIO()
+        await self.download_blob(version, "model", manifest.model, trained)
+        await self.download_blob(version, "frozen", manifest.frozen, frozen, report_progress)
+        file.writelines(iterate_joined_chunks(trained.getbuffer(), frozen.getbuffer()))
+
     async def download_blob(
         self,
         version: int,
-        kind: Literal["model", "delta", "base"],
+        kind: Literal["model", "delta", "base", "frozen"],
         blob: wire.BlobRef,
         file: IO[bytes] | None,
         report_progress: ProgressCallback = ignore_progress,
     ) -> None:
         """Write a verified blob to `file`, or only verify it if `file` is None."""
-        download = BlobDownload(
-            self._client, f"/v1/versions/{version}/{kind}", blob, file, report_progress
-        )
+        path = f"/v1/versions/{version}/{kind}"
+        if kind == "frozen":
+            path = get_frozen_path(version, blob)
+        download = BlobDownload(self._client, path, blob, file, report_progress)
         await download.run(self._endpoints, self.timeout_seconds)
 
 

@@ -37,6 +37,7 @@ from secagg.identity.certificates import (
 )
 from secagg.identity.issuance import CertificateRequest
 from secagg.model_files import load_model
+from secagg.model_parts import split_model
 from secagg.protocol import wire
 from secagg.protocol.manifest import create_genesis_manifest
 from secagg.protocol.membership import Policy, Roster, RosterEntry, sign_document
@@ -58,6 +59,8 @@ class Federation(FederationDirectory):
     site_ids: tuple[str, ...]
     """In roster order."""
     notes: tuple[str, ...]
+    frozen_description: str | None = None
+    """A sentence with the sizes of the model's two parts, if it has a frozen one."""
 
 
 def create_federation(
@@ -65,6 +68,7 @@ def create_federation(
     model: Path | Mapping[str, NDArray[Any]],
     roster_rows: Sequence[RosterRow],
     *,
+    frozen_patterns: Sequence[str] | None = None,
     replica_count: int = 3,
     settings: Mapping[str, object] = MappingProxyType({}),
     hosts: Sequence[str] | None = None,
@@ -74,13 +78,15 @@ def create_federation(
     """Write the authority, the operator, the replicas and the sites under `directory`.
 
     With `enroll_by_request`, no site or node key is generated: `roster_rows` are the invited sites,
-    and the signed roster starts empty.
+    and the signed roster starts empty. `frozen_patterns` are as in `split_model`.
     """
     values = parse_settings(settings)
     rows = normalize_rows(roster_rows)
     organizations = [row.organization for row in rows]
-    model_data = load_model(model)
-    manifest = create_genesis_manifest(wire.create_blob_ref(0, model_data), time.time())
+    parts = split_model(load_model(model), frozen_patterns)
+    manifest = create_genesis_manifest(
+        wire.create_blob_ref(0, parts.trained), time.time(), parts.create_frozen_ref()
+    )
     policy_values = select_policy_values(values)
     policy = derive_policy(
         secrets.token_hex(16), 0, wire.compute_digest(manifest), organizations, policy_values
@@ -88,7 +94,7 @@ def create_federation(
     policy_values["sample_size"] = policy.sample_size
     if shortfall := describe_shortfall(policy, organizations):
         raise ConfigurationError(shortfall)
-    if refusal := describe_oversized_reports(policy, Model(model_data)):
+    if refusal := describe_oversized_reports(policy, Model(parts.trained)):
         raise ConfigurationError(refusal)
     replicas = _create_replica_addresses(replica_count, hosts)
     initial_settings = apply_settings(Settings(), values)
@@ -114,7 +120,7 @@ def create_federation(
             nodes[address.name] = write_node_directory(
                 node, authority, node_config, wire.encode(genesis), has_key=not enroll_by_request
             )
-            for blob_data in (model_data, genesis.signed_roster):
+            for blob_data in filter(None, (*parts, genesis.signed_roster)):
                 BlobStore(node.blob_directory).write_blob(0, blob_data)
             prepare_first_boot(node)
         state = AuthorityState(
@@ -133,7 +139,8 @@ def create_federation(
         authority.write_state(state)
     site_ids = tuple(row.site_id for row in rows)
     notes = tuple(list_policy_notes(policy, organizations))
-    return Federation(directory, policy, initial_settings, site_ids, notes)
+    frozen_description = parts.describe_split() if parts.frozen else None
+    return Federation(directory, policy, initial_settings, site_ids, notes, frozen_description)
 
 
 def _create_replica_addresses(count: int, hosts: Sequence[str] | None) -> tuple[NodeAddress, ...]:

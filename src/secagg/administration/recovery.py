@@ -336,7 +336,8 @@ async def _prepare_continuation(
     state = advance_counters(state, created_at, time.time())
     head = items[version].manifest
     base = state.signed_base.model if state.signed_base else None
-    await _fetch_blobs(node, survey, [state.roster, base, head.model, head.evidence])
+    frozen_blobs = {head.frozen, head.apply_base(state.signed_base).frozen}
+    await _fetch_blobs(node, survey, [state.roster, base, head.model, head.evidence, *frozen_blobs])
     _prepare_head(node, [item.manifest for item in items[: version + 1]], state)
     return _Continuation(state, items[: version + 1], deleted_keys)
 
@@ -381,6 +382,9 @@ def _prepare_head(node: NodeDirectory, manifests: list[Manifest], state: Cluster
         raise ConfigurationError(f"this disk lacks the roster's files; {remedy}")
     if state.signed_base and read_intact_blob(blobs, state.signed_base.model) is None:
         raise ConfigurationError(f"this disk lacks the files of the next round's base; {remedy}")
+    frozen = head.apply_base(state.signed_base).frozen
+    if frozen and read_intact_blob(blobs, frozen) is None:
+        raise ConfigurationError(f"this disk lacks the files of the model's frozen part; {remedy}")
     model = read_model(blobs, manifests)
     if model is None or (head.evidence and read_intact_blob(blobs, head.evidence) is None):
         raise ConfigurationError(

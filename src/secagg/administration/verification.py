@@ -1,6 +1,8 @@
 """Verification of the whole version chain with only a site's or an operator's directory."""
 
+import contextlib
 import io
+import itertools
 from dataclasses import dataclass
 from typing import Literal
 
@@ -40,6 +42,8 @@ async def verify_chain(
     manifests = await client.list_manifests()
     selected = manifests[::-1][:model_count]
     step_count = len(manifests) - 1 + len(selected)
+    for previous, item in itertools.pairwise(manifests):
+        chain.verify_frozen_part(previous.manifest, item.manifest)
     serials, policies = (0, 0), []
     incomplete_versions = set(range(1, len(manifests)))
     async for item, data, roster in client.iterate_evidence_with_rosters(manifests):
@@ -67,7 +71,15 @@ async def verify_chain(
             raise ProtocolError("version 0 is not the one that the authority signed")
     model: BytesLike | None = None
     head, verified_model_count = manifests[-1], 0
+    is_intact_by_frozen_blob: dict[BlobRef | None, bool] = {None: True}
     for count, item in enumerate(reversed(selected), len(manifests)):
+        if (frozen := item.manifest.frozen) and frozen not in is_intact_by_frozen_blob:
+            is_intact_by_frozen_blob[frozen] = False
+            with contextlib.suppress(MissingFileError):
+                await client.download_blob(item.manifest.version, "frozen", frozen, None)
+                is_intact_by_frozen_blob[frozen] = True
+        if not is_intact_by_frozen_blob[frozen]:
+            incomplete_versions.add(item.manifest.version)
         try:
             model = await _verify_model(client, item.manifest, model, is_head=item is head)
             verified_model_count += 1
@@ -91,7 +103,7 @@ async def verify_chain(
 def _verify_source_version(base: SignedBase, earlier: list[EncodedManifest]) -> None:
     if (version := base.source_version) is None:
         return
-    if version >= len(earlier) or earlier[version].manifest.model.digest != base.model_digest:
+    if version >= len(earlier) or not earlier[version].manifest.has_model_of(base):
         raise ProtocolError(
             f"the base of version {len(earlier)} is not the model of source_version={version}"
         )

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from secagg.cli.options import Assignments, Enroll
+from secagg.cli.options import Assignments, Enroll, FrozenPatterns, NoFrozen, select_frozen_patterns
 from secagg.cli.output import print_line, print_notes, quote_path, show_progress
 from secagg.errors import ConfigurationError
 
@@ -37,6 +37,8 @@ def initialize_federation(
             "--host", metavar="HOST[:PORT]", help="One for each replica. Default: loopback."
         ),
     ] = None,
+    frozen: FrozenPatterns = None,
+    no_frozen: NoFrozen = False,
     enroll: Enroll = False,
     assignments: Assignments = None,
 ) -> None:
@@ -55,6 +57,7 @@ def initialize_federation(
             directory,
             model,
             rows,
+            frozen_patterns=select_frozen_patterns(frozen, no_frozen),
             replica_count=replicas,
             settings=split_assignments(assignments or ()),
             hosts=hosts,
@@ -72,6 +75,8 @@ def initialize_federation(
         f"survivors from {policy.min_organizations} organizations. Single updates stay hidden "
         f"from the coordinators colluding with up to {policy.max_colluding_sites} sampled site(s)."
     )
+    if federation.frozen_description:
+        print_line(federation.frozen_description)
     print_notes(federation.notes)
     _print_next_steps(federation, has_hosts=bool(hosts), enroll_by_request=enroll)
 

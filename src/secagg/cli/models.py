@@ -11,8 +11,11 @@ from secagg.cli.options import (
     AsJson,
     ClientPath,
     FederationPath,
+    FrozenPatterns,
+    NoFrozen,
     Timeout,
     create_group,
+    select_frozen_patterns,
 )
 from secagg.cli.output import (
     format_time,
@@ -84,6 +87,8 @@ def _print_versions_as_json(directory: Path, start: int, timeout_seconds: float)
             "digest": version.manifest.model.digest.hex(),
             "manifest_digest": version.manifest_digest.hex(),
             "size_bytes": version.manifest.model.size,
+            "frozen_digest": (frozen := version.manifest.frozen) and frozen.digest.hex(),
+            "frozen_size_bytes": frozen.size if frozen else 0,
             "survivors": None if version.has_unknown_survivors else version.survivor_ids,
             "error_bound": version.manifest.error_bound,
             "tensor_error_bounds": version.manifest.list_tensor_error_bounds(),
@@ -118,13 +123,18 @@ def download_model(
             timeout,
             lambda client: client.download_model(output, version, report_progress),
         )
-    print_line(
-        f"Wrote version {manifest.version} to {output} (BLAKE3 {manifest.model.digest.hex()})."
-    )
+    digests = manifest.model.digest.hex()
+    if manifest.frozen:
+        digests += f" of the trained part, {manifest.frozen.digest.hex()} of the frozen part"
+    print_line(f"Wrote version {manifest.version} to {output} (BLAKE3 {digests}).")
 
 
 def _change_base(
-    directory: Path, source: int | Path, accepts_disclosure: bool, timeout_seconds: float
+    directory: Path,
+    source: int | Path,
+    accepts_disclosure: bool,
+    timeout_seconds: float,
+    frozen_patterns: list[str] | None = None,
 ) -> None:
     from secagg.administration.base_change import change_base
     from secagg.administration.directories import FederationDirectory
@@ -133,7 +143,11 @@ def _change_base(
         directory,
         timeout_seconds,
         lambda client: change_base(
-            client, FederationDirectory(directory), source, accepts_disclosure=accepts_disclosure
+            client,
+            FederationDirectory(directory),
+            source,
+            accepts_disclosure=accepts_disclosure,
+            frozen_patterns=frozen_patterns,
         ),
     )
     description = source if isinstance(source, Path) else f"version {source}"
@@ -166,18 +180,21 @@ def replace_model(
     dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Only compare FILE with the newest version.")
     ] = False,
+    frozen: FrozenPatterns = None,
+    no_frozen: NoFrozen = False,
     accepts_disclosure: AcceptDisclosure = False,
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Train the next version from a file, which may have other tensors and shapes."""
     from secagg.administration.model_comparison import describe_replacement
 
+    patterns = select_frozen_patterns(frozen, no_frozen)
     for line in run_with_client(
-        directory, timeout, lambda client: describe_replacement(client, file)
+        directory, timeout, lambda client: describe_replacement(client, file, patterns)
     ):
         print_line(line)
     if not dry_run:
-        _change_base(directory, file, accepts_disclosure, timeout)
+        _change_base(directory, file, accepts_disclosure, timeout, patterns)
 
 
 @app.command("verify")

@@ -6,6 +6,8 @@ from typing import Annotated
 
 import typer
 
+from secagg.errors import ConfigurationError
+
 DEFAULT_TIMEOUT_SECONDS = 15.0
 
 
@@ -82,3 +84,22 @@ LogFormat = Annotated[str | None, typer.Option(metavar="text|json", help="Defaul
 LogLevel = Annotated[
     str | None, typer.Option(metavar="debug|info|warning|error", help="Default: info.")
 ]
+
+
+FrozenPatterns = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--frozen",
+        metavar="PATTERN",
+        help="Freeze the tensors whose names match, such as 'encoder.*'. Repeatable. "
+        "Default: those that the file marks as frozen.",
+    ),
+]
+NoFrozen = Annotated[bool, typer.Option("--no-frozen", help="Train every tensor.")]
+
+
+def select_frozen_patterns(patterns: list[str] | None, no_frozen: bool) -> list[str] | None:
+    """Return None if neither option is given."""
+    if patterns and no_frozen:
+        raise ConfigurationError("pass at most one of --frozen PATTERN and --no-frozen")
+    return [] if no_frozen else patterns or None

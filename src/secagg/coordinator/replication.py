@@ -41,7 +41,7 @@ from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.view import StateView, list_required_blobs
 from secagg.protocol.vector.model import get_header_size
 from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, decode, encode
-from secagg.storage.blobs import BlobReader, BlobStore
+from secagg.storage.blobs import PIECE_BYTES, BlobReader, BlobStore
 from secagg.transport.client import CHUNK_BYTES, Body, iterate_batches, iterate_chunks
 
 logger = logging.getLogger(__name__)
@@ -336,13 +336,32 @@ class BlobReplicator:
         copies = (self._store(replica, blob, data) for replica in self._peers.list_replicas())
         await self._run_hedged(blob, copies, self._peers.majority_size, run_all=copy_to_all)
 
-    async def replicate_blob(self, blob: BlobRef, timeout_seconds: float) -> bool:
+    async def _stream_to_majority(self, blob: BlobRef) -> None:
+        """Copy the local file in constant memory. Repair brings it to the remaining replicas."""
+        reader = await self.open_blob(blob)
+
+        async def iterate_pieces() -> AsyncIterator[BytesLike]:
+            for offset in range(0, reader.size, PIECE_BYTES):
+                yield await asyncio.to_thread(reader.read_piece, offset)
+
+        copies = (
+            self._send_blob(replica, blob, iterate_pieces())
+            for replica in self._list_other_replicas()
+        )
+        await self._run_hedged(blob, copies, self._peers.majority_size - 1)
+
+    async def replicate_blob(
+        self, blob: BlobRef, timeout_seconds: float, *, is_streamed: bool = False
+    ) -> bool:
         """Copy a blob from any replica to a majority. Return False if that takes longer.
 
-        The copy then continues, and a later call waits for the same one.
+        The copy then continues, and a later call waits for the same one. A copy that `is_streamed`
+        is never in memory, and needs this replica's disk.
         """
 
         async def replicate() -> None:
+            if is_streamed:
+                return await self._stream_to_majority(blob)
             data = await self.load_despite_disk_errors(blob)
             await self.store_on_majority(blob, data, copy_to_all=True)
 

@@ -88,6 +88,15 @@ def verify_model_size(authority_key: bytes, previous: Manifest, manifest: Manife
             f"the model of version {manifest.version} has size={manifest.model.size}, "
             f"expected {expected_size}, the size of its base"
         )
+    verify_frozen_part(previous, manifest)
+
+
+def verify_frozen_part(previous: Manifest, manifest: Manifest) -> None:
+    """The caller verifies `manifest.signed_base`."""
+    if manifest.frozen != previous.apply_base(manifest.signed_base).frozen:
+        raise ProtocolError(
+            f"the frozen part of version {manifest.version} is not that of its base"
+        )
 
 
 def get_roster_digest(encoded_evidence: bytes) -> bytes:

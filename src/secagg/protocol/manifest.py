@@ -14,7 +14,9 @@ class Manifest(Document, frozen=True, kw_only=True):
     version: Count
     previous_digest: Digest | None = None
     model: BlobRef
-    """A safetensors file."""
+    """A safetensors file with the trained tensors."""
+    frozen: BlobRef | None = None
+    """A safetensors file with the model's other tensors. Only a `signed_base` can change it."""
     delta: BlobRef | None = None
     """Rebuilds `model` from the previous version's model. None after a `signed_base`."""
     evidence: BlobRef | None = None
@@ -33,7 +35,17 @@ class Manifest(Document, frozen=True, kw_only=True):
     @property
     def blobs(self) -> list[BlobRef]:
         base = self.signed_base.model if self.signed_base else None
-        return [blob for blob in (self.model, self.delta, self.evidence, base) if blob is not None]
+        blobs = (self.model, self.delta, self.evidence, base, self.introduced_frozen)
+        return [blob for blob in blobs if blob is not None]
+
+    @property
+    def introduced_frozen(self) -> BlobRef | None:
+        """The frozen part, unless it is the previous version's, so that it is checked only once."""
+        return self.frozen if self.version == 0 or self.signed_base else None
+
+    def get_frozen_path(self, frozen: BlobRef) -> str:
+        is_pending = self.signed_base and self.signed_base.model == self.model
+        return get_frozen_path(self.version + 1 if is_pending else self.version, frozen)
 
     @property
     def model_path(self) -> str:
@@ -43,7 +55,12 @@ class Manifest(Document, frozen=True, kw_only=True):
 
     def apply_base(self, base: SignedBase | None) -> "Manifest":
         """Describe the model that the round on this head trains from. Never store the result."""
-        return replace(self, model=base.model, delta=None, signed_base=base) if base else self
+        if base is None:
+            return self
+        return replace(self, model=base.model, frozen=base.frozen, delta=None, signed_base=base)
+
+    def has_model_of(self, base: SignedBase) -> bool:
+        return (self.model.digest, self.frozen) == (base.model_digest, base.frozen)
 
     def list_tensor_error_bounds(self) -> list[float] | None:
         """Return each tensor's worst-case absolute error before the rounding to its dtype.
@@ -82,5 +99,12 @@ class Evidence(Document, frozen=True):
     certificate: Certificate
 
 
-def create_genesis_manifest(model: BlobRef, published_at: float) -> bytes:
-    return encode(Manifest(version=0, model=model, published_at=published_at))
+def get_frozen_path(version: int, frozen: BlobRef) -> str:
+    """The digest keeps a resumed download from continuing with another base's bytes."""
+    return f"/v1/versions/{version}/frozen/{frozen.digest.hex()}"
+
+
+def create_genesis_manifest(
+    model: BlobRef, published_at: float, frozen: BlobRef | None = None
+) -> bytes:
+    return encode(Manifest(version=0, model=model, frozen=frozen, published_at=published_at))

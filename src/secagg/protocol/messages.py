@@ -55,6 +55,7 @@ class WithdrawalReason(StrEnum):
     RESULT_CHANGED = "result_changed"
     RESTARTED = "restarted"
     REFUSED_REQUEST = "refused_request"
+    FROZEN_PART_PENDING = "frozen_part_pending"
 
 
 class Status(Message, frozen=True, kw_only=True):
@@ -195,6 +196,8 @@ class Report(Message, frozen=True, kw_only=True):
     target_version: Count | None = None
     download_bytes_left: Count = 0
     """Bytes still to fetch until the site holds `target_version`."""
+    frozen_digest: Digest | None = None
+    """Of the verified frozen part that the site holds."""
     upload_bytes_left: Count | None = None
     """None before the upload starts; 0 once a node holds all of it."""
     download_rate: Count = 0

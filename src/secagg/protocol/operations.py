@@ -51,6 +51,8 @@ class Exclusion(StrEnum):
     RESULT_CHANGED = "result_changed"
     RESTARTED = "restarted"
     REFUSED_REQUEST = "refused_request"
+    FROZEN_PART_PENDING = "frozen_part_pending"
+    """The site was drawn to fill the sample while it was still downloading the frozen part."""
     BAD_SHARES = "bad_shares"
     """Members could not use the site's shares, in this attempt or an earlier one of the round."""
     MISSED_FLOOR = "missed_floor"

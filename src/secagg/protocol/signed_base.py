@@ -23,6 +23,8 @@ class SignedBase(Document, frozen=True):
     signature: bytes
     accepts_disclosure: bool = False
     """Whether the authority accepts what repeated sums can disclose; see `differencing`."""
+    frozen: BlobRef | None = None
+    """The base's frozen part; `model_digest` is of its trained part."""
 
     @property
     def model(self) -> BlobRef:
@@ -38,7 +40,11 @@ class SignedBase(Document, frozen=True):
 def _encode_payload(base: SignedBase) -> bytes:
     version = -1 if base.source_version is None else base.source_version
     payload = base.head_digest + base.model_digest + struct.pack("<qq", base.model_size, version)
-    return payload + b"\x01" if base.accepts_disclosure else payload
+    if base.accepts_disclosure:
+        payload += b"\x01"
+    if (frozen := base.frozen) is not None:
+        payload += b"\x02" + frozen.digest + struct.pack("<qq", frozen.attempt, frozen.size)
+    return payload
 
 
 def sign_base(
@@ -48,9 +54,10 @@ def sign_base(
     source_version: int | None,
     *,
     accepts_disclosure: bool = False,
+    frozen: BlobRef | None = None,
 ) -> SignedBase:
     base = SignedBase(
-        head_digest, model.digest, model.size, source_version, b"", accepts_disclosure
+        head_digest, model.digest, model.size, source_version, b"", accepts_disclosure, frozen
     )
     return replace(base, signature=sign_payload(authority_key, "base", _encode_payload(base)))
 

@@ -18,6 +18,7 @@ from secagg.simulation.nodes.process_groups import ProcessGroups
 from secagg.simulation.records.checker import Limits, check_history, select_accuracy_floor
 from secagg.simulation.records.history import Event, History, StorageMeasured
 from secagg.simulation.records.report import build_report
+from secagg.simulation.workload.frozen_part import create_frozen_tensors
 from secagg.simulation.workload.population import Population, format_site_id
 from secagg.simulation.workload.scenario import Scenario
 from secagg.simulation.workload.update_sources import create_update_source
@@ -80,14 +81,16 @@ async def run_simulation(
 def _provision_federation(scenario: Scenario, directory: Path) -> tuple[Federation, int]:
     """Return the paused federation and the parameter count of its model."""
     model = create_update_source(scenario, directory).create_initial_model()
+    frozen_tensors = create_frozen_tensors(scenario)
     rows = [
         RosterRow(format_site_id(index), f"organization-{organization}")
         for index, organization in enumerate(Population(scenario).organizations)
     ]
     federation = create_federation(
         directory / "federation",
-        model,
+        model | frozen_tensors,
         rows,
+        frozen_patterns=list(frozen_tensors),
         replica_count=scenario.federation.replicas,
         settings={**scenario.merge_settings(), "max_versions": scenario.versions, "paused": True},
     )

@@ -17,6 +17,8 @@ from secagg.site.certified_hosts import EndpointFilter
 from secagg.site.connection import Connection
 from secagg.site.credentials import CredentialUpdater
 from secagg.site.downloads import Downloader
+from secagg.site.frozen_cache import FROZEN_DIRECTORY_NAME, DiskFrozenCache, FrozenCache
+from secagg.site.frozen_download import FrozenDownloader
 from secagg.site.guard import Guard, open_guard
 from secagg.site.link import Link
 from secagg.site.model_cache import DiskModelCache, ModelCache
@@ -44,6 +46,7 @@ class SiteAgent:
         produce_update: UpdateProducer,
         *,
         models: ModelCache | None = None,
+        frozen_cache: FrozenCache | None = None,
         observer: SiteObserver | None = None,
         proxy: str | None = None,
         socket_factory: SocketFactory | None = None,
@@ -54,6 +57,9 @@ class SiteAgent:
         self._executor = executor
         self._genesis_digest: bytes | None = None
         self._directory, self._produce_update, self._models = directory, produce_update, models
+        self._frozen_cache = frozen_cache or DiskFrozenCache(
+            directory.data_directory / FROZEN_DIRECTORY_NAME
+        )
         self._observer = observer or SiteObserver()
         self._proxy, self._socket_factory = proxy, socket_factory
         self._verification_cache = verification_cache or VerificationCache()
@@ -69,6 +75,7 @@ class SiteAgent:
                     self._connection.run(),
                     self._runs.run(),
                     self._credentials.run(),
+                    self._frozen.run(),
                     self._link.probe_before_transfers(self._downloader.is_refresh_due),
                     self._follow_head(guard, until_version),
                 )
@@ -99,6 +106,9 @@ class SiteAgent:
         self._downloader = Downloader(
             connection, self._link, models, observer, lambda: self._runs.is_model_needed
         )
+        self._frozen = FrozenDownloader(
+            connection, self._frozen_cache, observer, self._downloader.restart_refresh
+        )
         trainer_directory = data_directory.absolute() / TRAINER_DIRECTORY_NAME
         trainer_directory.mkdir(mode=0o700, exist_ok=True)
         delete_temporary_files(data_directory)
@@ -111,6 +121,7 @@ class SiteAgent:
             models,
             self._produce_update,
             self._link,
+            self._frozen,
         )
         self._runs = RunHandler(
             directory,
@@ -130,6 +141,7 @@ class SiteAgent:
             run=status.run if status else None,
             target_version=self._downloader.target_version,
             download_bytes_left=self._downloader.bytes_left,
+            frozen_digest=self._frozen.held_blob.digest if self._frozen.held_blob else None,
             upload_bytes_left=self._runs.upload_bytes_left,
             certificate_expires_at=self._credentials.expires_at,
             process_ids=status.process_ids if status else (),
@@ -181,12 +193,14 @@ class SiteAgent:
                     if until_version is not None and version >= until_version:
                         return True
                     verify_base(self._directory.config.authority_key, base, digest)
-                    if is_needed and version == 0 and base is None:
+                    target = manifests[-1].apply_base(base)
+                    if (is_needed or target.frozen) and version == 0 and base is None:
                         await self._wait_for_genesis_proof(digest)
+                    self._frozen.set_base(target)
                     if is_needed:
-                        await self._downloader.fetch_version(
-                            [*manifests[:-1], manifests[-1].apply_base(base)]
-                        )
+                        # The trained part would be outdated before the frozen part is complete.
+                        await connection.changed.wait_until(lambda: not self._frozen.is_pending)
+                        await self._downloader.fetch_version([*manifests[:-1], target])
                     await wait_until_cancelled()
                 except (ProtocolError, RequestError, OSError) as error:
                     if version < guard.state.version:

@@ -38,10 +38,11 @@ from secagg.protocol.rounds.pacing import Pacing
 from secagg.protocol.signed_base import verify_base
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.outliers import NO_LIMITS, OutlierError, validate_sizes
-from secagg.protocol.wire import compute_digest, decode, decode_message
+from secagg.protocol.wire import BlobRef, compute_digest, decode, decode_message
 from secagg.site.deadline_estimate import DeadlineEstimate
+from secagg.site.frozen_cache import FROZEN_DIRECTORY_NAME, DiskFrozenCache, ModelWithFrozenPart
 from secagg.site.guard import read_guard_state
-from secagg.site.link_measurement import fetch_model, measure_upload_rate
+from secagg.site.link_measurement import fetch_frozen_part, fetch_model, measure_upload_rate
 from secagg.site.model_cache import list_model_files
 from secagg.site.processes.trainer_child import TrainerChild, TrainerCommand
 from secagg.site.processes.trainer_client import TrainerClient, TrainerProcess
@@ -54,6 +55,7 @@ from secagg.transport.proxy import select_proxy
 
 _LOST_VERSION_REMEDY = "tell the operator; if versions were lost, run `secagg accept-loss`"
 _MIN_FREE_BYTES = 2**20
+_MAX_FROZEN_DOWNLOAD_SECONDS = 300.0
 _RETRY_SECONDS = 0.25
 _POLL_TIMEOUT_SECONDS = 5.0
 _TRANSIENT_ERROR_PATTERN = re.compile(r"Connection refused|^\S+ is unavailable|HTTP status 5\d\d")
@@ -107,8 +109,10 @@ class SiteCheck:
                 status = await self._check_leader(client, endpoint)
                 if status.signed_base and status.head_version == head.version:
                     head = head.apply_base(status.signed_base)
-                self._check_data_directory(head.model.size)
+                self._check_data_directory(head.model.size, self._count_missing_bytes(head.frozen))
                 model, estimate = await self._check_link(client, endpoint, head, status)
+                if head.frozen is not None:
+                    model = await self._check_frozen_part(client, endpoint, head, model, estimate)
             policy = verify_policy(self.directory.config.authority_key, status.signed_policy)
             with _copy_trainer_directory(self.directory) as trainer_directory:
                 training_seconds = await self._check_training(
@@ -140,7 +144,41 @@ class SiteCheck:
         detail = f"site {name}; the certificate expires on {expiry:%Y-%m-%d}"
         self._report_result("credentials", detail, remedy if is_expiring(expiry) else None)
 
-    def _check_data_directory(self, model_size: int) -> None:
+    @property
+    def _frozen_cache(self) -> DiskFrozenCache:
+        return DiskFrozenCache(self.directory.data_directory / FROZEN_DIRECTORY_NAME)
+
+    def _count_missing_bytes(self, frozen: BlobRef | None) -> int:
+        return max(0, frozen.size - self._frozen_cache.get_downloaded_size(frozen)) if frozen else 0
+
+    async def _check_frozen_part(
+        self,
+        client: NodeClient,
+        endpoint: Endpoint,
+        head: Manifest,
+        model: Model,
+        estimate: DeadlineEstimate,
+    ) -> Model:
+        """The check stores nothing, so it leaves a long download to `site run`."""
+        frozen = head.frozen
+        assert frozen is not None
+        missing_size = self._count_missing_bytes(frozen)
+        detail = f"{frozen.size / 1e6:,.1f} MB, of which the site lacks {missing_size / 1e6:,.1f}"
+        seconds = missing_size / estimate.download_rate if estimate.download_rate else 0.0
+        if seconds > _MAX_FROZEN_DOWNLOAD_SECONDS:
+            detail += f"; that download takes about {seconds / 60:.0f} minutes"
+            remedy = "start `secagg site run`, which downloads it once, and then repeat the check"
+            raise _CheckFailedError("frozen part", detail, remedy)
+        try:
+            path = head.get_frozen_path(frozen)
+            part = await fetch_frozen_part(client, endpoint, path, frozen, self._frozen_cache)
+        except (SecaggError, OSError) as error:
+            remedy = "start `secagg site run`, which downloads it again, and then repeat the check"
+            raise _CheckFailedError("frozen part", error, remedy) from None
+        self._report_result("frozen part", detail)
+        return ModelWithFrozenPart(model.data, part)
+
+    def _check_data_directory(self, model_size: int, frozen_size: int) -> None:
         """Only a failure is reported. A new version and its delta are stored beside the old one."""
         data_path = self.directory.data_directory
         model_path = data_path / "model"
@@ -151,7 +189,7 @@ class SiteCheck:
                 remedy = "give this user write access, on a writable file system"
                 raise _CheckFailedError("disk", f"{path} is not writable", remedy)
         for path in filter(Path.is_dir, paths):
-            expected_size = _MIN_FREE_BYTES
+            expected_size = _MIN_FREE_BYTES + (0 if path == model_path else frozen_size)
             if path == model_path or not model_path.exists():
                 expected_size += model_size * (2 if list_model_files(model_path) else 3)
             if (free_size := shutil.disk_usage(path).free) < expected_size:

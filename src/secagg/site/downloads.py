@@ -69,6 +69,12 @@ class Downloader:
         self._first_head_version = status.head_version
         self._connection.changed.notify()
 
+    def restart_refresh(self) -> None:
+        """Treat the site as newly started, because its link was busy with the frozen part."""
+        if (status := self._connection.status) is not None:
+            self._first_head_version = status.head_version
+        self._link.download.request_probes()
+
     def is_refresh_due(self, status: Status) -> bool:
         """Whether the site's next download would be the whole model, unless it fetches one now.
 

@@ -1,6 +1,8 @@
 """The transfers of the self-test. They are short, because a running site shares the link."""
 
+import asyncio
 import contextlib
+import itertools
 from collections.abc import Callable
 
 from secagg.concurrency import get_monotonic_time
@@ -9,7 +11,8 @@ from secagg.protocol.manifest import Manifest
 from secagg.protocol.messages import MAX_PROBE_BYTES, Endpoint
 from secagg.protocol.rounds.rates import STALL_SECONDS, RateEstimator
 from secagg.protocol.vector.model import Model
-from secagg.protocol.wire import compute_digest, verify_digest
+from secagg.protocol.wire import BlobRef, compute_digest, verify_digest
+from secagg.site.frozen_cache import DiskFrozenCache, FrozenPart
 from secagg.site.model_cache import list_model_files
 from secagg.site.probes import MIN_PROBE_BYTES, iterate_probes, measure_seconds, send_upload_probe
 from secagg.transport.client import NodeClient
@@ -55,6 +58,23 @@ async def fetch_model(
     if held_data is None:
         verify_digest(data, head.model.digest, f"model of version {head.version}")
     return Model(held_data or data), estimator.rate
+
+
+async def fetch_frozen_part(
+    client: NodeClient, endpoint: Endpoint, path: str, blob: BlobRef, cache: DiskFrozenCache
+) -> FrozenPart:
+    """Download, into memory only, the bytes that the site's own file lacks."""
+    stored_size, remainder = cache.get_downloaded_size(blob), b""
+    if stored_size < blob.size:
+        remainder = await client.request(
+            endpoint,
+            "GET",
+            path,
+            headers={"Range": f"bytes={stored_size}-"},
+            max_response_bytes=blob.size,
+        )
+    pieces = itertools.chain(cache.iterate_pieces(blob, stored_size), [remainder])
+    return await asyncio.to_thread(FrozenPart, blob, pieces)
 
 
 def _read_held_model(directory: ClientDirectory, digest: bytes) -> bytes | None:

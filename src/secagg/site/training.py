@@ -37,12 +37,14 @@ class TrainContext:
     """The federation's values for all trainers, such as a learning rate."""
     previous_call_failed: bool = False
     """Whether the site's previous call failed, or its update was withdrawn as an outlier."""
+    frozen_names: frozenset[str] = frozenset()
+    """The model's tensors that are not trained. Their arrays are read-only."""
 
 
 @dataclass(frozen=True, repr=False)
 class TrainResult:
     model: Mapping[str, NDArray[Any]]
-    """The whole trained model. It is copied when the trainer returns."""
+    """The trained model, which may omit frozen tensors. It is copied when the trainer returns."""
     sample_count: int
     metrics: Mapping[str, float] = field(default_factory=dict)
     """Those named in the setting `metrics` are averaged under the masks."""
@@ -81,7 +83,7 @@ def validate_result(tensors: Sequence[Tensor], result: object) -> TrainResult:
             f"unknown tensors {sorted(map(str, result.model.keys() - names))[:5]}"
         )
     return TrainResult(
-        {tensor.name: _convert_tensor(tensor, result.model[tensor.name]) for tensor in tensors},
+        {tensor.name: convert_tensor(tensor, result.model[tensor.name]) for tensor in tensors},
         _validate_sample_count(result.sample_count),
         _select_numeric_metrics(result.metrics),
     )
@@ -129,7 +131,7 @@ def _select_numeric_metrics(metrics: object) -> dict[str, float]:
     return numeric_metrics
 
 
-def _convert_tensor(tensor: Tensor, trained: Any) -> NDArray[Any]:
+def convert_tensor(tensor: Tensor, trained: Any) -> NDArray[Any]:
     try:
         # PyTorch exports no bfloat16 to NumPy, and float32 holds each such value exactly.
         is_bfloat16 = str(getattr(trained, "dtype", None)) == "torch.bfloat16"

@@ -22,6 +22,8 @@ from secagg.protocol.vector.update import Update
 from secagg.protocol.wire import encode
 from secagg.site.connection import Connection
 from secagg.site.downloads import Downloader
+from secagg.site.frozen_cache import ModelWithFrozenPart
+from secagg.site.frozen_download import FrozenDownloader
 from secagg.site.link import Link
 from secagg.site.model_cache import ModelCache
 from secagg.site.trainer_deadline import TrainerDeadline
@@ -43,7 +45,9 @@ class UpdateSource:
         models: ModelCache,
         produce_update: UpdateProducer,
         link: Link,
+        frozen: FrozenDownloader,
     ) -> None:
+        self._frozen = frozen
         self._site_id, self._connection, self._downloader = site_id, connection, downloader
         self._trainer_directory = trainer_directory
         self._link, self.trainer_deadline = link, TrainerDeadline(link)
@@ -133,6 +137,9 @@ class UpdateSource:
 
     async def _call_trainer(self, base: Manifest, config: TrainerConfig) -> TrainingResult:
         self._disk_error_count = 0
+        if base.frozen is not None and not await self._frozen.wait_for_part(base.frozen):
+            return WithdrawalReason.FROZEN_PART_PENDING
+        frozen_part = self._frozen.held_part if base.frozen else None
         await self._link.wait_for_upload_probes()
         await self._connection.changed.wait_until(
             lambda: self._downloader.held_digest == base.model.digest or self._disk_error_count > 1
@@ -161,7 +168,8 @@ class UpdateSource:
         )
         try:
             self._trainer_directory.mkdir(mode=0o700, exist_ok=True)
-            return model, await self._produce_update(model, context)
+            whole_model = ModelWithFrozenPart(model.data, frozen_part) if frozen_part else model
+            return model, await self._produce_update(whole_model, context)
         except Exception as error:
             logger.error(
                 "site %s stays out of the sum on version %d: %s",

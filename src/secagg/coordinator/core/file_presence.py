@@ -27,6 +27,7 @@ class PresenceScanner:
         self._manifests[manifest.version] = Manifest(
             version=manifest.version,
             model=manifest.model,
+            frozen=manifest.introduced_frozen,
             delta=manifest.delta,
             evidence=manifest.evidence,
             signed_base=manifest.signed_base,

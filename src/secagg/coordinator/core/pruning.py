@@ -72,6 +72,7 @@ class BlobPruner:
         start = max(0, first_version - _RECENT_VERSION_COUNT)
         kept: dict[int, list[bytes]] = {}
         used_blobs = [state.roster, state.renewals, state.base_manifest.model]
+        used_blobs += [state.head_manifest.frozen, state.base_manifest.frozen]
         async for page in self._services.catalog.iterate_manifest_pages(
             start, state.head_manifest.version
         ):

@@ -218,6 +218,8 @@ class BlobRepairer:
             blobs[state.renewals] = "the renewed certificates"
         if state.signed_base:
             blobs[state.signed_base.model] = "the base of the next round"
+            if state.signed_base.frozen:
+                blobs[state.signed_base.frozen] = "the frozen part of the next round's base"
         return blobs
 
     async def _repair_state_blobs(self) -> None:

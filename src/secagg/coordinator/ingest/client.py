@@ -59,12 +59,14 @@ class IngestClient:
             await self._call_core(messages.CompleteUpload(next(self._numbers), upload))
 
     @contextlib.asynccontextmanager
-    async def reserve_download(self, size: int, rate: int) -> AsyncIterator[Transfer]:
+    async def reserve_download(
+        self, size: int, rate: int, *, is_background: bool = False
+    ) -> AsyncIterator[Transfer]:
         """Versions are served without a core too."""
         number = next(self._numbers)
         if self._outbox is not None:
             with contextlib.suppress(UnavailableError):
-                await self._call_core(messages.ReserveDownload(number, size, rate))
+                await self._call_core(messages.ReserveDownload(number, size, rate, is_background))
         with self.track_transfer(number, 0) as transfer:
             yield transfer
 

@@ -33,6 +33,7 @@ class CompleteUpload(_Call, frozen=True):
 class ReserveDownload(_Call, frozen=True):
     size: int
     rate: int
+    is_background: bool = False
 
 
 class CancelCall(Document, frozen=True, tag=True):

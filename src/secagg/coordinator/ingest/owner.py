@@ -78,6 +78,7 @@ class IngestOwner:
             await self._follower.changed.wait_until(self._get_upload_run)
             if (run := self._get_upload_run()) is not None:
                 await self._ingest_run(run)
+            del run  # It holds the base model, which the next version replaces.
 
     async def _ingest_run(self, run: RunView) -> None:
         ingest = RunIngest(self._services, run, self._upload_budget, self._corruptions)
@@ -169,7 +170,7 @@ class IngestOwner:
     async def _answer_call(self, link_number: int, call: messages.Call) -> Reply:
         try:
             if isinstance(call, messages.ReserveDownload):
-                await self._reserve_download((link_number, call.number), call.size, call.rate)
+                await self._reserve_download((link_number, call.number), call)
                 return Reply(call.number)
             ingest = await self._wait_for_ingest(call.upload.run)
             if isinstance(call, messages.CompleteUpload):
@@ -185,14 +186,18 @@ class IngestOwner:
             logger.exception("cannot answer %s", type(call).__name__)
             return Reply(call.number, error=(ErrorCode.UNAVAILABLE, type(error).__name__))
 
-    async def _reserve_download(self, key: Hashable, size: int, rate: int) -> None:
+    async def _reserve_download(self, key: Hashable, call: messages.ReserveDownload) -> None:
         state = self._follower.get_loaded_state()
         settings = state.current_settings
         age_seconds = (
             self._follower.clock.get_time() - state.attempt.opened_at if state.attempt else 0
         )
         request = TransferRequest(
-            key=key, size=size, rate=rate, seconds_left=settings.upload_window_seconds - age_seconds
+            key=key,
+            size=call.size,
+            rate=call.rate,
+            seconds_left=settings.upload_window_seconds - age_seconds,
+            is_background=call.is_background,
         )
         await self._download_queue.acquire_transfer_slot(request, settings.liveness_timeout_seconds)
 

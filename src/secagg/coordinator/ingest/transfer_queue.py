@@ -22,6 +22,7 @@ _MAX_BURST_SECONDS = 2.0
 _BURST_DURATION_FRACTION = 0.05
 """A transfer belongs to the initial burst for this fraction of its own duration."""
 _BURST_BUDGET_FRACTION = 0.5
+_BACKGROUND_BUDGET_FRACTION = 0.5
 
 
 @dataclass(eq=False, kw_only=True)
@@ -31,6 +32,8 @@ class TransferRequest:
     rate: int
     seconds_left: float
     is_resumed: bool = False
+    is_background: bool = False
+    """No round waits for it. It starts last, and leaves a part of the budget to the others."""
     phase_started_at: float = -math.inf
     """The monotonic time at which all sites were asked for this transfer at once."""
     reserve_disk: Callable[[], bool] = lambda: True
@@ -39,11 +42,13 @@ class TransferRequest:
 
     @property
     def is_slow(self) -> bool:
-        return is_slow(self.seconds_left, (self.size, self.rate))
+        return not self.is_background and is_slow(self.seconds_left, (self.size, self.rate))
 
     @property
     def is_urgent(self) -> bool:
         """An urgent transfer waits only for disk space."""
+        if self.is_background:
+            return False
         return self.is_resumed or self.size < MIN_QUEUED_BYTES or self.is_slow
 
     def get_budget_fraction(self, now: float) -> float:
@@ -52,6 +57,8 @@ class TransferRequest:
         Slower links ask a few round trips later, and a running transfer is never preempted. So
         the initial burst of requests leaves a part of the budget to them.
         """
+        if self.is_background:
+            return _BACKGROUND_BUDGET_FRACTION
         duration_seconds = get_transfer_seconds((self.size, self.rate))
         burst_seconds = min(_MAX_BURST_SECONDS, _BURST_DURATION_FRACTION * duration_seconds)
         return _BURST_BUDGET_FRACTION if now < self.phase_started_at + burst_seconds else 1.0
@@ -59,6 +66,8 @@ class TransferRequest:
     @property
     def priority(self) -> tuple[bool, float]:
         """All transfers have one deadline. An unmeasured link may be the slowest."""
+        if self.is_background:
+            return True, math.inf
         slack_seconds = get_slack_seconds(0, (self.size, self.rate)) if self.rate else -math.inf
         return not self.is_urgent, slack_seconds
 

@@ -21,9 +21,18 @@ async def prepare_base(
     verify_base(services.config.authority_key, base, state.head_digest)
     if not await services.blobs.replicate_blob(base.model, _COPY_WAIT_SECONDS):
         raise RequestError(ErrorCode.BUSY, "the replicas are still copying the base")
+    is_new_part = base.frozen != state.base_manifest.frozen
+    if (
+        base.frozen
+        and is_new_part
+        and not await services.blobs.replicate_blob(
+            base.frozen, _COPY_WAIT_SECONDS, is_streamed=True
+        )
+    ):
+        raise RequestError(ErrorCode.BUSY, "the replicas are still copying the frozen part")
     data = await services.blobs.load_despite_disk_errors(base.model)
     Model(data, base.model_size)  # No node could load a state that names an invalid file.
     if (version := base.source_version) is not None:
         record = await ledger.get_record(get_version_key(version))
-        if record is None or decode(record, Manifest).model.digest != base.model_digest:
+        if record is None or not decode(record, Manifest).has_model_of(base):
             raise ConfigurationError(f"the base is not the model of source_version={version}")

@@ -64,6 +64,8 @@ REMEDY_BY_EXCLUSION = {
     Exclusion.RESULT_CHANGED: "if the retry aborts too, run `secagg retry allow`",
     Exclusion.RESTARTED: "read in the logs of these sites why they restart",
     Exclusion.REFUSED_REQUEST: "read in the logs of these sites which request they refused",
+    Exclusion.FROZEN_PART_PENDING: "wait until these sites have downloaded the frozen part; their "
+    "logs show the progress",
     Exclusion.BAD_SHARES: "check the memory and the software of these sites",
     Exclusion.MISSED_FLOOR: "read in the logs of these sites why their uploads did not arrive",
     Exclusion.FAULT_ISOLATION: "check the memory and the software of the sites whose absence "

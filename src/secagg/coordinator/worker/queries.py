@@ -69,6 +69,7 @@ class QueryHandlers:
             web.get("/v1/versions", _pace_queries(self.send_manifests)),
             web.get("/v1/versions/{version}/{part:model|delta|evidence}", self.send_version_part),
             web.get("/v1/versions/{version}/base", self.send_base),
+            web.get("/v1/versions/{version}/frozen/{digest}", self.send_frozen_part),
             web.put("/v1/bases/{digest}", self.receive_base),
             web.get("/v1/catch-ups/{base}/{version}", self.send_catch_up),
             web.get("/v1/catch-ups/{base}/{version}/{digest}", self.send_catch_up),
@@ -115,6 +116,23 @@ class QueryHandlers:
                 raise
         # The first read found the file corrupt, so opening it again repairs it.
         return await self._send_blob(request, await self._open_part(manifest, part), manifest)
+
+    async def send_frozen_part(self, request: web.Request) -> web.StreamResponse:
+        """Send the frozen part of a published version, or of the next one's base."""
+        version, state = parse_integer(request, "version"), self._services.follower.state
+        if state is not None and version == state.head_manifest.version + 1:
+            manifest = state.base_manifest
+        else:
+            manifest = await self._catalog.get_manifest(version)
+        if manifest.frozen is None or manifest.frozen.digest != parse_digest(request, "digest"):
+            raise RequestError(ErrorCode.NOT_FOUND, f"version {version} has no such frozen part")
+        with _report_missing_file(manifest, "frozen part"):
+            reader = await self._services.blobs.open_blob(manifest.frozen)
+        if "rate" not in request.query:
+            return await send_blob(request, reader)
+        rate = parse_integer(request, "rate")
+        async with self._ingest.reserve_download(reader.size, rate, is_background=True) as transfer:
+            return await send_blob(request, reader, transfer.add_bytes)
 
     async def send_base(self, request: web.Request) -> web.StreamResponse:
         """Send the signed base of a published version, or of the next one."""

@@ -252,8 +252,10 @@ class SessionHub:
         expires_at = previous.certificate_expires_at if previous else None
         # A first report also clears the expiry of a certificate that was replaced offline.
         has_new_expiry = previous is None or report.certificate_expires_at != expires_at
-        if has_new_expiry or session.is_reporting:
-            self._follower.send_event(SiteEvent(session.index, report), is_urgent=False)
+        # The leader draws only sites that hold the frozen part, so an idle one reports it too.
+        has_new_part = report.frozen_digest != (previous.frozen_digest if previous else None)
+        if has_new_expiry or has_new_part or session.is_reporting:
+            self._follower.send_event(SiteEvent(session.index, report), is_urgent=has_new_part)
         if report.process_ids != session.process.echoed_ids and not session.departure:
             session.process = replace(session.process, echoed_ids=report.process_ids)
             self._send_processes(session.index)

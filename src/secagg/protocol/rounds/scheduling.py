@@ -119,8 +119,12 @@ class Scheduler:
             view.state, view.policy.federation_id, result, now, report_deadline
         )
 
+    def _list_ready_sites(self, view: StateView) -> Collection[int]:
+        """A site that is still downloading the frozen part counts as not connected."""
+        return self._presence.select_frozen_holders(self._presence.connected, view.state)
+
     def _get_report_seconds(self, view: StateView, sample: list[int]) -> float:
-        connected, last_upload = self._presence.connected, view.state.last_upload
+        connected, last_upload = self._list_ready_sites(view), view.state.last_upload
         return view.expected_pacing.get_report_seconds(
             [self._presence.get_report(index) for index in sample if index in connected],
             last_upload.seconds if last_upload else 0.0,
@@ -136,12 +140,17 @@ class Scheduler:
                 f"{connected_count} sites are connected, "
                 f"expected at least min_survivors={view.policy.min_survivors}"
             )
+        if (ready_count := len(self._list_ready_sites(view))) < view.policy.min_survivors:
+            return (
+                f"{ready_count} of {connected_count} connected sites have downloaded the frozen "
+                f"part, expected at least min_survivors={view.policy.min_survivors}"
+            )
         return None
 
     def _draw_when_ready(self, view: StateView, due_seconds: float, now: float) -> list[int] | str:
         if view.report_size_error:
             return view.report_size_error
-        connected, policy = self._presence.connected, view.policy
+        connected, policy = self._list_ready_sites(view), view.policy
         liveness_timeout_seconds = view.state.settings.liveness_timeout_seconds
         kept: Collection[int] = view.next_sample
         present = [index for index in kept if index in connected]

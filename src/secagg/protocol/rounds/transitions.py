@@ -388,6 +388,7 @@ def publish_version(
         version=state.head_manifest.version + 1,
         previous_digest=state.head_digest,
         model=blobs[0],
+        frozen=state.base_manifest.frozen,
         delta=blobs[1],
         evidence=blobs[2],
         survivor_count=int(view.committed.sum()),

@@ -32,6 +32,7 @@ from secagg.simulation.sites.loop_executor import LoopExecutor
 from secagg.simulation.sites.shaping_proxy import format_proxy_url
 from secagg.simulation.sites.shared_models import SharedModels, SimulatedModelCache
 from secagg.simulation.sites.site_probe import RunPlan, SiteProbe
+from secagg.simulation.workload.frozen_part import SimulatedFrozenCache, must_download_frozen_part
 from secagg.simulation.workload.population import Population, format_site_id
 from secagg.simulation.workload.update_sources import create_update_source
 from secagg.site.agent import SiteAgent
@@ -159,14 +160,18 @@ class SiteHost:
     async def _run_site(self, site: int) -> None:
         await self._start_semaphore.acquire()
         models = SimulatedModelCache(self._shared_models)
+        is_preloaded = not must_download_frozen_part(self._scenario, site)
+        frozen_cache = SimulatedFrozenCache(is_preloaded=is_preloaded)
         try:
             while True:
-                await self._run_until_return(site, models)
+                await self._run_until_return(site, models, frozen_cache)
         except Exception as error:
             logger.exception("site %d crashed", site)
             self.record_event(events.RunFailed(f"site {site} crashed: {error!r}"))
 
-    async def _run_until_return(self, site: int, models: SimulatedModelCache) -> None:
+    async def _run_until_return(
+        self, site: int, models: SimulatedModelCache, frozen_cache: SimulatedFrozenCache
+    ) -> None:
         """Run one agent until it drops out, and wait until the site is due to return."""
         proxy_ports, link_index = self._task.proxy_ports, self._population.link_indexes[site]
         link = self._scenario.proxy_links[link_index] if proxy_ports else None
@@ -175,6 +180,7 @@ class SiteHost:
             self._federation.get_site_directory(format_site_id(site)),
             functools.partial(self._produce_update, site),
             models=models,
+            frozen_cache=frozen_cache,
             observer=probe,
             proxy=format_proxy_url(proxy_ports[link_index], site) if proxy_ports else None,
             socket_factory=probe.sockets.create_socket,

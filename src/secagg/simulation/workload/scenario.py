@@ -69,6 +69,10 @@ class ModelTable(_Table, frozen=True):
     update_scale: tuple[Positive, Positive] | None = None
     scale_by_version: tuple[NonNegative, ...] = ()
     source: Literal["synthetic", "forecaster"] = "synthetic"
+    frozen_parameters: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """In addition to `parameters`."""
+    frozen_download_fraction: Fraction = 1.0
+    """Of the sites: those that start without the frozen part."""
 
     @property
     def scale_range(self) -> tuple[float, float]:

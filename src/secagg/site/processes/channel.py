@@ -1,7 +1,7 @@
 """The messages between a site's agent and its trainer.
 
-A packet carries only descriptors of shared memory: one for the message, and one for its model, if
-it has one. The two sides alternate, so sending never blocks, whatever the sizes.
+A packet carries only descriptors of shared memory: one for the message, and one for each part of
+its model, if it has one. The two sides alternate, so sending never blocks, whatever the sizes.
 
 The result overwrites the call's file, because allocating shared memory costs three times as much
 as filling it. The file is sent a second time for that, and waits in the socket during the call,
@@ -31,6 +31,9 @@ class Call(msgspec.Struct, tag=True):
     """Comes with the base version, and is followed by that file alone."""
 
     context: TrainContext
+    frozen_digest: bytes | None = None
+    frozen_descriptor: int | None = None
+    """In the agent's process: the sealed file of the frozen part, which also comes with this."""
 
 
 class Returned(msgspec.Struct, tag=True):
@@ -56,6 +59,7 @@ _decoder = msgspec.msgpack.Decoder(Message, dec_hook=lambda _, data: Path(os.fsd
 class Packet(NamedTuple):
     message: Message
     model_data: memoryview
+    frozen_data: memoryview | None = None
 
 
 class Channel:
@@ -76,7 +80,8 @@ class Channel:
 
     def send_call(self, call: Call, descriptor: int) -> None:
         """`descriptor` is of a file from `create_file` that holds the base version."""
-        self.send(call, descriptor)
+        frozen_descriptors = [] if call.frozen_descriptor is None else [call.frozen_descriptor]
+        self.send(call, descriptor, *frozen_descriptors)
         self._send_descriptors([descriptor])
 
     def answer_call(
@@ -102,7 +107,7 @@ class Channel:
             if not descriptors:
                 return None
             message_data, *models = map(map_file, descriptors)
-            return Packet(_decoder.decode(message_data), models[0] if models else memoryview(b""))
+            return Packet(_decoder.decode(message_data), *(models or [memoryview(b"")]))
 
     async def receive_async(self) -> Packet | None:
         loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
@@ -126,7 +131,7 @@ class Channel:
     def _receive_descriptors(self) -> Iterator[list[int]]:
         descriptors: list[int] = []
         with contextlib.suppress(ConnectionError):
-            _, descriptors, _, _ = socket.recv_fds(self.socket, 1, 2)
+            _, descriptors, _, _ = socket.recv_fds(self.socket, 1, 3)
         try:
             yield descriptors
         finally:

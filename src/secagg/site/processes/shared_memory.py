@@ -7,7 +7,7 @@ import fcntl
 import itertools
 import mmap
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 
@@ -27,13 +27,27 @@ _memcmp = ctypes.PyDLL(None).memcmp  # Unlike CDLL, PyDLL holds the GIL.
 _memcmp.argtypes = [ctypes.c_void_p, ctypes.c_void_p, ctypes.c_size_t]
 
 
-@contextlib.contextmanager
-def create_file(data: BytesLike) -> Iterator[int]:
-    """Yield the descriptor of a file that holds `data`. A sealed size rules out SIGBUS."""
+def _create_descriptor() -> int:
     descriptor: int = _libc.memfd_create(b"secagg", _MFD_CLOEXEC | _MFD_ALLOW_SEALING)
     if descriptor < 0:
         raise OSError(error_number := ctypes.get_errno(), os.strerror(error_number))
-    with open(descriptor, "wb") as file:
+    return descriptor
+
+
+def create_sealed_file(chunks: Iterable[BytesLike]) -> int:
+    """Return the descriptor of a file that no process can change. The caller closes it."""
+    with open(_create_descriptor(), "wb") as file:
+        file.writelines(chunks)
+        file.flush()
+        fcntl.fcntl(file.fileno(), _F_ADD_SEALS, _F_SEAL_SHRINK | _F_SEAL_GROW)
+        _seal_content(file.fileno())
+        return os.dup(file.fileno())
+
+
+@contextlib.contextmanager
+def create_file(data: BytesLike) -> Iterator[int]:
+    """Yield the descriptor of a file that holds `data`. A sealed size rules out SIGBUS."""
+    with open(descriptor := _create_descriptor(), "wb") as file:
         file.write(data)
         del data  # The file may outlive it.
         file.flush()

@@ -265,7 +265,7 @@ class TrainerChild:
         self._live_processes.add(process := await self._spawn_process())
         try:
             try:
-                message, _ = await asyncio.wait_for(process.receive(), timeout_seconds)
+                message = (await asyncio.wait_for(process.receive(), timeout_seconds)).message
             except TimeoutError:
                 process.send_signal(STACK_DUMP_SIGNAL)
                 factor = min(2 * self._import_timeout_factor, MAX_TIMEOUT_FACTOR)

@@ -23,6 +23,7 @@ from secagg.protocol.messages import WithdrawalReason
 from secagg.protocol.settings import Settings
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.update import Update
+from secagg.site.frozen_cache import FrozenPart, ModelWithFrozenPart
 from secagg.site.processes.allocator import release_free_memory
 from secagg.site.processes.channel import Call, Failed, Packet, Returned
 from secagg.site.processes.shared_memory import create_file
@@ -122,9 +123,10 @@ class TrainerClient:
             descriptor = await run_in_thread_to_completion(
                 lambda: stack.enter_context(create_file(model.data))
             )
-            task, files = self._start_call(descriptor, context), stack.pop_all()
+            frozen = model.frozen_part if isinstance(model, ModelWithFrozenPart) else None
+            task, files = self._start_call(descriptor, context, frozen), stack.pop_all()
             task.add_done_callback(lambda _: files.close())
-        message, data = await asyncio.shield(task)
+        message, data, _ = await asyncio.shield(task)
         if isinstance(message, Failed):
             cause = TrainerTraceback(f"\n{message.traceback}") if message.traceback else None
             raise TrainerError(WithdrawalReason.TRAINING_FAILED, message.description) from cause
@@ -193,9 +195,11 @@ class TrainerClient:
                 f"the trainer's call on version {call.version} has not returned",
             )
 
-    def _start_call(self, descriptor: int, context: TrainContext) -> asyncio.Task[Packet]:
+    def _start_call(
+        self, descriptor: int, context: TrainContext, frozen: FrozenPart | None
+    ) -> asyncio.Task[Packet]:
         timeout_seconds = self._get_timeout_seconds()
-        task = asyncio.create_task(self._run_call(descriptor, context, timeout_seconds))
+        task = asyncio.create_task(self._run_call(descriptor, context, frozen, timeout_seconds))
         task.add_done_callback(self._release_call)
         self._call = _RunningCall(
             task,
@@ -212,9 +216,14 @@ class TrainerClient:
             task.exception()  # asyncio would log the failure of an abandoned call as unretrieved.
 
     async def _run_call(
-        self, descriptor: int, context: TrainContext, timeout_seconds: float
+        self,
+        descriptor: int,
+        context: TrainContext,
+        frozen: FrozenPart | None,
+        timeout_seconds: float,
     ) -> Packet:
-        call = Call(await self._begin_call(context))
+        context = await self._begin_call(context)
+        call = Call(context, frozen.digest, frozen.descriptor) if frozen else Call(context)
         try:
             packet = await self._exchange_packets(call, descriptor, timeout_seconds)
         except TrainerError:

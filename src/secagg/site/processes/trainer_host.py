@@ -6,12 +6,14 @@ import os
 import sys
 import traceback
 from collections.abc import Iterator, Mapping
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from secagg.protocol.vector.model import Model
+from secagg.site.frozen_tensors import FrozenTensors
 from secagg.site.processes.allocator import copy_array
 from secagg.site.processes.channel import Call, Channel, Failed, Ready, Returned
 from secagg.site.processes.interruption import CallInterrupted, CallInterrupter
@@ -32,21 +34,27 @@ def serve_calls(
 ) -> None:
     """Return once the channel is shut down. After SIGTERM, raise `SystemExit` instead."""
     interrupter = interrupter or CallInterrupter()
+    frozen = FrozenTensors()
     with interrupter.handle_signals(channel.shut_down), contextlib.suppress(CallInterrupted):
-        while _serve_call(channel, trainer, interrupter):
+        while _serve_call(channel, trainer, interrupter, frozen):
             gc.collect()  # Reference cycles, such as Flower's, hold copies of the model.
             for stream in (sys.stdout, sys.stderr):  # A signal may end this process at any time.
                 with contextlib.suppress(AttributeError, OSError, ValueError):
                     stream.flush()
 
 
-def _serve_call(channel: Channel, trainer: Trainer, interrupter: CallInterrupter) -> bool:
+def _serve_call(
+    channel: Channel, trainer: Trainer, interrupter: CallInterrupter, frozen: FrozenTensors
+) -> bool:
     packet = channel.receive()
     if packet is None or not isinstance(packet.message, Call):
         return False
     context, base, process_id = packet.message.context, Model(packet.model_data), os.getpid()
     header_size, tensors = base.header_bytes, base.tensors
     arrays = {name: copy_array(values) for name, values in base.get_arrays().items()}
+    frozen.select_part(packet.message.frozen_digest, packet.frozen_data)
+    context = replace(context, frozen_names=frozenset(frozen.arrays))
+    arrays |= frozen.arrays
     del packet, base  # A forked worker would inherit the mapping, and hold its memory for good.
     record_call_start(context)
     try:
@@ -54,7 +62,7 @@ def _serve_call(channel: Channel, trainer: Trainer, interrupter: CallInterrupter
             returned_value = trainer(arrays, context)
         if os.getpid() != process_id:
             sys.exit()
-        result = validate_result(tensors, returned_value)
+        result = validate_result(tensors, frozen.remove_from_result(returned_value))
         require_finite_model(result.model)
     except BaseException as error:
         if os.getpid() != process_id or interrupter.is_stop_request(error):

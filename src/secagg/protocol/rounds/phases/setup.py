@@ -83,5 +83,8 @@ class SetupPlanner(PhasePlanner):
         state = view.state
         if state.next_sample or state.head_manifest.version + 1 == state.settings.max_versions:
             return state.next_sample
-        sample = draw_sample(view, self._generator, self._presence.list_available_sites(now))
+        sites = self._presence.list_available_sites(now)
+        sample = draw_sample(
+            view, self._generator, self._presence.select_frozen_holders(sites, state)
+        )
         return pack_indexes(sample) if sample else None
