@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 import ctypes
 import gc
+import mmap
 import time
-from typing import NoReturn
+from typing import Any, NoReturn
 
 import psutil
+from numpy.typing import NDArray
 
 from secagg.transport.traffic import server_traffic
 
@@ -20,6 +22,15 @@ _GROWTH_RATIO = 1.25
 _MIN_GROWTH_RATIO = 1.01
 _BUSY_BYTES_PER_SECOND = 2**20
 _LOW_TIME_FRACTION = _COLLECTION_TIME_FRACTION / 10
+_libc = ctypes.CDLL(None)
+
+
+def discard_pages(values: NDArray[Any]) -> None:
+    """Return the whole pages of a contiguous array to the system. Its values become undefined."""
+    start = values.ctypes.data + -values.ctypes.data % mmap.PAGESIZE
+    size = (values.ctypes.data + values.nbytes - start) // mmap.PAGESIZE * mmap.PAGESIZE
+    if size > 0:
+        _libc.madvise(ctypes.c_void_p(start), ctypes.c_size_t(size), mmap.MADV_DONTNEED)
 
 
 def is_collection_due(
@@ -42,7 +53,7 @@ async def collect_garbage_forever() -> NoReturn:
     Free pages are released often, before a long-lived and mostly unused TLS buffer takes them.
     During transfers, the next buffer would only fault them in again.
     """
-    trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", None)  # Only glibc has and needs it.
+    trim_heap = getattr(_libc, "malloc_trim", None)  # Only glibc has and needs it.
     process = psutil.Process()
     collected_at, cost_seconds = time.monotonic(), 0.0
     trimmed_cpu_time = 0.0

@@ -47,10 +47,15 @@ def list_history_blobs(manifests: Sequence[Manifest], replica_count: int) -> lis
     ]
 
 
-def rebuild_model(base: BytesLike, delta: BytesLike, manifest: Manifest) -> memoryview | None:
-    """Return the model of `manifest`, or None if `delta` and `base` do not yield its digest."""
+def rebuild_model(
+    base: BytesLike, delta: BytesLike, manifest: Manifest, *, overwrite_base: bool = False
+) -> memoryview | None:
+    """Return the model of `manifest`, or None if `delta` and `base` do not yield its digest.
+
+    With `overwrite_base`, `base` is writable, and undefined afterwards.
+    """
     with contextlib.suppress(ProtocolError):
-        data = apply_delta(Model(base), delta).data
+        data = apply_delta(Model(base), delta, overwrite_base=overwrite_base).data
         if compute_digest(data) == manifest.model.digest:
             return data
     return None

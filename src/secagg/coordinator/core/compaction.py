@@ -57,6 +57,7 @@ class ModelCompactor:
         """The first version that was still recent in the last pass."""
         self._postponed: dict[int, Manifest] = {}
         self._base: tuple[int, memoryview] | None = None
+        """The last rebuilt version and its model, which the next delta overwrites."""
         self._replicated_blobs: set[BlobRef] = set()
         self._lock = asyncio.Lock()
 
@@ -135,13 +136,26 @@ class ModelCompactor:
         delta = await blobs.load_blob(manifest.delta) if manifest.delta else b""
         if self._base is None or self._base[0] != version - 1:
             previous = await self._services.catalog.get_manifest(version - 1)
-            self._base = (version - 1, await self._models.load_model(previous))
-        data = await asyncio.to_thread(rebuild_model, self._base[1], delta, manifest)
+            self._base = None
+            base = await self._load_writable_model(previous)
+        else:
+            base = self._base[1]
+            self._base = None
+        data = await asyncio.to_thread(rebuild_model, base, delta, manifest, overwrite_base=True)
         if data is None:
             logger.error("the delta of version %d does not rebuild it; keeping it whole", version)
             self._progress.whole_versions.add(version)
-            data = await blobs.load_blob(manifest.model)
-        self._base = (version, data)
+            await blobs.verify_blob(manifest.model)
+        else:
+            self._base = (version, data)
+
+    async def _load_writable_model(self, manifest: Manifest) -> memoryview:
+        """Concurrent callers share the result of `load_model`, so only a direct read is private."""
+        blob = manifest.model
+        if data := await asyncio.to_thread(self._local.read_blob, blob.attempt, blob.digest):
+            return memoryview(data.obj)
+        shared_data = await self._models.load_model(manifest)
+        return memoryview(await asyncio.to_thread(lambda: bytearray(shared_data)))
 
     async def _require_replicated_inputs(self, version: int) -> None:
         inputs = [

@@ -59,6 +59,7 @@ class Accumulator:
                 else:
                     await self._run_next_step()
         finally:
+            self._sum.release_memory()  # The publication that follows needs that memory.
             if self._committing is not None:
                 self._committing.cancel()
 

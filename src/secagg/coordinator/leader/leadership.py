@@ -259,6 +259,7 @@ class Leadership:
         self._hub.set_state(record.encoded)
         await self._aggregators.load_records(writer)
         self._driver = Driver(self._services, writer, self._hub, view, previous_hints)
+        del view  # It holds a model, which would stay in memory for the whole epoch.
         await run_until_first_raises(self._driver.run(), self._aggregators.run(writer))
 
     async def _raise_on_later_epoch(self, epoch: int) -> None:

@@ -1,15 +1,22 @@
 """The survivors' sum on the leader, and the masks that are still on it."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Mapping
 
 from secagg.concurrency import retry_until_available
+from secagg.coordinator.garbage_collection import discard_pages
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.unmasking import derive_pairwise_masks, remove_masks
+from secagg.errors import SecaggError
 from secagg.protocol.rounds.view import RunView
 from secagg.protocol.sharing.keys import MaskSeeds, join_seeds
 from secagg.protocol.sharing.recovery import derive_self_mask_removal, list_dropped_sites
+from secagg.protocol.vector.model import BLOCK_VALUES
 from secagg.protocol.vector.summation import PartialSum
+from secagg.protocol.wire import BlobRef
+
+_MAX_LOADED_BYTES = 32 * 2**20
 
 
 class MaskedSum:
@@ -24,12 +31,28 @@ class MaskedSum:
         self._gathering = asyncio.create_task(retry_until_available(self._add_checkpoints, 0.1))
 
     async def _add_checkpoints(self) -> PartialSum:
-        run, load_blob = self._run, self._services.blobs.load_despite_disk_errors
-        parts = await asyncio.gather(
-            *(load_blob(item.partial_sum) for item in run.state.checkpoints)
-        )
-        total = PartialSum(run.upload_format)
-        await asyncio.to_thread(total.add_partial_sums, parts, self._services.compute_pool.map)
+        """Large sums are in memory one at a time, while the others are fetched to the disk."""
+        replicator, upload_format = self._services.blobs, self._run.upload_format
+        blobs = [item.partial_sum for item in self._run.state.checkpoints]
+        batch_size = max(1, _MAX_LOADED_BYTES // upload_format.sum_size)
+
+        async def prefetch_blob(blob: BlobRef) -> None:
+            with contextlib.suppress(SecaggError, OSError):  # The load reports it, or avoids it.
+                await replicator.open_blob(blob)
+
+        prefetches = [asyncio.create_task(prefetch_blob(blob)) for blob in blobs[batch_size:]]
+        total = PartialSum(upload_format)
+        try:
+            for start in range(0, len(blobs), batch_size):
+                batch = blobs[start : start + batch_size]
+                parts = await asyncio.gather(*map(replicator.load_despite_disk_errors, batch))
+                await asyncio.to_thread(
+                    total.add_partial_sums, parts, self._services.compute_pool.map
+                )
+                parts.clear()
+        finally:
+            for task in prefetches:
+                task.cancel()
         return total
 
     async def get_total(self) -> PartialSum:
@@ -73,7 +96,10 @@ class MaskedSum:
     async def unmask_vector(
         self, secrets: Mapping[int, bytes], on_block: Callable[[int], None]
     ) -> None:
-        """`secrets` holds the survivors' self-mask secrets; `on_block` is as in `remove_masks`."""
+        """`secrets` holds the survivors' self-mask secrets; `on_block` is as in `remove_masks`.
+
+        A block's words are undefined after `on_block`, so the sum shrinks as the new model grows.
+        """
         pairwise_seeds, self._remaining_seeds = self._remaining_seeds, []
         total, run = await self.get_total(), self._run
         self_seeds = await asyncio.to_thread(
@@ -85,4 +111,10 @@ class MaskedSum:
         # Any block may need the high words, so they are unmasked first.
         offset = run.upload_format.value_count
         await remove_masks(self._services, total.words[offset:], seeds, word_offset=offset)
-        await remove_masks(self._services, total.words[:offset], seeds, on_block)
+        words = total.words[:offset]
+
+        def consume_block(block_index: int) -> None:
+            on_block(block_index)
+            discard_pages(words[block_index * BLOCK_VALUES :][:BLOCK_VALUES])
+
+        await remove_masks(self._services, words, seeds, consume_block)

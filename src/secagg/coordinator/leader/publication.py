@@ -165,6 +165,8 @@ class Publication:
         )
         try:
             await self._sum.unmask_vector(secrets, decode_block)
+            total.release_memory()
+            self._decoder = None  # It holds the new model, which the next view loads again.
             version = decoder.verify_blocks(blocks)
             if isinstance(version, DecodingFailure):
                 return _create_abort(run, version)

@@ -86,6 +86,10 @@ class PartialSum:
         for data in parts:
             self._add_trailer(data[self._vector_size :])
 
+    def release_memory(self) -> None:
+        """End this object's use, which a reference cycle of a cancelled task may outlast."""
+        del self.data, self.words
+
     def _add_trailer(self, trailer: BytesLike) -> None:
         total = self.trailer + int.from_bytes(trailer, "little")
         self.data[self._vector_size :] = self._format.trailer.to_bytes(total)
