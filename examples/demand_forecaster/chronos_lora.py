@@ -31,6 +31,7 @@ parser.add_argument(
 
 def add_adapters(network):
     """PEFT sets `requires_grad=False` on every other parameter, so `save_model` freezes those."""
+    network.get_input_embeddings = lambda: network.shared  # PEFT calls it; Chronos-Bolt lacks it.
     config = LoraConfig(r=LORA_RANK, lora_alpha=2 * LORA_RANK, target_modules=["q", "v"])
     return inject_adapter_in_model(config, network)
 

@@ -42,7 +42,7 @@ class Replica:
         self.state_blobs = [self.store.write_blob(0, bytes([index]) * 9) for index in range(4)]
         state = self.services.follower.state
         _, state.roster, state.renewals, base = self.state_blobs
-        state.signed_base, state.attempt = SimpleNamespace(model=base), None
+        state.signed_base, state.attempt = SimpleNamespace(model=base, frozen=None), None
         self.services.catalog.list_rosters = mock.AsyncMock(return_value=self.state_blobs[:2])
         self.services.blobs._fetch = self._fetch_blob
         self.services.blobs.fetch_batch = mock.AsyncMock(side_effect=lambda blobs: blobs)

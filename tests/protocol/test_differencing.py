@@ -63,3 +63,16 @@ def test_signature_covers_the_acceptance(is_accepted):
     verify_base(public_key, base, head_digest)
     with pytest.raises(ProtocolError, match="invalid base signature"):
         verify_base(public_key, replace(base, accepts_disclosure=not is_accepted), head_digest)
+
+
+@pytest.mark.parametrize(
+    "other", [None, BlobRef(0, bytes(32), 9), BlobRef(0, b"\x01" * 32, 8), BlobRef(1, bytes(32), 8)]
+)
+def test_signature_covers_the_frozen_part(other):
+    key, head_digest, blob = Ed25519PrivateKey.generate(), bytes(32), BlobRef(0, bytes(32), 8)
+    public_key = key.public_key().public_bytes_raw()
+    base = sign_base(key, head_digest, blob, None, frozen=blob)
+
+    verify_base(public_key, base, head_digest)
+    with pytest.raises(ProtocolError, match="invalid base signature"):
+        verify_base(public_key, replace(base, frozen=other), head_digest)

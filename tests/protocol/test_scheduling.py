@@ -9,14 +9,16 @@ from msgspec.structs import replace
 
 from secagg.coordinator.leader.diagnosis import list_opening_problems
 from secagg.errors import ConfigurationError
+from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.membership import sign_document
+from secagg.protocol.messages import Report
 from secagg.protocol.operations import ChangeMembership
 from secagg.protocol.rounds.commands import apply_command
 from secagg.protocol.rounds.leader import Leader
 from secagg.protocol.rounds.view import StateView
 from secagg.protocol.settings import Settings
 from secagg.protocol.verdict import Verdict
-from secagg.protocol.wire import pack_indexes
+from secagg.protocol.wire import BlobRef, decode, encode, pack_indexes
 from tests.protocol.membership_fixtures import Membership, create_model
 from tests.protocol.memory_run import create_initial_state
 
@@ -115,3 +117,22 @@ def test_reports_beyond_the_message_limit_refuse_a_policy_and_open_no_attempt():
         leader.presence.connect_site("link", index, 0.0)
     assert leader.plan_step(0.0) is None
     assert "Use fewer tensors" in leader.scheduler.waiting_reason
+
+
+def test_sample_is_drawn_from_the_sites_that_hold_the_frozen_part():
+    leader = create_leader("abcdefghijklmn", [], range(14), 1)
+    view, frozen = leader.view, BlobRef(0, bytes(32), 720_000_000)
+    state = replace(view.state, head=encode(replace(view.state.head_manifest, frozen=frozen)))
+    leader.adopt_view(StateView(state, view.blobs, view.authority_key, None), 0.0)
+    for index in range(14):
+        digest = frozen.digest if index >= 10 else [None, b"\x01" * 32][index % 2]
+        leader.receive_message(index, Report(frozen_digest=digest))
+
+    assert leader.plan_step(0.0) is None
+    assert leader.scheduler.waiting_reason.startswith("4 of 14 connected sites have downloaded")
+    for index in (7, 8, 9):
+        leader.receive_message(index, Report(frozen_digest=frozen.digest))
+    proposal = leader.plan_step(1.0) or leader.plan_step(17.0)
+
+    descriptor = decode(proposal.state.attempt.run.descriptor, Descriptor)
+    assert descriptor.sample == pack_indexes(range(7, 14))

@@ -183,3 +183,11 @@ def test_forecaster_updates(tmp_path):
     )
 
     assert max(list_field(simulate(tmp_path, text), "max_relative_error")) <= 1e-5
+
+
+def test_frozen_part_is_downloaded_once_and_never_uploaded(tmp_path):
+    report = simulate(tmp_path, format_scenario(3, 1, model=", frozen_parameters = 1_800_000"))
+
+    assert list_field(report, "survivor_count")[-1] == 20
+    assert max(list_field(report, "upload_bytes_per_site")) < 5 * 200_000
+    assert list_field(report, "download_bytes_per_site")[-1] < 5 * 200_000

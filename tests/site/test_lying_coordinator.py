@@ -355,6 +355,7 @@ def test_older_version_is_refused_after_restart(scenario):
         ("survivor_count", "not the certified one"),
         ("trainer_config", "not the signed one"),
         ("signed_base", "signed_base of version 2 is not the certified one"),
+        ("frozen", "frozen part of version 2 is not that of its base"),
         ("survivors", "invalid statement signature"),
         ("earlier_evidence", "chain is forked"),
         ("evidence_digest", "evidence does not match"),
@@ -373,6 +374,8 @@ def test_version_without_valid_certificate_is_refused(scenario, forgery, expecte
     elif forgery == "signed_base":
         head, key = scenario.head_manifest, scenario.membership.signing_key
         scenario.change_head(signed_base=sign_base(key, head.previous_digest, head.model, None))
+    elif forgery == "frozen":
+        scenario.change_head(frozen=scenario.head_manifest.model)
     elif forgery == "survivors":
         statement = replace(evidence.statement, survivors=pack_positions(OTHER_SITES, 4))
         blob = store_blob(rounds.blobs, 2, encode(replace(evidence, statement=statement)))

@@ -99,7 +99,7 @@ def test_arrays_and_results_of_earlier_calls_never_change():
         values.fill(np.nan)
 
     assert isinstance(failure := packets.pop(1).message, Failed) and "in train" in failure.traceback
-    assert [Model(data).get_values(0).tolist() for _, data in packets] == [[1, 1], [3, 3]]
+    assert [Model(data).get_values(0).tolist() for _, data, _ in packets] == [[1, 1], [3, 3]]
 
 
 def test_sealed_file_refuses_every_change():

@@ -94,3 +94,19 @@ def test_refused_request_leaves_the_queue():
 
     assert refusal.value.code is ErrorCode.BUSY
     assert not queue.is_waiting_for_bandwidth
+
+
+def test_background_transfer_starts_last_and_leaves_capacity():
+    async def check():
+        budget = create_full_budget()
+        queue = TransferQueue(budget)
+        requests = [create_request("frozen", 250_000, is_background=True), create_request("model")]
+        tasks = await enqueue_requests(queue, requests)
+        assert list_started_keys(requests) == []
+        for key, expected_keys in enumerate([["model"], ["model"], ["frozen", "model"]]):
+            budget.end_transfer(key)
+            queue.start_transfers()
+            assert list_started_keys(requests) == expected_keys
+        await asyncio.gather(*tasks)
+
+    asyncio.run(check())
