@@ -143,6 +143,8 @@ def test_rounds_proceed_during_a_download_which_resumes_after_a_restart(
 
     for record in deployment.list_attempts():
         assert deployment.list_exclusions(record) == {slow_site: Exclusion.FROZEN_PART_PENDING}
+    problems = {item.code: item.site_ids for item in deployment.get_status().problems}
+    assert problems["frozen_part_pending"] == (slow_site,)
     deployment.stop_sites(slow_site)
     monkeypatch.undo()
     deployment.start_site_thread(slow_site, add_one, counter := ByteCounter())

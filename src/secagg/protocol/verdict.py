@@ -32,6 +32,7 @@ class ProblemCode(StrEnum):
     ATTEMPTS_ABORT = "attempts_abort"
     ATTEMPT_OVERDUE = "attempt_overdue"
     DUPLICATE_IDENTITY = "duplicate_identity"
+    FROZEN_PART_PENDING = "frozen_part_pending"
     ORGANIZATION_LEFT_OUT = "organization_left_out"
     MODEL_UNCHANGED = "model_unchanged"
     TENSORS_EXPOSED = "tensors_exposed"

@@ -158,6 +158,18 @@ def _find_overdue_attempt(state: ClusterState, now: float) -> Problem | None:
     )
 
 
+def list_frozen_part_problems(roster: Roster, indexes: Collection[int]) -> list[Problem]:
+    """`indexes` are of the connected sites that lack the frozen part."""
+    if not indexes:
+        return []
+    problem = Problem(
+        ProblemCode.FROZEN_PART_PENDING,
+        f"{len(indexes)} site(s) join no round until they hold the model's frozen part",
+        REMEDY_BY_EXCLUSION[Exclusion.FROZEN_PART_PENDING],
+    )
+    return [_name_sites(problem, roster, sorted(indexes))]
+
+
 def list_opening_problems(overdue_seconds: float, waiting_reason: str | None) -> list[Problem]:
     """For a wait that no result of `list_training_problems` explains."""
     if not overdue_seconds or waiting_reason is None:

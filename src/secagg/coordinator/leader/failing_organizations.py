@@ -14,6 +14,7 @@ _IGNORED_EXCLUSIONS = (
     Exclusion.RETRY_RULE,
     Exclusion.MISSED_FLOOR,
     Exclusion.DUPLICATE_IDENTITY,
+    Exclusion.FROZEN_PART_PENDING,
 )
 """Dropouts and retries are routine, and a duplicate identity is a problem of its own."""
 

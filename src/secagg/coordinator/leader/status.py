@@ -69,6 +69,10 @@ def build_status(
         training_problems += diagnosis.list_opening_problems(
             leader.scheduler.get_overdue_seconds(leader.view, now), leader.scheduler.waiting_reason
         )
+    connected = leader.presence.connected
+    downloading_sites = set(connected) - set(
+        leader.presence.select_frozen_holders(connected, state)
+    )
     return ClusterStatus(
         time=now,
         leader=state.leader,
@@ -94,6 +98,7 @@ def build_status(
         problems=(
             *diagnosis.list_blocked_leader_problems(state, leader.get_seconds_since_planning(now)),
             *training_problems,
+            *diagnosis.list_frozen_part_problems(leader.view.roster, downloading_sites),
             *diagnosis.list_change_problems(state.last_attempt),
             *diagnosis.list_duplicate_problems(
                 leader.view.roster, leader.processes.list_duplicated_sites()
