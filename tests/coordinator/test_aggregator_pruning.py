@@ -25,7 +25,7 @@ def test_only_a_replica_keeps_a_replaced_base(tmp_path, is_replica):
     services.config.is_replica, services.staging = is_replica, mock.Mock()
     state = SimpleNamespace(
         head_manifest=manifests[-1],
-        base_manifest=SimpleNamespace(model=next_base),
+        base_manifest=SimpleNamespace(model=next_base, frozen=None),
         roster=roster,
         renewals=renewals,
         ended_attempt=8,

@@ -71,8 +71,8 @@ class BlobPruner:
         ended_attempt, is_replica = state.ended_attempt, self._services.config.is_replica
         start = max(0, first_version - _RECENT_VERSION_COUNT)
         kept: dict[int, list[bytes]] = {}
-        used_blobs = [state.roster, state.renewals, state.base_manifest.model]
-        used_blobs += [state.head_manifest.frozen, state.base_manifest.frozen]
+        base = state.base_manifest
+        used_blobs = [state.roster, state.renewals, base.model, base.frozen]
         async for page in self._services.catalog.iterate_manifest_pages(
             start, state.head_manifest.version
         ):
