@@ -19,6 +19,8 @@ ALL_PROCESSES = (*BLOB_WRITERS, "etcd", "supervisor")
 MAX_FILE_BYTES = 200_000
 """Enough for the logs, and half of an upload or a model."""
 OBSERVATION_SECONDS = 5.0
+LAST_CHUNK_SECONDS = 10.0
+"""`UploadEnding` precedes the last chunk, which takes up to this long at 0.25 Mbps."""
 
 
 @contextlib.asynccontextmanager
@@ -99,8 +101,11 @@ def test_nothing_is_acknowledged_without_a_writable_majority(
         with control.record_fault(*names):
             async with inject_failure(control, names, BLOB_WRITERS):
                 failed_at = time.time()
-                await control.wait_until("uploads", lambda: list_new_uploads(events.UploadEnding))
-                await asyncio.sleep(OBSERVATION_SECONDS)
+                # A node with a file size limit never holds a whole upload.
+                is_limited = inject_failure is limit_file_size
+                event_type = events.UploadEnding if is_limited else events.UploadReceived
+                await control.wait_until("uploads", lambda: list_new_uploads(event_type))
+                await asyncio.sleep(OBSERVATION_SECONDS + is_limited * LAST_CHUNK_SECONDS)
                 assert not list_new_uploads(events.UploadCommitted)
                 assert (await control.client.get_manifest()).version == 1
         await control.wait_for_version(2)

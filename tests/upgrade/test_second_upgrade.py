@@ -1,6 +1,7 @@
 """A single replica on which the previous release has run again after the migration."""
 
 import contextlib
+import shutil
 import sqlite3
 
 import pytest
@@ -11,10 +12,10 @@ from secagg.configuration import Genesis
 from secagg.protocol.rounds.state import ClusterState, get_roster_key, get_version_key
 from secagg.protocol.wire import create_blob_ref, decode, encode
 from tests.integration.base_case import ALL_SITES
-from tests.support.commands import read_json_output
+from tests.support.commands import read_error_output, read_json_output, run_command
 from tests.support.directories import hash_files
 from tests.support.killed_programs import kill_at_each_step
-from tests.support.ledger_files import read_stored_state
+from tests.support.ledger_files import read_stored_state, write_records
 from tests.support.replica_group import Replica
 from tests.upgrade.released import HEAD_VERSION
 from tests.upgrade.test_sqlite_migration import (
@@ -90,3 +91,23 @@ def test_store_that_lacks_a_version_of_the_ledger_is_not_converted(extract_feder
     get_sqlite_path(node).unlink()
     with deployment:
         assert read_json_output("model", "verify", deployment.path)["model_count"] == 42
+
+
+def test_backup_from_before_the_return_discards_no_version(extract_federation, tmp_path):
+    """Both migrations start at generation 0, and the first one has the higher offsets."""
+    deployment, backup_path = extract_federation(1, 3), tmp_path / "first-upgrade"
+    [(name, node)] = deployment.cluster.nodes.items()
+    migrate_single_replica(node)
+    for _ in range(100):
+        write_records(node, {})
+    deployment.cluster.start_nodes(name)
+    run_command("backup", deployment.path, backup_path, "--timeout", 90)
+    deployment.cluster.stop_nodes(name)
+    shutil.rmtree(node.ledger_directory)
+    restore_archived_store(node)
+    train_one_version(deployment)
+
+    output = read_error_output("coordinator", "recover", node.path, "--from", backup_path, "--yes")
+
+    assert "does not continue this disk's history" in " ".join(output.split())
+    assert read_stored_state(node).head_manifest.version == HEAD_VERSION + 1

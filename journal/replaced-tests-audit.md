@@ -1,0 +1,41 @@
+# Independent check of the replaced tests, and review of the migration, backup and restore
+
+Method: list every test function of 3f62261 that no longer exists in `tests/{cluster,storage,administration,cli,integration,faults,upgrade,adapters}`,
+compare it with the four `replaced-tests-*.md` lists, and read the diffs named below. Each lead was then run on real processes.
+
+## Bugs found
+
+| Trigger | Result | Cause and fix | Test |
+| --- | --- | --- | --- |
+| 0.3.0 starts once on a converted single replica, and then 0.4.0 starts | It served version 0 instead of 40, and `recover` agreed. Confirmed with the released program. | 0.3.0 creates a store from the genesis, and any store replaced the ledger. A store with only version 0 is now set aside, and one that lacks the ledger's newest version is refused. Three replicas were not affected. | `tests/upgrade/test_second_upgrade.py` |
+| `backup` reaches only a replica that missed a `recover` | Exit code 0, and the backup lost its later commands and settings. | Positions were compared only for equal recovery IDs. The stored entry now stays if it knows the served one's recoveries. | `tests/integration/test_stale_sources.py` |
+| `recover --from` a backup of a single replica's other history, such as that of a first upgrade | It discarded the disk's newer version, named no loss, and needed no acceptance. | Both histories have no recovery ID, so the higher offset won. `recover` now refuses a source that does not continue the disk's history. | `test_backup_from_before_the_return_discards_no_version` |
+
+A history ID from the migration would also separate the two histories. It was rejected: a disk from before the upgrade would then outrank every later backup.
+
+For the second fix, the recovery entry of `test_backup_continues_after_a_recovery_that_took_no_effect` got a real recovery ID and offset. Its assertions are unchanged.
+
+## Tests that had become weaker, and are repaired
+
+| Test | Defect | Repair |
+| --- | --- | --- |
+| `test_nothing_is_acknowledged_without_a_writable_majority` | **It passed without any fault.** `UploadEnding` precedes the last chunk, so the observation ended before an upload arrived. | It waits for `UploadReceived`, or for the last chunk. Without the fault it now fails. |
+| Its `fail_fsync` cases | The ledger's fsync fails too, so no commit can expose an unsynced blob. | `tests/faults/test_failing_blob_fsync.py` fails only the fsync of the attempt's blob directory. It fails if the fault targets another directory. |
+| `restore_is_refused_beside_versions_that_no_checkpoint_counted`, and the other refusals of `restore` | Only a mock survey replaced them. | `test_restore_is_refused_beside_a_running_replica_with_a_later_version`, with an intact, a damaged and a recovered peer. The product passed. |
+
+## Verdicts on the rest
+
+- Equal or better: `test_disk_guard.py`, `test_override.py`, `test_state_rebuild.py`, `test_interruptions.py`, `test_random_faults.py`, `test_maintenance.py`, `tests/upgrade`, `tests/cli` and `test_pytorch_recovery.py`.
+- The weaker outcomes that the lists declare are accurate. Each costs availability or a manual step, and none loses confirmed data.
+- Weaker, but not marked so: several tests of `test_restart.py` and `test_override.py` now call `assert_all_are_voters` before their second fault, which skips the second after a join.
+  `survivor_answers_local_reads_...` waits for the file `released`.
+  A Flower app with a saved NaN now needs `site state restore`, where some cases recovered unaided.
+- Compared only by name with the lists: `test_damaged_disks.py`, `test_etcd_wal.py`, `test_admission.py`, `test_scrub.py`, `test_corrupt_state.py`, `test_damaged_stores.py`,
+  `test_pytorch_state.py` and `tests/storage`. The diff of `benchmarks` was not read.
+
+## Leads from reading, not run
+
+- The replicated migration lets etcd elect a leader among all old disks. If one disk was rolled back and another lags, only `guard.json` shows the missing writes, and it is up to 1 s old. The old files are kept.
+- `backup` with a known leader that then fails takes the entry of another replica without comparing it with the stored one.
+- `restore` archives an unconverted store before its last checks, so a kill or a refusal there leaves an empty ledger until the command is repeated.
+- A second `recover`, after a `restore` that never took effect, prefers a running peer's entry of the same version, and so omits the backup's later commands.
