@@ -20,8 +20,9 @@ from secagg.transport.listeners import resolve_listen_host, resolve_local_host
 
 logger = logging.getLogger(__name__)
 
-HEARTBEAT_MILLISECONDS = 50
-ELECTION_MILLISECONDS = 500
+HEARTBEAT_MILLISECONDS = 100
+ELECTION_MILLISECONDS = 600
+"""A follower counts it in heartbeat intervals, so it tolerates a delay of two intervals less."""
 QUOTA_BYTES = 8 << 30
 STOP_TIMEOUT_SECONDS = 0.5
 """Enough for a leadership transfer. SIGKILL may follow, because the directory is discarded."""

@@ -17,6 +17,8 @@ from secagg.storage.ledger.entry import EntryHeader
 
 _STORE_FAILURE_SECONDS = 10.0
 """For this long after a failed write, a rebuild only reads this replica's disk."""
+_STEADY_POLL_FACTOR = 3
+"""The intervals of the requests to the peers and to etcd are this much longer in a steady state."""
 
 
 class ReportExchange:
@@ -80,6 +82,23 @@ class ReportExchange:
 
     def has_quorum_of_peers(self) -> bool:
         return sum(report.has_leader for report in self.list_peer_reports()) >= self.majority_size
+
+    def is_steady(self) -> bool:
+        """Whether every replica serves in this generation, and none is degraded or restarting."""
+        reports = [*self.list_peer_reports(), self.create_report()]
+        return len(reports) == len(self._replica_names) and all(
+            report.start == self.start
+            and report.has_leader
+            and not (report.is_coordinating or report.is_restart_planned or report.degradations)
+            for report in reports
+        )
+
+    async def wait_for_next_poll(self, interval_seconds: float) -> None:
+        """A steady state lengthens the wait, until a child's verdict or another poll ends it."""
+        for _ in range(_STEADY_POLL_FACTOR):
+            await asyncio.sleep(interval_seconds)
+            if not self.is_steady():
+                return
 
     def is_ledger_superseded(self) -> bool:
         headers = [item for summary in self._peer_summaries.values() for item in summary.headers]

@@ -135,7 +135,7 @@ class RestartCauses:
         exchange = self._exchange
         leaderless_seconds = 0.0
         while True:
-            await asyncio.sleep(_POLL_SECONDS)
+            await exchange.wait_for_next_poll(_POLL_SECONDS)
             exchange.has_leader = await is_member_healthy(self._gateway)
             if exchange.has_leader:
                 self._max_leaderless_seconds = MIN_LEADERLESS_SECONDS

@@ -193,7 +193,7 @@ class ReplicaRuntime:
             if self._exchange.find_running_generation() not in (start, None):
                 self._children.request_task(None)
                 return Restart("the other replicas have started another generation")
-            await asyncio.sleep(_REPORT_INTERVAL_SECONDS)
+            await self._exchange.wait_for_next_poll(_REPORT_INTERVAL_SECONDS)
 
     async def _serve_forever(self) -> NoReturn:
         await retry_until_available(self._gateway.get_status, _START_POLL_SECONDS)

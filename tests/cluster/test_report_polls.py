@@ -1,0 +1,46 @@
+"""A supervisor polls its peers and etcd less often only while nothing is wrong."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+
+from secagg.cluster.peer_messages import Report
+from secagg.cluster.reports import ReportExchange
+
+
+def count_intervals(monkeypatch, peer_changes, *, has_leader=True, degradations=None):
+    """`peer_changes` are fields of the report of replica c, or None if it is unreachable."""
+    config = SimpleNamespace(name="a", replicas=[SimpleNamespace(name=name) for name in "abc"])
+    disk = SimpleNamespace(rejected_ids=frozenset())
+    exchange = ReportExchange(config, disk, None, lambda: degradations or {})
+    exchange.start, exchange.has_leader = "current", has_leader
+    fields = {"start": "current", "has_leader": True}
+    exchange.reports = {name: Report(name=name, **fields) for name in "ab"}
+    if peer_changes is not None:
+        exchange.reports["c"] = Report(name="c", **fields | peer_changes)
+    monkeypatch.setattr(asyncio, "sleep", sleep := AsyncMock())
+    asyncio.run(exchange.wait_for_next_poll(0.5))
+    return sleep.await_count
+
+
+def test_steady_cluster_is_polled_in_every_third_interval(monkeypatch):
+    assert count_intervals(monkeypatch, {}) == 3
+
+
+@pytest.mark.parametrize(
+    ("peer_changes", "options"),
+    [
+        pytest.param(None, {}, id="unreachable_peer"),
+        pytest.param({"start": "other"}, {}, id="other_generation"),
+        pytest.param({"has_leader": False}, {}, id="leaderless_peer"),
+        pytest.param({"is_coordinating": True}, {}, id="rebuild"),
+        pytest.param({"is_restart_planned": True}, {}, id="planned_restart"),
+        pytest.param({"degradations": {"a": "it is slow"}}, {}, id="verdict_of_a_peer"),
+        pytest.param({}, {"has_leader": False}, id="leaderless"),
+        pytest.param({}, {"degradations": {"a": "it is slow"}}, id="own_verdict"),
+    ],
+)
+def test_any_fault_restores_the_short_interval(monkeypatch, peer_changes, options):
+    assert count_intervals(monkeypatch, peer_changes, **options) == 1
