@@ -16,3 +16,9 @@ Compared with the diff by a model that wrote none of it. The changes are as stri
 
 - `retry_publishes_unaided_when_a_site_returns_after_a_revealed_sum` became a test without any retry, and was not listed. Its fault is restored as `protocol/test_attempts.py::test_site_that_missed_the_opened_vector_is_not_added_alone`.
 - The simulator now excuses every `retry_rule` abort after an opened vector, even if a set was permitted. That stands, because `leader_finds_a_set_whenever_the_rule_permits_one` compares the leader with all subsets.
+| `dashboard/test_page.py` | A held trainer now holds the phase `report`, not `upload`. |
+| `cluster/test_eviction.py`, two revoked members of five | It first waits until every core answers. The assertions are unchanged. |
+
+Three deterministic cases failed at 7024b62 and passed, unchanged, after unrelated commits had shifted their timing: two of
+`test_degraded_replica_adds_at_most_20_seconds` (23.7 and 22.0 s; TEST-4), and `test_idle_site_fetches_a_model_only_if_its_link_is_slow`,
+in which a trainer missed the report deadline. Neither cause is fixed.

@@ -240,6 +240,10 @@ def test_two_revoked_members_of_five_lose_their_votes_and_a_commit_still_needs_t
     with create_replicas(tmp_path, 5) as replicas:
         authority = trust_authority(tmp_path, replicas)
         start_replicas(*replicas)
+        # A survivor whose core does not answer yet would be removed by the first version.
+        replicas[0].write_value("key", b"1")
+        assert_all_are_voters(replicas, {})
+        assert [replica.read_value("key") for replica in replicas] == [b"1"] * 5
         survivors, revoked = replicas[:3], replicas[3:]
         processes = list_etcd_processes(survivors)
 

@@ -120,7 +120,7 @@ def test_page_follows_a_cluster_through_a_round_and_an_outage(tmp_path, browser,
         ]
         try:
             wait_for_text(browser, "#round", "for version 3", "1 training", "Deadline in")
-            wait_for_text(browser, "[aria-current]", "upload")
+            wait_for_text(browser, "[aria-current]", "report")
             wait_for_text(browser, "#site-software", f"{SOFTWARE_VERSION}: 4 sites")
             wait_for_text(browser, "#curves", "loss 0.3333 version 2")
             wait_for_text(browser, "#cut-offs", f"West {MARKUP} store-4 1", "training failed")
