@@ -1,17 +1,29 @@
 """The migration of three replicas, through their released etcd cluster."""
 
+import asyncio
+import contextlib
 import json
 import shutil
 import subprocess
 import sys
+import zlib
 
 import pytest
 
+from secagg.cluster.etcd_binary import require_etcd
+from secagg.cluster.etcd_process import (
+    build_etcd_command,
+    create_local_gateway_context,
+    get_local_gateway_url,
+    start_etcd,
+)
 from secagg.cluster.migration.export import DamagedStoreError
 from secagg.cluster.migration.files import get_etcd_directory, get_guard_path, has_released_store
 from secagg.cluster.migration.guards import Guard, select_current_guards, verify_progress
 from secagg.cluster.status import read_supervisor_status
+from secagg.errors import UnavailableError
 from secagg.protocol.rounds.state import get_version_key
+from secagg.storage.etcd_gateway import EtcdGateway
 from secagg.storage.files import read_state_file, write_state_file
 from secagg.storage.ledger.directory import open_node_ledger
 from tests.support.commands import read_error_output, read_json_output
@@ -165,6 +177,50 @@ def test_loss_on_every_replica_is_refused(extract_federation, damage, expected_r
 
     assert all(map(has_released_store, nodes))
     assert list(map(hash_released_files, nodes)) == original_files
+
+
+async def commit_released_record(nodes, key, value):
+    """Commit a record with the released etcd directories of `nodes`. No `guard.json` changes."""
+    stored_key = b"data/" + key.encode()
+    checksum = zlib.crc32(value, zlib.crc32(stored_key))
+    request = {"key": stored_key, "value": b"\x01" + checksum.to_bytes(4) + value}
+    async with contextlib.AsyncExitStack() as stack, asyncio.timeout(120):
+        for node in nodes:
+            command = build_etcd_command(node, get_etcd_directory(node), ())
+            await stack.enter_async_context(start_etcd(command, node.path / "test-etcd.log"))
+        gateway = EtcdGateway(
+            get_local_gateway_url(nodes[0].config), create_local_gateway_context(nodes[0])
+        )
+        stack.push_async_callback(gateway.close)
+        while True:
+            with contextlib.suppress(UnavailableError):
+                return await gateway.call_with_resend("kv/put", request)
+            await asyncio.sleep(0.2)
+
+
+@pytest.mark.parametrize("intact_index", [0, 2])
+def test_last_write_survives_a_rolled_back_disk_beside_a_lagging_one(
+    extract_federation, tmp_path, monkeypatch, intact_index
+):
+    """The only member with the write starts last, so the other two could elect a leader."""
+    deployment = extract_federation(3, 3)
+    nodes = list(deployment.cluster.nodes.values())
+    intact, rolled_back = nodes[intact_index], nodes[1]
+    snapshot_path = shutil.copytree(get_etcd_directory(rolled_back), tmp_path / "snapshot")
+    asyncio.run(commit_released_record([intact, rolled_back], "secagg/last-write", b"confirmed"))
+    shutil.rmtree(get_etcd_directory(rolled_back))
+    snapshot_path.rename(get_etcd_directory(rolled_back))
+    (wrapper_path := tmp_path / "delayed-etcd").write_text(
+        f'#!/bin/sh\n[ "$1" = --name={intact.config.name} ] && sleep 5\n'
+        f'exec {require_etcd()} "$@"\n'
+    )
+    wrapper_path.chmod(0o755)
+    monkeypatch.setenv("SECAGG_ETCD", str(wrapper_path))
+
+    with deployment:
+        wait_until(lambda: not has_released_store(nodes[0]), "replica-1 has migrated")
+
+    assert read_all_records(nodes[0]).get("secagg/last-write") == b"confirmed"
 
 
 def test_cluster_that_never_ran_starts_from_its_genesis(extract_federation):

@@ -3,6 +3,8 @@
 One disk cannot show which of its last log entries were committed, so the replicas start their
 released etcd cluster once more, each on a copy of its directory. They first wait until every
 replica runs this release: a copy must never vote in a cluster that still accepts writes.
+A rolled-back disk would vote for a log that lacks the last writes, so the most recent logs
+campaign first.
 
 The first of them by name exports the records and commits its ledger. Each of the others copies that
 ledger, so only one export ever becomes visible, however often a replica is killed.
@@ -41,6 +43,7 @@ from secagg.cluster.migration.guards import (
     select_current_guards,
     verify_progress,
 )
+from secagg.cluster.migration.log_position import read_log_position
 from secagg.cluster.peer_messages import Request
 from secagg.cluster.peers import SUMMARY_TIMEOUT_SECONDS, PeerClient, serve_peers
 from secagg.cluster.rebuild_rules import LedgerSummary
@@ -61,6 +64,8 @@ _RETRY_SECONDS = 2.0
 _QUORUM_WARNING_SECONDS = 30.0
 _SLOW_MEMBER_SECONDS = 5.0
 """How long the export waits for further members' copies, after the first one."""
+_LAGGING_MEMBER_FLAGS = ("--election-timeout=50000", "--initial-election-tick-advance=false")
+"""etcd's maximum timeout. Such a member campaigns only if no more recent one could for 50 s."""
 
 
 class MigrationRequest(Request, frozen=True):
@@ -70,6 +75,8 @@ class MigrationRequest(Request, frozen=True):
 class MigrationReport(msgspec.Struct, frozen=True):
     guard: Guard
     has_log: bool
+    log_position: tuple[int, int]
+    """The term and the index of the last entry. The highest log has every committed entry."""
 
 
 class ReplicatedMigration:
@@ -82,7 +89,8 @@ class ReplicatedMigration:
         self._replica_names = [replica.name for replica in node.config.replicas]
         # On a directory without a log, etcd would start a new, empty cluster.
         has_log = any(files.get_etcd_directory(node).glob("member/wal/*.wal"))
-        self._report = MigrationReport(read_guard(node), has_log)
+        log_position = read_log_position(files.get_etcd_directory(node))
+        self._report = MigrationReport(read_guard(node), has_log, log_position)
         self._peers = PeerClient(node.config, create_peer_client_context(node))
 
     async def run(self) -> None:
@@ -155,6 +163,9 @@ class ReplicatedMigration:
         guards = {name: report.guard for name, report in reports.items()}
         current = select_current_guards(guards, len(self._replica_names))
         member_names = [name for name in sorted(current) if reports[name].has_log]
+        is_lagging = any(
+            reports[name].log_position > self._report.log_position for name in member_names
+        )
 
         async def wait_for_change() -> None:
             while True:
@@ -168,11 +179,11 @@ class ReplicatedMigration:
         )
         return await run_until_first_returns(
             wait_for_change(),
-            *([self._run_etcd()] if self._name in member_names else []),
+            *([self._run_etcd(is_lagging)] if self._name in member_names else []),
             *([self._export_entries(member_names, guards)] if self._name == min(reports) else []),
         )
 
-    async def _run_etcd(self) -> NoReturn:
+    async def _run_etcd(self, is_lagging: bool) -> NoReturn:
         """A member may exit because it was removed. The others then form the quorum without it."""
         node, log_path = self._node, files.get_etcd_directory(self._node).with_name("etcd.log")
         while True:
@@ -181,7 +192,8 @@ class ReplicatedMigration:
                     lambda: shutil.copytree(files.get_etcd_directory(node), path / "etcd")
                 )
                 flags = await EtcdRevocationList(node, path / "revoked.crl").prepare_flags()
-                command = build_etcd_command(node, path / "etcd", flags)
+                election_flags = _LAGGING_MEMBER_FLAGS if is_lagging else ()
+                command = build_etcd_command(node, path / "etcd", [*flags, *election_flags])
                 async with start_etcd(command, log_path) as process:
                     exit_code = await process.wait_for_exit()
             warn_once(logger, f"etcd exited on the copy with exit_code={exit_code}; see {log_path}")
