@@ -1,6 +1,7 @@
 """Restores of a damaged backup without parity files, and onto unusual data directories."""
 
 import asyncio
+import itertools
 import json
 import os
 import shutil
@@ -17,16 +18,18 @@ from secagg.administration.backup_verification import verify_backup
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.operators import create_operator
 from secagg.administration.recovery_sources import Survey
-from secagg.cluster.migration.files import has_released_store
+from secagg.cluster.migration.files import finish_migration, has_released_store
 from secagg.cluster.rebuild_rules import LedgerSummary
 from secagg.errors import ConfigurationError, ProtocolError
+from secagg.protocol.rounds.state import get_version_key
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import read_intact_blob, read_model
+from secagg.storage.ledger.directory import LedgerDirectory
 from secagg.storage.parity import get_parity_path, write_parity
 from tests.support.commands import COMMAND, read_error_output, run_command
 from tests.support.corruption import flip_bit
 from tests.support.directories import hash_files
-from tests.support.ledger_files import read_stored_state
+from tests.support.ledger_files import read_all_records, read_stored_state
 from tests.upgrade.released import BACKUP_VERSION, HEAD_VERSION, extract_archive, lock_ports
 
 
@@ -287,3 +290,37 @@ def test_store_that_only_a_majority_can_convert_needs_confirmation(tmp_path):
 
     assert read_stored_state(node).head_manifest.version == BACKUP_VERSION
     assert not has_released_store(node)
+
+
+def test_interrupted_restore_leaves_the_unconverted_store_or_the_whole_backup(
+    tmp_path, monkeypatch
+):
+    """Each run fails at a later write of a ledger, or at a later rename of a directory."""
+    node = extract_archive(tmp_path, 3).node_directories[0]
+    expected_files = hash_files(etcd_directory := node.data_directory / "consensus/etcd")
+    monkeypatch.setattr(
+        restore, "survey_replicas", mock.AsyncMock(return_value=Survey(LedgerSummary()))
+    )
+
+    def inject_failure(function, call_indexes, failing_index):
+        def call_function(*arguments, **options):
+            if next(call_indexes) == failing_index:
+                raise InterruptedError
+            return function(*arguments, **options)
+
+        return call_function
+
+    for failing_index in range(20):
+        call_indexes = itertools.count()
+        with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+            for owner, name in [(LedgerDirectory, "write_entries"), (type(tmp_path), "rename")]:
+                function = inject_failure(getattr(owner, name), call_indexes, failing_index)
+                patch.setattr(owner, name, function)
+            run_restore(Backup(tmp_path / "backup"), node)
+        finish_migration(node)  # The first step of the replica's next start.
+        if not has_released_store(node):
+            break
+        assert hash_files(etcd_directory) == expected_files
+
+    assert read_stored_state(node).head_manifest.version == BACKUP_VERSION
+    assert set(map(get_version_key, range(BACKUP_VERSION + 1))) <= read_all_records(node).keys()

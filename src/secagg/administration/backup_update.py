@@ -101,9 +101,7 @@ class _BackupRun:
         stored_entry = self._read_stored_entry()
         head = await client.get_head(self._read_pinned_manifests())
         await self._require_stored_head(head, stored_entry)
-        entry = await client.get_released_entry(head.manifest.version, leader_name)
-        if not leader_name and stored_entry and _is_later_entry(stored_entry.header, entry.header):
-            entry = stored_entry
+        entry, is_from_leader = await self._select_entry(head, leader_name, stored_entry)
         state = wire.decode(entry.state, ClusterState)
         verify_policy(config.authority_key, state.signed_policy)
         signed_renewals = await self._copy_renewals(state.renewals)
@@ -152,9 +150,22 @@ class _BackupRun:
             index.head_version,
             index.head_digest.hex(),
             self._downloaded_count,
-            leader_name == state.leader,
+            is_from_leader and leader_name == state.leader,
             sorted(self._incomplete_versions | self._unverified_versions),
         )
+
+    async def _select_entry(
+        self, head: EncodedManifest, leader_name: str | None, stored_entry: Entry | None
+    ) -> tuple[Entry, bool]:
+        """Return the newest entry, and whether the leader served it. Any other replica may lag."""
+        if leader_name:
+            with contextlib.suppress(UnavailableError):
+                entry = await self._client.get_released_entry(head.manifest.version, leader_name)
+                return entry, True
+        entry = await self._client.get_released_entry(head.manifest.version, None)
+        if stored_entry and _is_later_entry(stored_entry.header, entry.header):
+            entry = stored_entry
+        return entry, False
 
     def _read_stored_entry(self) -> Entry | None:
         ledger, previous = self._backup.ledger, self._previous

@@ -1,7 +1,6 @@
 """The client of the read and operator API. It trusts digests and signatures, not replicas."""
 
 import asyncio
-import contextlib
 import io
 import itertools
 import os
@@ -245,7 +244,8 @@ class ClusterClient:
     async def get_released_entry(self, min_version: int, leader_name: str | None) -> Entry:
         """Return the newest ledger entry that a replica has released. Works without a quorum.
 
-        Its head is at least `min_version`. Only the leader's is never behind a confirmed command.
+        Its head is at least `min_version`. With `leader_name`, only that replica is asked, because
+        only the leader's entry is never behind a confirmed command.
         """
         entries: dict[str, Entry] = {}
 
@@ -259,11 +259,10 @@ class ClusterClient:
                 )
             entries[endpoint.name] = entry
 
-        leaders = [endpoint for endpoint in self._endpoints if endpoint.name == leader_name]
-        with contextlib.suppress(UnavailableError):
-            if leaders:
-                await request_first(leaders, ask_replica, self.timeout_seconds)
-                return entries[leaders[0].name]
+        if leader_name:
+            leaders = [endpoint for endpoint in self._endpoints if endpoint.name == leader_name]
+            await request_first(leaders, ask_replica, self.timeout_seconds)
+            return entries[leader_name]
         await self._request_first(ask_replica)
         await request_all(self._endpoints[1:], ask_replica, HEAD_GRACE_SECONDS)
         return max(entries.values(), key=lambda entry: entry.header.position)

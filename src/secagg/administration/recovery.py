@@ -37,6 +37,7 @@ from secagg.cluster.data_replacement import (
     lock_node_directory,
     require_service_user,
 )
+from secagg.cluster.migration.files import has_released_store
 from secagg.cluster.migration.single_replica import migrate_stopped_replica
 from secagg.cluster.rebuild_rules import LedgerSummary, is_recovery_entry, plan_recovery
 from secagg.cluster.recovery_entry import commit_recovery_entry
@@ -49,7 +50,12 @@ from secagg.protocol import wire
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_policy
 from secagg.protocol.messages import Endpoint
-from secagg.protocol.rounds.state import ClusterState, get_roster_key, get_version_key
+from secagg.protocol.rounds.state import (
+    ClusterState,
+    get_audit_key,
+    get_roster_key,
+    get_version_key,
+)
 from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import is_snapshot, list_stored_blobs, read_intact_blob, read_model
@@ -60,6 +66,7 @@ from secagg.storage.ledger.genesis import create_genesis_entry
 from secagg.storage.ledger.index import MissingEntryError, RecordIndex, read_records
 from secagg.transport.client import HttpClient
 
+AUDIT_PREFIX = get_audit_key(0).rstrip("0")
 _BLOB_TIMEOUT_SECONDS = 600.0
 _WORKER_START_SECONDS = 30.0
 """A replica that has just been started answers as a supervisor before it serves blobs."""
@@ -287,7 +294,17 @@ async def _find_later_history(
     if header is None or header == _select_regular_head(holders):
         return None
     entry = await pool.load_entry(header.id)
-    return entry if get_entry_version(entry) >= get_entry_version(recovery) else None
+    if get_entry_version(entry) != get_entry_version(recovery):
+        return entry if get_entry_version(entry) > get_entry_version(recovery) else None
+    # A recovery replaces the counters, so only the commands order two heads of one version.
+    chain, recovery_chain = await pool.load_chain(header), await pool.load_chain(recovery.header)
+    is_earlier = not chain.gaps and _list_command_keys(chain) < _list_command_keys(recovery_chain)
+    return None if is_earlier else entry
+
+
+def _list_command_keys(chain: Chain) -> set[str]:
+    keys = (key for header in chain.headers for key in header.record_keys)
+    return {key for key in keys if key.startswith(AUDIT_PREFIX)}
 
 
 def _list_linked_manifests(
@@ -423,16 +440,23 @@ async def _commit_recovery(
     state = continuation.state
     await load_revocations(node).add_entries(state.signed_revocations)  # For etcd's start.
     audit_records = discard.create_records(node.config, state) if discard else {}
+    new_chain: list[Entry] = []
+    if has_released_store(node):  # It must stay in place until the whole ledger replaces it.
+        new_chain = list(create_import_entries(sorted(source.records.items())))
+    tip_id = (
+        new_chain[-1].id if new_chain else await asyncio.to_thread(_write_chain, ledger, source)
+    )
     content = Entry(
         job_id=source.head.job_id,
         generation=0,
         offset=0,
-        previous=await asyncio.to_thread(_write_chain, ledger, source),
+        previous=tip_id,
         state=wire.encode(state),
         records={get_version_key(state.head_manifest.version): state.head} | audit_records,
         deleted_keys=tuple(continuation.deleted_keys),
     )
-    commit_recovery_entry(node, plan_recovery(survey.own_summary, other_summaries), content)
+    plan = plan_recovery(survey.own_summary, other_summaries)
+    commit_recovery_entry(node, plan, content, new_chain)
     has_blob = BlobStore(node.blob_directory).has_blob
     incomplete_versions = [
         manifest.version

@@ -20,6 +20,7 @@ from secagg.administration.blob_copy import find_data_directory
 from secagg.administration.discarded_versions import DiscardVersions
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.administration.recovery import (
+    AUDIT_PREFIX,
     RestoreReport,
     check_replica,
     install_chain,
@@ -31,24 +32,19 @@ from secagg.cluster.data_replacement import (
     finish_replacement,
     lock_node_directory,
 )
-from secagg.cluster.migration.files import (
-    has_released_store,
-    replace_released_store,
-)
+from secagg.cluster.migration.files import has_released_store
 from secagg.cluster.migration.single_replica import migrate_stopped_replica
 from secagg.configuration import Genesis, NodeDirectory
 from secagg.errors import ConfigurationError
 from secagg.protocol import wire
 from secagg.protocol.operations import AuditRecord
-from secagg.protocol.rounds.state import get_audit_key, get_roster_key
+from secagg.protocol.rounds.state import get_roster_key
 from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import read_intact_blob
 from secagg.storage.ledger.directory import LedgerDirectory, open_node_ledger
 from secagg.storage.ledger.entry import Entry, create_import_entries
 from secagg.storage.parity import correct_blob
-
-_AUDIT_PREFIX = get_audit_key(0).rstrip("0")
 
 
 @dataclass(frozen=True)
@@ -122,8 +118,6 @@ async def restore_backup(
         confirm_plan(RestorePlan(verified.damage, later_data))
         _copy_blobs(backup, verified, version, node, report_progress)
         entries = _create_entries(index, verified, node, genesis)
-        if has_released_store(node):
-            replace_released_store(node, [])
         report = await install_chain(node, entries, survey, version, discard)
     return replace_fields(report, backup_damage=verified.damage)
 
@@ -221,7 +215,7 @@ def _create_entries(
     records = {get_roster_key(blob.digest): wire.encode(blob) for blob in rosters}
     records |= _read_own_commands(node) | history.records
     records |= create_aggregator_records(index, signed_renewals)
-    commands = (value for key, value in records.items() if key.startswith(_AUDIT_PREFIX))
+    commands = (value for key, value in records.items() if key.startswith(AUDIT_PREFIX))
     command_numbers = (wire.decode(value, AuditRecord).sequence_number + 1 for value in commands)
     state = replace(
         state,
@@ -251,5 +245,5 @@ def _read_own_commands(node: NodeDirectory) -> dict[str, bytes]:
         key: value
         for entry in filter(None, map(ledger.read_entry, ledger.list_ids()))
         for key, value in entry.records.items()
-        if key.startswith(_AUDIT_PREFIX)
+        if key.startswith(AUDIT_PREFIX)
     }
