@@ -64,6 +64,14 @@ def inject_second_survivor_set(history):
     history.audit.append({**get_audit_record(history, "reveal"), "survivors": "AQ=="})
 
 
+def inject_second_reporter_set(history):
+    history.audit.append({**get_audit_record(history, "size_sum"), "reporters": "/wA="})
+
+
+def inject_second_plan(history):
+    history.audit.append({**get_audit_record(history, "upload"), "encoding_digest": "changed"})
+
+
 def inject_missing_survivors(history):
     del get_minority_fault_entry(history)["survivors"][2:]
 
@@ -125,6 +133,8 @@ INJECTIONS = (
     (inject_duplicate_survivor, promises.check_average),
     (inject_second_survivor_set, promises.check_share_separation),
     (inject_second_survivor_set, promises.check_thresholds),
+    (inject_second_reporter_set, promises.check_report_sums),
+    (inject_second_plan, promises.check_report_sums),
     (inject_missing_survivors, promises.check_audit_coverage),
     (inject_missing_survivors, promises.check_thresholds),
     (inject_missing_survivors, promises.check_live_sites_counted),

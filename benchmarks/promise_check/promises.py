@@ -63,8 +63,7 @@ def check_average(history):
     for record in history.list_events("comparison"):
         version = record["version"]
         for name, result in record["tensors"].items():
-            previous = comparisons.get(version - 1, {}).get(name, result)
-            magnitude = max(result["magnitude"], previous["magnitude"])
+            magnitude = result["magnitude"]
             limit = entries[version]["error_bound"] if result["magnitude"] else 0
             tensor_limit = min(ACCURACY_FLOOR * magnitude, result.get("tensor_error_bound", limit))
             bounds = {"error": limit, "error_beyond_ulp": tensor_limit}
@@ -102,6 +101,25 @@ def check_share_separation(history):
             yield f"{client} created keys {count} times for run {run}"
 
 
+def check_report_sums(history):
+    """P3: a run opens each report sum for one set of min_survivors or more, and has one plan."""
+    minimum = history.get_min_survivors()
+    samples = {record["run"]: record["sample"] for record in history.audit if "sample" in record}
+    values = defaultdict(set)
+    for record in history.audit:
+        if record["event"] in ("size_sum", "bound_sum"):
+            values[record["run"], record["event"]].add(record["reporters"])
+            count = len(decode_site_indexes(record["reporters"], samples[record["run"]]))
+            if count < minimum:
+                yield f"attempt {record['attempt']} has a {record['event']} of {count} sites"
+        elif record["event"] == "upload":
+            values[record["run"], "bound_sum"].add(record["participants"])
+            values[record["run"], "encoding_digest"].add(record["encoding_digest"])
+    for (run, name), distinct in values.items():
+        if len(distinct) > 1:
+            yield f"run {run} has {len(distinct)} values of {name}"
+
+
 def check_audit_coverage(history):
     """The audit logs hold each published survivor set, and each committed upload with its keys."""
     if count := sum(record["event"] == "unreadable" for record in history.audit):
@@ -109,7 +127,7 @@ def check_audit_coverage(history):
     revealed = get_revealed_sets(history)
     uploads = {(r["client"], r["run"]) for r in history.audit if r["event"] == "upload"}
     audited = {(r["client"], r.get("attempt"), r["event"]) for r in history.audit}
-    for record, event in product(history.list_events("committed"), ("keys", "upload")):
+    for record, event in product(history.list_events("committed"), ("keys", "report", "upload")):
         if (record["client"], record["attempt"], event) not in audited:
             yield f"{record['client']} has no {event} line for attempt {record['attempt']}"
     end = max(fault.end for fault in history.faults)
@@ -206,7 +224,7 @@ def iterate_rounds_with_minority_faults(history):
 
 
 def check_no_abort(history):
-    """P6: a round that overlaps only minority faults has one attempt, or two at JUMP_VERSION."""
+    """P6: a round that overlaps only minority faults has one attempt."""
     attempts = defaultdict(set)
     for record in history.audit:
         if record["event"] == "keys":
@@ -215,7 +233,7 @@ def check_no_abort(history):
         version = entry["version"]
         if attempts[version] and attempts[version - 1]:
             count = max(attempts[version]) - max(attempts[version - 1])
-            if count > (2 if version == workload.JUMP_VERSION + 1 else 1):
+            if count > 1:
                 yield f"version {version} took {count} attempts during {descriptions}"
 
 
@@ -300,6 +318,7 @@ CHECKS = (
     check_durability,
     check_average,
     check_share_separation,
+    check_report_sums,
     check_audit_coverage,
     check_samples,
     check_thresholds,

@@ -5,48 +5,37 @@ import contextlib
 import csv
 import json
 import os
+import random
 import shutil
-import signal
 import subprocess
 import sys
 import time
-from itertools import permutations
 from pathlib import Path
 
-SCRIPT_DIRECTORY = Path(__file__).resolve().parent
-REPLICAS = ["replica-1", "replica-2", "replica-3"]
-ADDRESSES = {name: f"192.0.2.{name[-1]}" for name in REPLICAS} | {"clients": "192.0.2.100"}
-UNUSED_MAC_ADDRESS = "02:00:00:00:00:99"
+from cluster import (
+    ADDRESSES,
+    REPLICAS,
+    SCRIPT_DIRECTORY,
+    Cluster,
+    run_command,
+    start_process,
+    wait_until,
+)
+
 SITE_COUNT = 14
 KILLED_SITE_COUNT = 2
 PARAMETER_COUNT = 1_000_000
 SETTINGS = "round_seconds=40 back_to_back=true sample_size=12 min_survivors=7 worker_count=1"
 FAULT_SECONDS = 12
 GAP_SECONDS = 11
-TIMEOUT_SECONDS = 90
+FAULT_COLUMNS = ["start", "end", "kind", "replicas", "description"]
+RANDOM_FAULT_SECONDS = (0, 0.5, 2, 4, 12)
 
 
-def run_command(command):
-    return subprocess.run(command.split(), check=True, text=True, stdout=subprocess.PIPE).stdout
-
-
-def wait_until(predicate, description):
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not predicate():
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"expected {description} within {TIMEOUT_SECONDS} s")
-        time.sleep(0.2)
-
-
-def start_process(command, log_path):
-    with Path(log_path).open("a") as log:
-        return subprocess.Popen(command, stdout=log, stderr=log)
-
-
-def start_recorder(arguments, seed, log_path):
+def start_recorder(arguments, seed, log_path, prefix=""):
     options = ["--output=records", f"--seed={seed}"]
     command = [sys.executable, SCRIPT_DIRECTORY / "record.py", *arguments.split(), *options]
-    return start_process(command, log_path)
+    return start_process([*prefix.split(), *command], log_path)
 
 
 def get_last_event(reader, event):
@@ -58,102 +47,6 @@ def get_last_event(reader, event):
 
 def get_status():
     return get_last_event("status", "status").get("status", {})
-
-
-def get_namespace(pid):
-    with contextlib.suppress(OSError):
-        return Path(f"/proc/{pid}/ns/net").readlink()
-    return None
-
-
-class Cluster:
-    """Replicas in one network namespace each. Each fault method is a context manager."""
-
-    def __init__(self):
-        self.holder_pids = {"clients": os.getpid()}
-        run_command("ip link set lo up")
-        run_command("ip link add eth0 type bridge")
-        for name in REPLICAS:
-            self.create_namespace(name)
-        for name, address in ADDRESSES.items():
-            self.run_on(name, f"ip address add {address}/24 dev eth0")
-            self.run_on(name, "ip link set eth0 up")
-            self.set_rate(name, 100 if name == "clients" else 1000)
-
-    def create_namespace(self, name):
-        pid = subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid
-        wait_until(lambda: get_namespace(pid) != get_namespace("self"), f"a namespace for {name}")
-        self.holder_pids[name] = pid
-        run_command(f"ip link add {name} type veth peer name eth0 netns {pid}")
-        run_command(f"ip link set {name} master eth0 up")
-        self.run_on(name, "ip link set lo up")
-
-    def run_on(self, name, command):
-        run_command(f"nsenter -t {self.holder_pids[name]} -n {command}")
-
-    def set_rate(self, name, megabits):
-        limits = f"rate {megabits}mbit burst 256kb latency 50ms"
-        self.run_on(name, f"tc qdisc replace dev eth0 root tbf {limits}")
-
-    def start_replicas(self, names):
-        for name in names:
-            command = f"nsenter -t {self.holder_pids[name]} -n secagg coordinator run"
-            start_process([*command.split(), f"federation/coordinators/{name}"], f"{name}.log")
-
-    def signal_replicas(self, names, signal_number):
-        holder_pids = [self.holder_pids[name] for name in names]
-        namespaces = set(map(get_namespace, holder_pids))
-        for pid in [int(path.name) for path in Path("/proc").glob("[0-9]*")]:
-            if pid not in holder_pids and get_namespace(pid) in namespaces:
-                with contextlib.suppress(ProcessLookupError):
-                    os.kill(pid, signal_number)
-
-    @contextlib.contextmanager
-    def kill_replicas(self, names):
-        self.signal_replicas(names, signal.SIGSTOP)  # A running supervisor would restart children.
-        self.signal_replicas(names, signal.SIGKILL)
-        yield
-        self.start_replicas(names)
-
-    @contextlib.contextmanager
-    def erase_disks(self, names):
-        with self.kill_replicas(names):
-            yield
-            for name in names:
-                shutil.rmtree(f"federation/coordinators/{name}/data")
-
-    @contextlib.contextmanager
-    def pause_replicas(self, names):
-        self.signal_replicas(names, signal.SIGSTOP)
-        yield
-        self.signal_replicas(names, signal.SIGCONT)
-
-    @contextlib.contextmanager
-    def throttle_uplinks(self, names):
-        for name in names:
-            self.set_rate(name, 2)
-        yield
-        for name in names:
-            self.set_rate(name, 1000)
-
-    @contextlib.contextmanager
-    def drop_packets(self, pairs):
-        """Silently drop the packets of each (source, destination) through a wrong ARP entry."""
-        for source, destination in pairs:
-            entry = f"{ADDRESSES[destination]} lladdr {UNUSED_MAC_ADDRESS} nud permanent"
-            self.run_on(source, f"ip neighbor replace {entry} dev eth0")
-        yield
-        for source, destination in pairs:
-            self.run_on(source, f"ip neighbor delete {ADDRESSES[destination]} dev eth0")
-
-    def isolate_replicas(self, names):
-        return self.drop_packets([p for p in permutations(ADDRESSES, 2) if set(p) & set(names)])
-
-    def partition_from_peers(self, names):
-        return self.drop_packets([p for p in permutations(REPLICAS, 2) if set(p) & set(names)])
-
-    def drop_outbound_packets(self, names):
-        return self.drop_packets([p for p in permutations(ADDRESSES, 2) if p[0] in names])
 
 
 # (fault, slice of the replicas with the leader first)
@@ -168,9 +61,19 @@ SCHEDULE = (
     (Cluster.partition_from_peers, slice(0, 3)),
     (Cluster.kill_replicas, slice(0, 3)),
 )
+RESTARTS = (Cluster.kill_replicas, Cluster.terminate_replicas)
+DISK_FAULTS = (Cluster.erase_disks, Cluster.roll_back_disks, Cluster.corrupt_files)
+OTHER_FAULTS = (
+    Cluster.kill_children,
+    Cluster.pause_children,
+    Cluster.pause_replicas,
+    Cluster.isolate_replicas,
+    Cluster.partition_from_peers,
+    Cluster.drop_outbound_packets,
+)
 
 
-def start_federation(cluster, seed):
+def start_federation(cluster, seed, has_slow_site):
     Path("records").mkdir()
     options = f"--sites={SITE_COUNT} --parameters={PARAMETER_COUNT} --seed={seed} --output=model"
     command = [sys.executable, SCRIPT_DIRECTORY / "record.py", "model", *options.split()]
@@ -181,36 +84,105 @@ def start_federation(cluster, seed):
     cluster.start_replicas(REPLICAS)
     for index, path in enumerate(sorted(Path("federation/sites").iterdir(), reverse=True)):
         lifetime = "--mean-lifetime=25" if index < KILLED_SITE_COUNT else ""
-        start_recorder(f"site {path} {lifetime}", seed, f"records/{path.name}.log")
+        is_slow = has_slow_site and index == KILLED_SITE_COUNT
+        prefix = cluster.get_command_prefix("slow-site") if is_slow else ""
+        start_recorder(f"site {path} {lifetime}", seed, f"records/{path.name}.log", prefix)
     start_recorder("readers federation/operator --scratch=scratch", seed, "readers.log")
     wait_until(lambda: get_status().get("head_version", 0) >= 2, "version 2")
 
 
-def inject_faults(cluster):
-    with Path("faults.csv").open("w", buffering=1) as file:
-        writer = csv.writer(file)
-        writer.writerow(["start", "end", "kind", "replicas", "description"])
-        for fault, selection in SCHEDULE:
-            leader = get_status()["leader"]
-            names = sorted(REPLICAS, key=lambda name: name != leader)[selection]
-            start = time.time()
-            with fault(cluster, names):
-                time.sleep(FAULT_SECONDS)
-            description = f"{fault.__name__} {' '.join(names)}"
-            writer.writerow([start, time.time(), "replicas", " ".join(names), description])
-            time.sleep(GAP_SECONDS)
+@contextlib.contextmanager
+def record_fault(names, description):
+    """Append one row to faults.csv, even if the fault raises. `names` are all disabled replicas."""
+    start = time.time()
+    try:
+        yield
+    finally:
+        with Path("faults.csv").open("a") as file:
+            csv.writer(file).writerow(
+                [start, time.time(), "replicas", " ".join(names), description]
+            )
 
 
-def record_run(seed):
+@contextlib.contextmanager
+def inject_fault(cluster, fault, names, disabled_names=()):
+    description = f"{fault.__name__} {' '.join(names)}"
+    with record_fault([*disabled_names, *names], description), fault(cluster, names):
+        yield
+
+
+def inject_fixed_faults(cluster):
+    for fault, selection in SCHEDULE:
+        leader = get_status()["leader"]
+        names = sorted(REPLICAS, key=lambda name: name != leader)[selection]
+        with inject_fault(cluster, fault, names):
+            time.sleep(FAULT_SECONDS)
+        time.sleep(GAP_SECONDS)
+
+
+def wait_until_healthy(cluster):
+    """Wait until every replica serves a version that was published after this call."""
+    start = time.time()
+
+    def get_fresh_status():
+        cluster.raise_if_replica_exited()
+        status = get_status()
+        return status if (status.get("wall_time") or 0) > start else {}
+
+    def is_healthy():
+        nodes = get_fresh_status().get("nodes", [])
+        return nodes and all(
+            node["state"] in ("leader", "following")
+            and node["supervisor"] == "serving"
+            and (node["head_version"] or 0) > version
+            for node in nodes
+        )
+
+    wait_until(get_fresh_status, "a status")
+    version = get_status()["head_version"]
+    wait_until(is_healthy, f"a version after {version} on every replica")
+
+
+def inject_random_faults(cluster, arguments):
+    """Each fault hits one replica. With `overlapping`, one or both others fail during it.
+
+    At most one disk is faulty at a time, so every promise holds without an operator.
+    """
+    generator = random.Random(f"faults {arguments.seed}")
+    deadline = time.monotonic() + arguments.seconds
+    while time.monotonic() < deadline:
+        first_name, *other_names = generator.sample(REPLICAS, len(REPLICAS))
+        if generator.random() < 0.5 and (leader := get_status()["leader"]) in other_names:
+            other_names[other_names.index(leader)] = first_name
+            first_name = leader
+        fault = generator.choice(RESTARTS + 2 * DISK_FAULTS + OTHER_FAULTS)
+        with inject_fault(cluster, fault, [first_name]):
+            time.sleep(generator.choice(RANDOM_FAULT_SECONDS))
+            if arguments.schedule == "overlapping":
+                choices = (*RESTARTS, Cluster.kill_children, Cluster.pause_replicas)
+                names = other_names[: generator.randint(1, 2)]
+                with inject_fault(cluster, generator.choice(choices), names, [first_name]):
+                    time.sleep(generator.uniform(0, 2))
+                time.sleep(generator.choice(RANDOM_FAULT_SECONDS[:-1]))
+        wait_until_healthy(cluster)
+        time.sleep(generator.uniform(0, 3))
+
+
+def record_run(arguments):
     """Run as PID 1 of the private namespaces, whose processes all end with this one."""
-    cluster = Cluster()
-    start_federation(cluster, seed)
-    inject_faults(cluster)
+    cluster = Cluster(arguments.seed, arguments.delay_milliseconds)
+    Path("faults.csv").write_text(",".join(FAULT_COLUMNS) + "\n")
+    start_federation(cluster, arguments.seed, arguments.slow_site)
+    if arguments.schedule == "fixed":
+        inject_fixed_faults(cluster)
+    else:
+        inject_random_faults(cluster, arguments)
     expected = get_status()["head_version"] + 2
     wait_until(
         lambda: get_last_event("comparison", "comparison").get("version", 0) >= expected,
         f"a comparison of version {expected}",
     )
+    cluster.raise_if_replica_exited()
     print(run_command("secagg model verify federation"), end="")
 
 
@@ -218,11 +190,17 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path, help="a new directory for records and logs")
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--schedule", choices=["fixed", "minority", "overlapping"], default="fixed")
+    parser.add_argument("--seconds", type=float, default=240, help="duration of a random schedule")
+    parser.add_argument(
+        "--delay-milliseconds", type=float, default=0, help="each way, on each replica's link"
+    )
+    parser.add_argument("--slow-site", action="store_true", help="limit one site's uplink")
     arguments = parser.parse_args()
     directory = arguments.output_directory
     if os.getpid() == 1:
         os.chdir(directory)
-        return record_run(arguments.seed)
+        return record_run(arguments)
     directory.mkdir(parents=True)
     environment = {k: v for k, v in os.environ.items() if k.lower() != "https_proxy"}
     unshare = ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
