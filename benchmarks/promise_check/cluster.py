@@ -196,6 +196,14 @@ class Cluster:
             pass
 
     @contextlib.contextmanager
+    def delete_directories(self, names):
+        """Delete `data` or one of its subdirectories while the replicas run."""
+        for name in names:
+            subdirectory = self.generator.choice([".", "ledger", "blobs", "staging", "consensus"])
+            shutil.rmtree(get_data_directory(name) / subdirectory, ignore_errors=True)
+        yield
+
+    @contextlib.contextmanager
     def kill_children(self, names):
         signal_processes(self.select_child_pids(names), signal.SIGKILL)
         yield

@@ -164,7 +164,8 @@ class Reader:
                 )
                 bounds = entries[version]["tensor_error_bounds"]
                 with safe_open(self.model_path, "numpy") as file:
-                    for index, name in enumerate(file.offset_keys() if bounds else ()):
+                    names = [name for name in file.offset_keys() if name != "backbone"]
+                    for index, name in enumerate(names if bounds else ()):
                         tensors[name]["tensor_error_bound"] = bounds[index]
                 self.record_event("comparison", version=version, tensors=tensors)
             base = model

@@ -24,7 +24,6 @@ from cluster import (
 
 SITE_COUNT = 14
 KILLED_SITE_COUNT = 2
-PARAMETER_COUNT = 1_000_000
 SETTINGS = "round_seconds=40 back_to_back=true sample_size=12 min_survivors=7 worker_count=1"
 FAULT_SECONDS = 12
 GAP_SECONDS = 11
@@ -62,7 +61,12 @@ SCHEDULE = (
     (Cluster.kill_replicas, slice(0, 3)),
 )
 RESTARTS = (Cluster.kill_replicas, Cluster.terminate_replicas)
-DISK_FAULTS = (Cluster.erase_disks, Cluster.roll_back_disks, Cluster.corrupt_files)
+DISK_FAULTS = (
+    Cluster.erase_disks,
+    Cluster.roll_back_disks,
+    Cluster.corrupt_files,
+    Cluster.delete_directories,
+)
 OTHER_FAULTS = (
     Cluster.kill_children,
     Cluster.pause_children,
@@ -73,18 +77,22 @@ OTHER_FAULTS = (
 )
 
 
-def start_federation(cluster, seed, has_slow_site):
+def start_federation(cluster, arguments):
+    seed = arguments.seed
     Path("records").mkdir()
-    options = f"--sites={SITE_COUNT} --parameters={PARAMETER_COUNT} --seed={seed} --output=model"
+    options = (
+        f"--sites={SITE_COUNT} --parameters={arguments.parameters} --seed={seed} --output=model"
+    )
     command = [sys.executable, SCRIPT_DIRECTORY / "record.py", "model", *options.split()]
     subprocess.run(command, check=True)
     hosts = " ".join(f"--host={ADDRESSES[name]}" for name in REPLICAS)
     settings = " ".join(f"--set={setting}" for setting in SETTINGS.split())
-    run_command(f"secagg init federation --model=model --sites={SITE_COUNT} {hosts} {settings}")
+    options = f"--model=model --frozen=backbone --sites={SITE_COUNT} {hosts} {settings}"
+    run_command(f"secagg init federation {options}")
     cluster.start_replicas(REPLICAS)
     for index, path in enumerate(sorted(Path("federation/sites").iterdir(), reverse=True)):
         lifetime = "--mean-lifetime=25" if index < KILLED_SITE_COUNT else ""
-        is_slow = has_slow_site and index == KILLED_SITE_COUNT
+        is_slow = arguments.slow_site and index == KILLED_SITE_COUNT
         prefix = cluster.get_command_prefix("slow-site") if is_slow else ""
         start_recorder(f"site {path} {lifetime}", seed, f"records/{path.name}.log", prefix)
     start_recorder("readers federation/operator --scratch=scratch", seed, "readers.log")
@@ -172,7 +180,7 @@ def record_run(arguments):
     """Run as PID 1 of the private namespaces, whose processes all end with this one."""
     cluster = Cluster(arguments.seed, arguments.delay_milliseconds)
     Path("faults.csv").write_text(",".join(FAULT_COLUMNS) + "\n")
-    start_federation(cluster, arguments.seed, arguments.slow_site)
+    start_federation(cluster, arguments)
     if arguments.schedule == "fixed":
         inject_fixed_faults(cluster)
     else:
@@ -190,6 +198,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path, help="a new directory for records and logs")
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--parameters", type=int, default=1_000_000)
     parser.add_argument("--schedule", choices=["fixed", "minority", "overlapping"], default="fixed")
     parser.add_argument("--seconds", type=float, default=240, help="duration of a random schedule")
     parser.add_argument(

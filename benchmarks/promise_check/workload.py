@@ -15,12 +15,16 @@ JUMP_FACTOR = 100
 
 
 def create_model(parameter_count, site_count, seed):
-    """Return version 0. Element i of `membership` is changed only by the site with index i."""
+    """Return version 0. Element i of `membership` is changed only by the site with index i.
+
+    No site changes `backbone` or `unchanged`. Only `backbone` is declared with `init --frozen`.
+    """
     generator = np.random.default_rng(seed)
     return {
         "weight": generator.standard_normal(parameter_count, dtype=np.float32),
         "membership": np.zeros(site_count, dtype=np.float64),
-        "frozen": generator.standard_normal(1000, dtype=np.float32),
+        "backbone": generator.standard_normal(parameter_count // 10, dtype=np.float32),
+        "unchanged": generator.standard_normal(1000, dtype=np.float32),
     }
 
 
