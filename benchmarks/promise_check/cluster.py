@@ -157,6 +157,16 @@ class Cluster:
         self.start_replicas(names)
 
     @contextlib.contextmanager
+    def kill_supervisors(self, names):
+        """The children get no signal, so they may still run when the next supervisor starts."""
+        self.raise_if_replica_exited()
+        for name in names:
+            (process := self.supervisors.pop(name)).kill()
+            process.wait()
+        yield
+        self.start_replicas(names)
+
+    @contextlib.contextmanager
     def terminate_replicas(self, names):
         self.raise_if_replica_exited()
         processes = [self.supervisors.pop(name) for name in names]

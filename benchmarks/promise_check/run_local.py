@@ -60,7 +60,7 @@ SCHEDULE = (
     (Cluster.partition_from_peers, slice(0, 3)),
     (Cluster.kill_replicas, slice(0, 3)),
 )
-RESTARTS = (Cluster.kill_replicas, Cluster.terminate_replicas)
+RESTARTS = (Cluster.kill_replicas, Cluster.kill_supervisors, Cluster.terminate_replicas)
 DISK_FAULTS = (
     Cluster.erase_disks,
     Cluster.roll_back_disks,
