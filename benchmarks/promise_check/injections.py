@@ -38,8 +38,10 @@ def inject_lost_versions(history):
 
 
 def inject_wrong_average(history):
-    result = history.list_events("comparison")[0]["tensors"]["membership"]
-    result["error"] = result["error_beyond_ulp"] = 2 * promises.ACCURACY_FLOOR * result["magnitude"]
+    record = history.list_events("comparison")[0]
+    result = record["tensors"]["membership"]
+    floor = promises.get_accuracy_floor(history, record["version"])
+    result["error"] = result["error_beyond_ulp"] = 2 * floor * result["magnitude"]
 
 
 def inject_drifted_value(history):

@@ -6,7 +6,8 @@ from itertools import pairwise, product
 import workload
 from history import decode_site_indexes, get_survivor_indexes
 
-ACCURACY_FLOOR = 1e-5  # relative to the weighted mean of max|update|; no site has a slow link
+ACCURACY_FLOOR = 1e-5  # relative to the weighted mean of max|update|
+SLOW_LINK_ACCURACY_FLOOR = 1e-4
 RECOVERY_SECONDS = 5  # a restarted replica is still down for this long
 OBSERVATION_SECONDS = 5  # readers see a version at most this long after its publication
 BUG_REASONS = {"outlier", "training_failed", "trainer_crashed"}
@@ -44,6 +45,14 @@ def check_durability(history):
             yield f"{client} did not list version {expected} after the last fault"
 
 
+def get_accuracy_floor(history, version):
+    """The lower accuracy needs a slow site in the version's sample, or in the announced one."""
+    samples = history.get_final_samples()
+    indexes = {*samples.get(version, ()), *samples.get(version + 1, ())}
+    slow_indexes = {workload.get_site_index(r["client"]) for r in history.list_events("slow_link")}
+    return SLOW_LINK_ACCURACY_FLOOR if indexes & slow_indexes else ACCURACY_FLOOR
+
+
 def check_average(history):
     """P2: a version is the weighted average of its survivors, within the documented bounds."""
     entries = history.get_entries()
@@ -62,10 +71,11 @@ def check_average(history):
             yield f"version {version} was never downloaded and compared"
     for record in history.list_events("comparison"):
         version = record["version"]
+        floor = get_accuracy_floor(history, version)
         for name, result in record["tensors"].items():
             magnitude = result["magnitude"]
             limit = entries[version]["error_bound"] if result["magnitude"] else 0
-            tensor_limit = min(ACCURACY_FLOOR * magnitude, result.get("tensor_error_bound", limit))
+            tensor_limit = min(floor * magnitude, result.get("tensor_error_bound", limit))
             bounds = {"error": limit, "error_beyond_ulp": tensor_limit}
             for key, bound in (bounds | {"drifted_count": 0, "wrong_sign_count": 0}).items():
                 if not result[key] <= bound:

@@ -94,6 +94,9 @@ def start_federation(cluster, arguments):
         lifetime = "--mean-lifetime=25" if index < KILLED_SITE_COUNT else ""
         is_slow = arguments.slow_site and index == KILLED_SITE_COUNT
         prefix = cluster.get_command_prefix("slow-site") if is_slow else ""
+        if is_slow:
+            event = {"event": "slow_link", "client": path.name}
+            Path("records/links.jsonl").write_text(json.dumps(event) + "\n")
         start_recorder(f"site {path} {lifetime}", seed, f"records/{path.name}.log", prefix)
     start_recorder("readers federation/operator --scratch=scratch", seed, "readers.log")
     wait_until(lambda: get_status().get("head_version", 0) >= 2, "version 2")
