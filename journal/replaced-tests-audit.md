@@ -39,12 +39,12 @@ Each test failed before its fix. No existing test changed.
 
 | Trigger | Result | Cause and fix | Test |
 | --- | --- | --- | --- |
-| A replicated migration with one rolled-back disk and one lagging disk, while the third etcd starts last | The ledger lacked a committed record that no `guard.json` had noted. | The two outdated members elected a leader, which truncated the third one's copy. Each replica now reports the term and index of its log's last entry, and one with a lower position gets etcd's maximum election timeout. | `test_last_write_survives_a_rolled_back_disk_beside_a_lagging_one` |
+| A replicated migration with one rolled-back disk and one lagging disk, while the third etcd starts last | The ledger lacked a committed record that no `guard.json` had noted. | The two outdated members elected a leader, which truncated the third one's copy. Each replica now reports the term and index of its log's last entry, and one with a lower position never campaigns. | `test_last_write_survives_a_rolled_back_disk_beside_a_lagging_one` |
 | `recover` after an unused `restore`, beside a disk with the same version and fewer commands | The backup's commands and settings were lost. | At equal versions the disk always won. It now loses if its commands are a strict subset of the recovery's. | `test_recover_after_an_unused_restore_keeps_the_later_commands` |
 | The leader fails between the status and the entry of a `backup` | A lagging follower's entry replaced the stored one. | The client fell back to other replicas silently. The backup now falls back itself, compares with the stored entry, and warns. | `test_leader_that_fails_during_a_backup_removes_no_command` |
 | `restore` over an unconverted store is interrupted at its end | The store was archived, and the ledger was empty. | The chain and the recovery entry now replace the store with the migration's single rename, after the last check. | `test_interrupted_restore_leaves_the_unconverted_store_or_the_whole_backup` |
 
-The migration has two limits, which need a further fault beside the rollback and the lag. The lagging members campaign after 50 to 100 s if the
-most recent one's etcd has not started by then; forbidding that would let one corrupt directory block the upgrade. The reader verifies no
-checksums, so a torn last record can count as an entry. In both cases `guard.json` remains the check, and the old files are kept.
-Leaving the lagging members out was rejected, because the most recent one needs their votes.
+etcd has no flag for a voter that never campaigns, so a lagging member gets the maximum election timeout of 50 s, and restarts after 45 s.
+The timeout alone was the first fix, but a longer pause of the most recent member would still have lost the write. A member whose etcd exits
+with an error withdraws its position, so that one corrupt directory does not block the upgrade. Leaving the lagging members out was rejected,
+because the most recent one needs their votes.

@@ -20,6 +20,7 @@ from secagg.cluster.etcd_process import (
 from secagg.cluster.migration.export import DamagedStoreError
 from secagg.cluster.migration.files import get_etcd_directory, get_guard_path, has_released_store
 from secagg.cluster.migration.guards import Guard, select_current_guards, verify_progress
+from secagg.cluster.migration.log_position import read_log_position
 from secagg.cluster.status import read_supervisor_status
 from secagg.errors import UnavailableError
 from secagg.protocol.rounds.state import get_version_key
@@ -198,9 +199,9 @@ async def commit_released_record(nodes, key, value):
             await asyncio.sleep(0.2)
 
 
-@pytest.mark.parametrize("intact_index", [0, 2])
+@pytest.mark.parametrize(("intact_index", "delay_seconds"), [(0, 5), (2, 47)])
 def test_last_write_survives_a_rolled_back_disk_beside_a_lagging_one(
-    extract_federation, tmp_path, monkeypatch, intact_index
+    extract_federation, tmp_path, monkeypatch, intact_index, delay_seconds
 ):
     """The only member with the write starts last, so the other two could elect a leader."""
     deployment = extract_federation(3, 3)
@@ -211,7 +212,7 @@ def test_last_write_survives_a_rolled_back_disk_beside_a_lagging_one(
     shutil.rmtree(get_etcd_directory(rolled_back))
     snapshot_path.rename(get_etcd_directory(rolled_back))
     (wrapper_path := tmp_path / "delayed-etcd").write_text(
-        f'#!/bin/sh\n[ "$1" = --name={intact.config.name} ] && sleep 5\n'
+        f'#!/bin/sh\n[ "$1" = --name={intact.config.name} ] && sleep {delay_seconds}\n'
         f'exec {require_etcd()} "$@"\n'
     )
     wrapper_path.chmod(0o755)
@@ -221,6 +222,21 @@ def test_last_write_survives_a_rolled_back_disk_beside_a_lagging_one(
         wait_until(lambda: not has_released_store(nodes[0]), "replica-1 has migrated")
 
     assert read_all_records(nodes[0]).get("secagg/last-write") == b"confirmed"
+
+
+def test_most_recent_log_on_which_etcd_exits_does_not_block_the_migration(extract_federation):
+    deployment = extract_federation(3, 3)
+    first, second, _ = nodes = list(deployment.cluster.nodes.values())
+    snapshot_path = shutil.copytree(get_etcd_directory(second), second.path / "snapshot")
+    asyncio.run(commit_released_record([first, second], "secagg/unconfirmed", b""))
+    shutil.rmtree(get_etcd_directory(second))
+    snapshot_path.rename(get_etcd_directory(second))
+    positions = [read_log_position(get_etcd_directory(node)) for node in nodes]
+    assert positions[0] > max(positions[1:])
+    (get_etcd_directory(first) / "member/snap/db").write_bytes(b"#" * 2**16)
+
+    with deployment:
+        assert_whole_history(deployment)
 
 
 def test_cluster_that_never_ran_starts_from_its_genesis(extract_federation):

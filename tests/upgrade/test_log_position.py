@@ -39,3 +39,16 @@ def test_truncated_log_has_an_earlier_position_and_a_corrupt_one_raises_nothing(
         damaged[offset : offset + 8] = generator.randbytes(8)
         path.write_bytes(damaged)
         assert all(0 <= number < 2**63 for number in read_log_position(directory))
+
+
+def test_torn_last_entry_does_not_count(tmp_path):
+    directory = get_etcd_directory(extract_archive(tmp_path, 3, 3).node_directories[0])
+    [path] = directory.glob("member/wal/*.wal")
+    content = path.read_bytes().rstrip(b"\0")
+    prefix = content[: content.rindex(b"previous_digest")]
+    path.write_bytes(prefix)
+    expected_position = read_log_position(directory)
+
+    path.write_bytes(prefix + bytes(2**20))
+
+    assert read_log_position(directory) == expected_position > (1, HEAD_VERSION)

@@ -3,8 +3,8 @@
 One disk cannot show which of its last log entries were committed, so the replicas start their
 released etcd cluster once more, each on a copy of its directory. They first wait until every
 replica runs this release: a copy must never vote in a cluster that still accepts writes.
-A rolled-back disk would vote for a log that lacks the last writes, so the most recent logs
-campaign first.
+A rolled-back disk would vote for a log that lacks the last writes, so only the most recent logs
+campaign.
 
 The first of them by name exports the records and commits its ledger. Each of the others copies that
 ledger, so only one export ever becomes visible, however often a replica is killed.
@@ -65,7 +65,8 @@ _QUORUM_WARNING_SECONDS = 30.0
 _SLOW_MEMBER_SECONDS = 5.0
 """How long the export waits for further members' copies, after the first one."""
 _LAGGING_MEMBER_FLAGS = ("--election-timeout=50000", "--initial-election-tick-advance=false")
-"""etcd's maximum timeout. Such a member campaigns only if no more recent one could for 50 s."""
+_LAGGING_RESTART_SECONDS = 45.0
+"""A lagging member restarts before etcd's maximum election timeout, so it never campaigns."""
 
 
 class MigrationRequest(Request, frozen=True):
@@ -195,7 +196,14 @@ class ReplicatedMigration:
                 election_flags = _LAGGING_MEMBER_FLAGS if is_lagging else ()
                 command = build_etcd_command(node, path / "etcd", [*flags, *election_flags])
                 async with start_etcd(command, log_path) as process:
-                    exit_code = await process.wait_for_exit()
+                    timeout_seconds = _LAGGING_RESTART_SECONDS if is_lagging else None
+                    try:
+                        exit_code = await asyncio.wait_for(process.wait_for_exit(), timeout_seconds)
+                    except TimeoutError:
+                        continue
+            if exit_code >= 0 and not process.find_environment_failure():
+                # The directory is damaged or removed, so the next most recent log must campaign.
+                self._report = msgspec.structs.replace(self._report, log_position=(0, 0))
             warn_once(logger, f"etcd exited on the copy with exit_code={exit_code}; see {log_path}")
             await asyncio.sleep(_RETRY_SECONDS)
 
