@@ -453,6 +453,47 @@ site may be missing from a round with its bug, and the round of the jump may tak
 `check_buggy_site` is new, and in the second run `check_average` also applied `tensor_error_bounds`. This change was written
 with access to the source. The run has no power loss, clock step, aggregator or corrupt file, and does not check the 1e-5 floor.
 
+## Runs 15 to 18: format version 4
+
+The round protocol, the ledger, the rebuild, delta replication and paced uploads were new. This tester wrote none of them,
+but read the source. The setup is that of run 14, on 32 cores with load averages of 70 to 110, so the times are indicative.
+
+| New mechanism | Promises that it affects | Exercised by |
+| --- | --- | --- |
+| Sizes measured in the attempt | P2 within 1e-5 of this round's magnitude; P3 and P4 for both report sums; P7; a jump costs no attempt | Every run |
+| The ledger | P1, P5 and P6; a disk may return empty, old or damaged | Erased, rolled-back and corrupt disks, and directories deleted under a running replica |
+| The rebuild | P1 and P4; training resumes without an operator; no replica exits | `--schedule overlapping` |
+| Delta replication | P1: a majority holds the exact model | `--delay-milliseconds 5`, a round trip of 20 ms between replicas |
+| Paced uploads | P6; every live site is counted | `--slow-site` |
+
+The checker became stricter in four ways. `check_report_sums` is new, a committed upload needs a `report` line in the audit log,
+the jump may no longer cost an attempt, and the floor no longer refers to the previous round's magnitude.
+The kernel has no netem, so `delay_line.py` delays the frames.
+
+| | Run 15 | Run 16 | Run 17 | Run 18 |
+| --- | --- | --- | --- | --- |
+| Product commit; seed | a3a7982; 1501 | f3f4372; 1502 | 84a4516; 1503 | 3a7dc45; 1504 |
+| Schedule | `fixed` | `overlapping` | `minority` | `overlapping` |
+| Other options | None | Delay | Delay, slow site | 50,000 parameters |
+| A frozen tensor | No | No | Yes | Yes |
+| Faults | 9 | 22 | 10 | 34 |
+| Versions compared with the float64 average | 29 | 21 | 15 | 136 |
+| Committed uploads | 349 | 238 | 168 | 1,674 |
+| Checks passed, of 16 | 16 | 16 | 16, see below | 16 |
+| Injected violations detected, of 27 | 27 | 27 | 27 | 27 |
+| Aborts | 0 | 0 | 0 | 0 |
+| Longest round during a fault | 30 s | 35 s | 22 s | 17 s |
+
+`model verify` passed after each run, no replica exited by itself, and no replica's log has a traceback.
+
+- **Run 17 first failed `check_average`**, with errors of up to 9.5e-5 M in all 15 versions. The check knew only the 1e-5 floor,
+  but the manual permits 1e-4 if a slow site is in the sample or in the announced one. It now applies 1e-4 to exactly those
+  versions, and the same record passes. That covers all 15, so this run does not show the return to 1e-5.
+- **One observation is unexplained.** In run 16, after a rebuild and the return of a rolled-back replica, three uploads
+  were committed 9 s after their receipt, and a mirror to that replica timed out. No site was lost. Load may explain it.
+- **Not covered:** power loss, full disks, five replicas, aggregators, `recover` and `restore`, paused sites, and samples above 12.
+  The overlapping schedules check P6 only in the rounds between their majority faults.
+
 ## Wrong guesses and gaps
 
 - The checker first compared the audit log's `base_digest` with a version's `digest`. It is the `manifest_digest`.
