@@ -453,7 +453,7 @@ site may be missing from a round with its bug, and the round of the jump may tak
 `check_buggy_site` is new, and in the second run `check_average` also applied `tensor_error_bounds`. This change was written
 with access to the source. The run has no power loss, clock step, aggregator or corrupt file, and does not check the 1e-5 floor.
 
-## Runs 15 to 18: format version 4
+## Runs 15 to 19: format version 4
 
 The round protocol, the ledger, the rebuild, delta replication and paced uploads were new. This tester wrote none of them,
 but read the source. The setup is that of run 14, on 32 cores with load averages of 70 to 110, so the times are indicative.
@@ -489,8 +489,13 @@ The kernel has no netem, so `delay_line.py` delays the frames.
 - **Run 17 first failed `check_average`**, with errors of up to 9.5e-5 M in all 15 versions. The check knew only the 1e-5 floor,
   but the manual permits 1e-4 if a slow site is in the sample or in the announced one. It now applies 1e-4 to exactly those
   versions, and the same record passes. That covers all 15, so this run does not show the return to 1e-5.
-- **One observation is unexplained.** In run 16, after a rebuild and the return of a rolled-back replica, three uploads
-  were committed 9 s after their receipt, and a mirror to that replica timed out. No site was lost. Load may explain it.
+- **Run 19** (40240f2, `--seed 1505 --schedule minority --parameters 150000 --delay-milliseconds 3 --seconds 180`) had 10 faults,
+  29 compared versions and 344 committed uploads. It passed all 16 checks with no abort, and detected all 27 injections.
+- **One delay is unexplained.** In runs 16 and 19, while a distant replica rejoined with a rolled-back and partly corrupt disk, uploads
+  on the healthy leader were committed 9 s after their receipt. No site was lost. Three other rollbacks, in run 18 without a delay,
+  and a second one in run 19 had no round above 5 s. Load is not ruled out, and the cause was not found.
+- **`benchmarks.site_bugs.run` needed no change.** `--versions 45 --seed 15`, and `--seed 16` with the six bugs that it had not drawn,
+  covered all 15 bugs in 82 versions with 15 site restarts. There was no abort and no violation.
 - **Not covered:** power loss, full disks, five replicas, aggregators, `recover` and `restore`, paused sites, and samples above 12.
   The overlapping schedules check P6 only in the rounds between their majority faults.
 
