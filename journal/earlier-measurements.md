@@ -138,3 +138,81 @@ the interface). One run at 478917b on 14 hosts, with BBR. The tunnel and the hyp
 | 2 | The first downloads saturated the replicas. One was judged degraded, and 140 live sites were dropped. The run was stopped. |
 
 Replicas of this size do not sustain this job.
+
+## The main job with release 0.3.0
+
+`secagg simulate scenarios/alliance.toml --report report.json`, in real time. `alliance-degraded.toml` has slower, varying links and degrades a replica.
+One run of each on 14 of 32 processors. Tests shared those 14 during the last version of the first run and most of the second, which inflates the times.
+All versions matched the oracle, and no attempt aborted. `benchmarks/results/contended-host/alliance.jsonl` has the reports.
+
+| Scenario | Version | Fault | Round, s | Interval, s | Publish, s | Live sites cut off | Error, in M |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `alliance.toml`, 89651ac | 1 | Cold start | 456 | | 3.1 | 0 | 9.2e-5 |
+| | 2 | | 458 | 458 | 3.2 | 0 | 9.1e-5 |
+| | 3 | Leader killed at 97% of the upload | 457 | 457 | 3.6 | 0 | 9.0e-5 |
+| | 4 | Leader killed during reveal | 472 | 472 | 12.7 | 0 | 8.9e-5 |
+| `alliance-degraded.toml`, 1a12f19 | 1 | Cold start | 594 | | 3.6 | 0 | 9.4e-5 |
+| | 2 | Leader throttled to 10 Mbps for 400 s | 585 | 584 | 3.6 | 2 | 8.8e-5 |
+| | 3 | Leader killed at 97% of the upload | 597 | 597 | 30.5 | 5 | 8.9e-5 |
+| | 4 | A follower's fsync takes 2 s | 591 | 593 | 12.9 | 5 | 9.1e-5 |
+
+They miss the targets of 410 and 490 s. Every site that was cut off had a varying link with a mean of 1.5 Mbps.
+The simulation needs those processors: with 8 on a saturated machine, `alliance.toml` at c3cd892 took 521 to 638 s a round, and cut off 37 and 32 live sites in two of them.
+
+### With the uploads of 0.2.0
+
+`alliance.toml` had one run at cd0b6e7 on 16 processors of machine A, while the fault
+matrix kept its load average near 100. That load inflates the CPU and publish times. No live site was cut off.
+
+| Version | Fault | Round, s | Publish, s | Coordinator CPU, s | Error, in M |
+| --- | --- | --- | --- | --- | --- |
+| 1 | Cold start | 468 | 7.8 | 615 | 8.9e-5 |
+| 2 | | 396 | 11.8 | 403 | 8.4e-5 |
+| 3 | Leader killed at 97% of the upload | 405 | 29.1 | 430 | 8.3e-5 |
+| 4 | Leader killed during reveal | 400 | 9.6 | 415 | 9.0e-5 |
+
+| Measure | Result | Floor | Target |
+| --- | --- | --- | --- |
+| Worst interval of versions 3 and 4 | 406 s | 380 s | 410 s |
+| Coordinator CPU, versions 2 to 4 | 403 to 430 core-seconds | 110 | 230, missed |
+| Bytes into the replicas, version 4 | 54.3 GB | 46 | 56 |
+| Bytes out of them, version 4, in which 42% of the sites fetch a whole model | 38.2 GB | 22 | 35, missed |
+| Coordinator CPU between rounds (`python -m benchmarks.idle_cost`, two runs under load) | 0.28 and 0.31 cores | | 0.2, missed |
+
+`alliance-degraded.toml` had one run at 7d9e339 on 32 shared processors, at a load average of 60 to 100.
+It misses the target of 490 s. The rounds reach the upload deadline, and the sites that were cut off all had varying links.
+
+| Version | Fault | Live sites cut off | Round, s | Error, in M |
+| --- | --- | --- | --- | --- |
+| 1 | Cold start | 0 | 577 | 9.3e-5 |
+| 2 | Leader throttled to 10 Mbps for 400 s | 1 | 588 | 8.8e-5 |
+| 3 | Leader killed at 97% of the upload | 0 | 588 | 9.0e-5 |
+| 4 | A follower's fsync takes 2 s | 4 | 589 | 9.0e-5 |
+
+### Cost against 0.2.0
+
+A round of the main job takes about 60 s longer than in the tables of 0.2.0 above, and the replicas move about the same bytes. Those are single runs under different loads.
+
+`secagg simulate scenarios/alliance-unshaped.toml` on 32 idle processors of a shared host, in three alternating runs; the median, then the range.
+The host withheld CPU during the first run of 0.2.0. These links are not slow, so the additional bits on slow links do not show.
+
+| Measure | 0.2.0 | c9298d7 | Change |
+| --- | --- | --- | --- |
+| Three versions with setup, s | 152 (151 to 172) | 182 (177 to 191) | +20% |
+| Version 2, s | 45.9 (44.1 to 50.4) | 50.2 (49.7 to 51.0) | +9% |
+| CPU of all processes, core-seconds | 3,333 (3,318 to 3,610) | 4,080 (4,078 to 4,109) | +22% |
+| Coordinator CPU in version 2, core-seconds | 249 (241 to 279) | 281 (279 to 282) | +13% |
+| Bytes from sites in version 2, GB | 43.4 | 43.5 | +0.4% |
+
+### Cost against 0.1.0
+
+`alliance.toml` with its parameters and times divided by 8. Machine A, idle, three alternating runs of 0.1.0 and cd0b6e7; the median, then the worst.
+The CPU time does not scale to the full size, because keys, shares and heartbeats cost the same.
+
+| Version | Interval, s: 0.1.0 | cd0b6e7 | Coordinator CPU, s: 0.1.0 | cd0b6e7 | Publish, s: 0.1.0 | cd0b6e7 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 | 70.2, 71.4 | 52.3, 52.5 | 174, 189 | 127, 134 | 0.88, 1.45 | 1.20, 1.27 |
+| 3, leader killed in the upload | 62.3, 66.5 | 54.1, 54.2 | 188, 236 | 140, 141 | 0.91, 1.36 | 1.26, 1.34 |
+| 4, leader killed in reveal | 62.0, 63.5 | 52.1, 53.0 | 159, 190 | 124, 124 | 1.87, 2.37 | 1.90, 2.04 |
+
+In version 1, 0.1.0 cut off 51 to 70 live sites, and cd0b6e7 none.
