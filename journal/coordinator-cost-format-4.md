@@ -39,7 +39,7 @@ The comparison includes every change between the commits, and precedes those two
 | Commit | Core-seconds | Round, s | GB from sites | 2 s peak from sites; to sites, Gbps |
 | --- | --- | --- | --- | --- |
 | 3f62261 | 185, 186, 206 | 93, 94, 97 | 9.9 to 10.0 | 5.4 to 6.0; 7.1 to 8.2 |
-| c460f0f | 145, 149, 151 | 81, 83, 84 | 7.7 to 8.0 | 3.0 to 3.2; 7.9 to 9.7 |
+| ba2a287 | 145, 149, 151 | 81, 83, 84 | 7.7 to 8.0 | 3.0 to 3.2; 7.9 to 9.7 |
 
 The full size was not measured. By extrapolation the gains are 30 to 50 core-seconds a round, so the targets of 215 and of 0.1 idle cores are missed.
 

@@ -472,7 +472,7 @@ The kernel has no netem, so `delay_line.py` delays the frames.
 
 | | Run 15 | Run 16 | Run 17 | Run 18 |
 | --- | --- | --- | --- | --- |
-| Product commit; seed | a3a7982; 1501 | f3f4372; 1502 | 84a4516; 1503 | 3a7dc45; 1504 |
+| Product commit; seed | 33a2661; 1501 | 99acfad; 1502 | cd8ca99; 1503 | 182af59; 1504 |
 | Schedule | `fixed` | `overlapping` | `minority` | `overlapping` |
 | Other options | None | Delay | Delay, slow site | 50,000 parameters |
 | A frozen tensor | No | No | Yes | Yes |
@@ -489,7 +489,7 @@ The kernel has no netem, so `delay_line.py` delays the frames.
 - **Run 17 first failed `check_average`**, with errors of up to 9.5e-5 M in all 15 versions. The check knew only the 1e-5 floor,
   but the manual permits 1e-4 if a slow site is in the sample or in the announced one. It now applies 1e-4 to exactly those
   versions, and the same record passes. That covers all 15, so this run does not show the return to 1e-5.
-- **Run 19** (40240f2, `--seed 1505 --schedule minority --parameters 150000 --delay-milliseconds 3 --seconds 180`) had 10 faults,
+- **Run 19** (84ab28a, `--seed 1505 --schedule minority --parameters 150000 --delay-milliseconds 3 --seconds 180`) had 10 faults,
   29 compared versions and 344 committed uploads. It passed all 16 checks with no abort, and detected all 27 injections.
 - **One delay is unexplained.** In runs 16 and 19, while a distant replica rejoined with a rolled-back and partly corrupt disk, uploads
   on the healthy leader were committed 9 s after their receipt. No site was lost. Three other rollbacks, in run 18 without a delay,

@@ -16,14 +16,14 @@ The replicas are a, b and c. "Draft" means that the case passed on the owner's w
 
 | | Result | Trigger | Cause | Fix |
 | --- | --- | --- | --- | --- |
-| R1 | A confirmed command was lost, and a discarded version replaced a published one. No loss was named. | A single replica continues after a `restore` or `recover`. A later `recover --from` offers the older backup. | `is_recovery_entry` held for every entry of the recovery's generation, so the head counted as an unused recovery. | It requires offset 1 (f81bcab). |
-| R2 | A released write was lost. 3f62261 kept it. | c has an unused recovery, and reaches a but not b. a and b serve, and then a restarts. | Only a join rejected a recovery. The ported test no longer waited for the rejection. | One replica of a serving majority rejects it (f81bcab). |
-| R3 | No rebuild completed. | c has been removed. Its supervisor answers, but its disk hangs or fails with another error than EIO. b restarts. | The forecast omitted c, but the rebuild needed an offer from every reachable replica. | Only the needed replicas participate (f81bcab). |
-| R4 | a and b waited for a removed replica. | c is killed while it copies the chain in a rebuild. | The start entry named c as a member, which made it required. | The start entry names only required replicas, and the others join (f81bcab). |
-| R5 | The history from before a recovery served again. 3f62261 waited. | b missed the recovery. Later a loses its disk while c is down, and b returns. | An empty disk counted as a member's answer. | Without a majority of ledgers, all replicas must answer (f81bcab). |
-| R6 | A paused leader was removed after 16.9 s, not 15 s. | The leader is paused in an idle cluster. | The count began after the election. | The timeout is 10 s (c124abd, checked). |
+| R1 | A confirmed command was lost, and a discarded version replaced a published one. No loss was named. | A single replica continues after a `restore` or `recover`. A later `recover --from` offers the older backup. | `is_recovery_entry` held for every entry of the recovery's generation, so the head counted as an unused recovery. | It requires offset 1 (18c4b42). |
+| R2 | A released write was lost. 3f62261 kept it. | c has an unused recovery, and reaches a but not b. a and b serve, and then a restarts. | Only a join rejected a recovery. The ported test no longer waited for the rejection. | One replica of a serving majority rejects it (18c4b42). |
+| R3 | No rebuild completed. | c has been removed. Its supervisor answers, but its disk hangs or fails with another error than EIO. b restarts. | The forecast omitted c, but the rebuild needed an offer from every reachable replica. | Only the needed replicas participate (18c4b42). |
+| R4 | a and b waited for a removed replica. | c is killed while it copies the chain in a rebuild. | The start entry named c as a member, which made it required. | The start entry names only required replicas, and the others join (18c4b42). |
+| R5 | The history from before a recovery served again. 3f62261 waited. | b missed the recovery. Later a loses its disk while c is down, and b returns. | An empty disk counted as a member's answer. | Without a majority of ledgers, all replicas must answer (18c4b42). |
+| R6 | A paused leader was removed after 16.9 s, not 15 s. | The leader is paused in an idle cluster. | The count began after the election. | The timeout is 10 s (c81f105, checked). |
 | R7 | Five replicas wait where 3f62261's manual promises a restart. | One has been removed, a second is down but still a member, and a third restarts. | A rebuild needs every member. The guard also trusted the memory of running members. | None. The wait is safe, and can begin only before the second is removed. |
-| R8 | A rolled-back replica listed versions 0 to 1 of 3 without a note. | It runs alone, and the client has seen no later version. | The design's `unconfirmed` mark was absent. The watermark held. | The commands warn (c124abd, checked). |
+| R8 | A rolled-back replica listed versions 0 to 1 of 3 without a note. | It runs alone, and the client has seen no later version. | The design's `unconfirmed` mark was absent. The watermark held. | The commands warn (c81f105, checked). |
 
 ## Verdicts on the departures from the design
 
@@ -42,7 +42,7 @@ I found no fault in the write order, in the nonce that fences a rebuild, or in t
 
 It calls the production rules, and it fails when one is removed. Its assumptions hid R2 to R5: it accepted any recovery
 whose replica had not joined, checked waits only with all replicas or in settled states, had no failing offer, and
-counted every disk that missed a recovery as faulty. f81bcab adds steps or checks for R2, R4 and R5.
+counted every disk that missed a recovery as faulty. 18c4b42 adds steps or checks for R2, R4 and R5.
 
 It still omits single replicas, gaps, `lost_id`, how `recover` ranks an unused recovery, failing offers and etcd's member
 list. A join is one atomic step. In the test suite, the exhaustive search covers two entries with three replicas and one
@@ -56,8 +56,8 @@ on every replica afterwards, with no operator.
 
 | Code | Runs | Acknowledged writes | Lost | Stalls |
 | --- | --- | --- | --- | --- |
-| 8302ef2 | 2 with three replicas, 2 with five | 5,730 | 0 | 0 |
-| f81bcab, before its commit | The same seeds | 6,059 | 0 | 0 |
+| 71307fd | 2 with three replicas, 2 with five | 5,730 | 0 | 0 |
+| 18c4b42, before its commit | The same seeds | 6,059 | 0 | 0 |
 
 ## Wrong guesses and open leads
 

@@ -16,7 +16,7 @@ And a replica that restarts while a second one is unreachable waits for that one
 
 ## The LOSS cases with the ledger
 
-One run of each at 5c1f782. LOSS-14 to LOSS-16 need PyTorch, concern only the adapters, and were not run.
+One run of each at 03de3ca. LOSS-14 to LOSS-16 need PyTorch, concern only the adapters, and were not run.
 
 | Case | Adaptation | Result |
 | --- | --- | --- |

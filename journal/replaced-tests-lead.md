@@ -19,6 +19,6 @@ Compared with the diff by a model that wrote none of it. The changes are as stri
 | `dashboard/test_page.py` | A held trainer now holds the phase `report`, not `upload`. |
 | `cluster/test_eviction.py`, two revoked members of five | It first waits until every core answers. The assertions are unchanged. |
 
-Three deterministic cases failed at 7024b62 and passed, unchanged, after unrelated commits had shifted their timing: two of
+Three deterministic cases failed at de38b58 and passed, unchanged, after unrelated commits had shifted their timing: two of
 `test_degraded_replica_adds_at_most_20_seconds` (23.7 and 22.0 s; TEST-4), and `test_idle_site_fetches_a_model_only_if_its_link_is_slow`,
 in which a trainer missed the report deadline. Neither cause is fixed.
