@@ -212,7 +212,7 @@ class ClusterState(Document, frozen=True, kw_only=True):
     last_attempt: AttemptRecord | None = None
     attempt_count: int = 0
     first_prunable_attempt: int = 1
-    """Raised by a restore. Blobs of earlier attempts may be the last copies of lost versions."""
+    """Earlier attempts precede a recovery. Their blobs may be the last copies of lost versions."""
     abort_count: int = 0
     """Consecutive aborts since the last version."""
     slot_at: float | None = None
@@ -230,6 +230,15 @@ class ClusterState(Document, frozen=True, kw_only=True):
     """Of the current base."""
     signed_revocations: tuple[bytes, ...] = ()
     renewals: BlobRef | None = None
+    recovery_nonce: bytes = b""
+    """Drawn by the latest `recover` or `restore`. States with two nonces are of two histories."""
+    signed_incarnation: bytes = b""
+    """The authority's `Incarnation` for `recovery_nonce`, or empty until it has signed one."""
+
+    @property
+    def awaits_incarnation(self) -> bool:
+        """Whether the authority has yet to confirm a recovery. No attempt opens until it has."""
+        return bool(self.recovery_nonce) and not self.signed_incarnation
 
     @cached_property
     def head_manifest(self) -> Manifest:
@@ -278,7 +287,9 @@ def get_version_key(version: int) -> str:
 
 
 def get_attempt_key(attempt: int) -> str:
-    return f"secagg/attempts/{attempt:012d}"
+    """The letter sorts the longer numbers of later incarnations after those of incarnation 0."""
+    digits = f"{attempt:012d}"
+    return f"secagg/attempts/{digits if len(digits) == 12 else f'i{attempt:016d}'}"
 
 
 def get_roster_key(digest: bytes) -> str:
