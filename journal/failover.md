@@ -69,7 +69,7 @@ the unextended deadline. A site with a measured rate was therefore dropped befor
   make the round wait for slow sites that the failover did not affect.
 - **Until enough uploads are committed, every estimate uses the extension**, because the leader cannot yet know whether it will need it. The cost: the phase may
   close half of `silence_seconds` and one heartbeat interval later, if a site would finish only within the extension.
-- **Sites needed no change.** A site never ends an upload by its own clock; `site/deadline_estimate.py` serves only `secagg site check`. The trainer's deadline,
+- **Sites needed no change.** A site never ends an upload by its own clock; `site/checks/deadline_estimate.py` serves only `secagg site check`. The trainer's deadline,
   upload widths, mirroring and checkpoint flushes still plan for the unextended deadline.
 
 The extension ends when it did before, so the round's time bound is unchanged, and a site that lacks more than the extension is still cut off.

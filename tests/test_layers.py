@@ -121,8 +121,8 @@ def test_modules_have_no_import_cycle():
 
 def test_import_cycle_is_reported():
     source_by_module = {
-        "secagg.site.agent": "from secagg.site.runs import RunHandler",
-        "secagg.site.runs": "def run():\n    from secagg.site import agent",
+        "secagg.site.agent": "from secagg.site.rounds.runs import RunHandler",
+        "secagg.site.rounds.runs": "def run():\n    from secagg.site import agent",
     }
 
     assert set(find_import_cycle(source_by_module)) == source_by_module.keys()

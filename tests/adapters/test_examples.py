@@ -59,7 +59,8 @@ def test_example_trains_and_logs_each_round(name, module_name, tmp_path, monkeyp
 
 def test_core_package_imports_no_extra():
     code = (
-        "import sys, secagg.adapters.flower, secagg.cli.main, secagg.site.api, secagg.site.check;"
+        "import sys, secagg.adapters.flower, secagg.cli.main, secagg.site.api;"
+        "import secagg.site.checks.check;"
         "sys.exit(bool({'torch', 'flwr'} & sys.modules.keys()))"
     )
     assert subprocess.run([sys.executable, "-c", code]).returncode == 0

@@ -15,7 +15,7 @@ from secagg.adapters.flower_values import convert_to_model
 from secagg.adapters.state_summary import summarize_state
 from secagg.errors import SecaggError
 from secagg.site.processes.trainer_host import require_finite_model
-from secagg.site.state_generations import StateGenerations
+from secagg.site.trainers.state_generations import StateGenerations
 from tests.support.commands import read_json_output, run_command
 from tests.support.extras import import_extra
 from tests.support.site_runs import run_sites, run_small_cluster

@@ -8,7 +8,7 @@ from secagg.administration.client import ClusterClient, EncodedManifest
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
 from secagg.protocol.operations import AllowRetry, NodeStatus
 from secagg.protocol.wire import create_blob_ref
-from secagg.site.guard import open_guard
+from secagg.site.rounds.guard import open_guard
 from tests.support.federations import create_small_federation
 from tests.support.mock_replica import MockReplica, run_operation
 

@@ -23,7 +23,7 @@ from secagg.protocol.operations import AuditRecord
 from secagg.protocol.rounds.state import get_audit_key, get_version_key
 from secagg.protocol.signed_base import sign_base
 from secagg.protocol.wire import create_blob_ref, decode, encode, pack_indexes
-from secagg.site.guard import read_guard_state
+from secagg.site.rounds.guard import read_guard_state
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import read_intact_blob
 from tests.protocol.membership_fixtures import derive_signing_key

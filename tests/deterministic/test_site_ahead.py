@@ -1,7 +1,7 @@
 """A site that has seen a version above the cluster's head reconnects for ever."""
 
 from secagg.protocol.operations import Exclusion
-from secagg.site.guard import open_guard
+from secagg.site.rounds.guard import open_guard
 from tests.deterministic.checker import parse_indexes
 from tests.deterministic.federation import Layout
 from tests.deterministic.world import open_world

@@ -22,8 +22,8 @@ from secagg.protocol.messages import Report, Status, Withdrawal, WithdrawalReaso
 from secagg.protocol.sharing import reports, shares
 from secagg.protocol.wire import encode
 from secagg.site.agent import SiteAgent
+from secagg.site.models.verification import VerificationCache
 from secagg.site.observer import SiteObserver
-from secagg.site.verification import VerificationCache
 from secagg.storage.ledger.core_interface import TAIL_KEY
 from secagg.storage.ledger.entry import create_successor, decode_entry
 from tests.deterministic.checker import Checker, ViolationError, require

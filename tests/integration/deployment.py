@@ -19,7 +19,7 @@ from secagg.protocol.operations import ChangeSettings
 from secagg.protocol.wire import unpack_indexes
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.site.agent import SiteAgent
-from secagg.site.round_log import RoundLog
+from secagg.site.rounds.round_log import RoundLog
 from secagg.site.training import TrainerRunner
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import list_history_blobs

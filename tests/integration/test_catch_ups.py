@@ -11,7 +11,7 @@ from secagg.protocol.catch_up import CatchUp, get_catch_up_path
 from secagg.protocol.vector.delta import apply_delta
 from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import compute_digest, decode
-from secagg.site import download_plan
+from secagg.site.models import download_plan
 from secagg.site.observer import SiteObserver
 from secagg.transport.client import NodeClient
 from secagg.transport.errors import ErrorCode, RequestError

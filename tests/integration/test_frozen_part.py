@@ -10,7 +10,7 @@ from safetensors.numpy import load_file, save_file
 from secagg import TrainResult
 from secagg.model_parts import FROZEN_NAMES_KEY
 from secagg.protocol.operations import Exclusion
-from secagg.site.frozen_cache import DiskFrozenCache
+from secagg.site.models.frozen_cache import DiskFrozenCache
 from secagg.site.observer import SiteObserver
 from secagg.storage.blobs import BlobStore
 from tests.integration.deployment import REPOSITORY_PATH

@@ -18,7 +18,7 @@ from secagg.protocol.operations import AbortReason
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.settings import Settings
 from secagg.protocol.wire import BlobRef
-from secagg.site.guard import Guard
+from secagg.site.rounds.guard import Guard
 from secagg.storage.blobs import BlobStore
 from tests.integration.base_case import ALL_SITES, SITE_A, SITE_D, assert_version
 from tests.integration.steps import Gate

@@ -20,7 +20,7 @@ from secagg.identity.certificates import load_identity_key
 from secagg.protocol.messages import RevealAnswer, Status
 from secagg.protocol.operations import Exclusion
 from secagg.protocol.sharing import keys
-from secagg.site.guard import Guard
+from secagg.site.rounds.guard import Guard
 from tests.integration.base_case import (
     ALL_SITES,
     MEAN_OF_ALL,

@@ -15,7 +15,7 @@ import pytest
 from secagg import Site
 from secagg.errors import SecaggError
 from secagg.protocol.operations import Exclusion
-from secagg.site.guard import open_guard
+from secagg.site.rounds.guard import open_guard
 from secagg.site.trainer_state import StateFile
 from tests.integration import ordinary_trainers
 from tests.integration.base_case import (

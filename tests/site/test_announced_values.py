@@ -20,7 +20,7 @@ from secagg.protocol.membership import sign_document
 from secagg.protocol.messages import Endpoint, Endpoints, KeysAnswer, KeysRequest
 from secagg.protocol.signed_base import sign_base
 from secagg.protocol.wire import BlobRef
-from secagg.site.certified_hosts import EndpointFilter
+from secagg.site.network.certified_hosts import EndpointFilter
 from tests.protocol.membership_fixtures import derive_signing_key
 from tests.protocol.memory_run import store_blob
 from tests.support.federations import create_small_federation
@@ -66,7 +66,7 @@ def test_excessive_version_number_does_not_block_later_runs(scenario):
 def test_host_that_only_the_coordinator_names_is_not_selected(scenario, monkeypatch):
     announcements = []
     monkeypatch.setattr(
-        "secagg.site.node_selection.NodeSelector.set_announced_nodes",
+        "secagg.site.network.node_selection.NodeSelector.set_announced_nodes",
         lambda selector, endpoints, now: announcements.append(list(endpoints)),
     )
 
@@ -140,7 +140,7 @@ def test_certificate_of_an_earlier_release_permits_only_one_port(tmp_path):
 
 
 def test_audit_log_stops_growing_at_the_free_space_until_it_is_rotated(scenario, monkeypatch):
-    monkeypatch.setattr("secagg.site.audit._MIN_LIMIT_BYTES", 1)
+    monkeypatch.setattr("secagg.site.rounds.audit._MIN_LIMIT_BYTES", 1)
     monkeypatch.setattr("shutil.disk_usage", lambda path: SimpleNamespace(free=10))
 
     async def script():

@@ -5,7 +5,7 @@ import threading
 
 import pytest
 
-from secagg.site.audit import AuditLog
+from secagg.site.rounds.audit import AuditLog
 from tests.protocol.membership_fixtures import get_membership
 
 CONTEXT = get_membership(4, 3).create_context()

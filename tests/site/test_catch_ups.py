@@ -13,8 +13,8 @@ from secagg.protocol.manifest import Manifest
 from secagg.protocol.vector.delta import create_delta
 from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import BlobRef, create_blob_ref, decode, encode
-from secagg.site import downloads
-from secagg.site.download_plan import create_catch_up_step, get_catch_up_timeout, select_plan
+from secagg.site.models import downloads
+from secagg.site.models.download_plan import create_catch_up_step, get_catch_up_timeout, select_plan
 from secagg.transport.errors import ErrorCode
 from tests.site.scenario import Scenario
 from tests.site.test_link import STATUS

@@ -21,10 +21,10 @@ from secagg.identity.certificates import encode_certificate, load_identity_key
 from secagg.identity.issuance import decode_request, encode_request
 from secagg.protocol.settings import Settings
 from secagg.simulation.nodes.local_cluster import LocalCluster
-from secagg.site.check import SiteCheck, evaluate_deadline
-from secagg.site.deadline_estimate import DeadlineEstimate
-from secagg.site.guard import open_guard
+from secagg.site.checks.check import SiteCheck, evaluate_deadline
+from secagg.site.checks.deadline_estimate import DeadlineEstimate
 from secagg.site.processes.trainer_child import TrainerCommand
+from secagg.site.rounds.guard import open_guard
 from tests.protocol.test_pacing import PACING
 from tests.support.commands import COMMAND, read_json_output, run_command
 from tests.support.federations import create_small_federation

@@ -7,8 +7,8 @@ import pytest
 
 from secagg.protocol.messages import KeysRequest
 from secagg.protocol.participant import Participant
-from secagg.site import runs
-from secagg.site.guard import Guard
+from secagg.site.rounds import runs
+from secagg.site.rounds.guard import Guard
 from tests.support.polling import wait_until
 
 

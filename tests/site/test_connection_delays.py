@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from secagg.concurrency import wait_until_cancelled
 from secagg.errors import UnavailableError
 from secagg.protocol.messages import Endpoint, Report, Status
-from secagg.site.connection import Connection
+from secagg.site.network.connection import Connection
 from secagg.site.observer import SiteObserver
 
 STATUS = Status(head_version=0, head_digest=bytes(32), round_seconds=600, heartbeat_seconds=3)
@@ -42,7 +42,7 @@ async def record_attempt_delays(connection, outcome):
 
     connection.client.connect_websocket = connect_websocket
     with (
-        mock.patch("secagg.site.session_opening.sleep_excluding_stalls", record_sleep),
+        mock.patch("secagg.site.network.session_opening.sleep_excluding_stalls", record_sleep),
         contextlib.nullcontext() if outcome == "accepted" else pytest.raises(UnavailableError),
     ):
         await connection._connect()
@@ -106,7 +106,9 @@ def test_timeout_doubles_twice_while_every_node_is_silent():
     async def record_timeouts():
         connection = create_connection(STATUS)
         connection.client.connect_websocket = lambda *_, **__: wait_until_cancelled()
-        with mock.patch("secagg.site.session_opening.sleep_excluding_stalls", record_timeout):
+        with mock.patch(
+            "secagg.site.network.session_opening.sleep_excluding_stalls", record_timeout
+        ):
             for _ in range(4):
                 with pytest.raises(UnavailableError):
                     await connection._connect()
@@ -123,8 +125,8 @@ def test_timeout_doubles_twice_while_every_node_is_silent():
 def test_idle_site_retries_five_times_less_often(heartbeat_seconds, expected_delays):
     connection = create_connection(replace(STATUS, heartbeat_seconds=heartbeat_seconds))
     with (
-        mock.patch("secagg.site.connection.asyncio.sleep") as sleep,
-        mock.patch("secagg.site.connection.random.uniform", max),
+        mock.patch("secagg.site.network.connection.asyncio.sleep") as sleep,
+        mock.patch("secagg.site.network.connection.random.uniform", max),
     ):
         for failure_count in (1, 2, 3, 6, 30):
             asyncio.run(connection._wait_before_retry(failure_count, "refused"))
@@ -153,7 +155,9 @@ def test_site_reaches_a_live_replica_past_any_number_of_silent_aggregators(site_
         connection = Connection(f"site-{site_number}", client, mock.Mock(), SiteObserver(), Report)
         connection.status, connection._endpoint = STATUS, aggregators[0]
         connection._nodes.set_announced_nodes(replicas + aggregators, 0.0)
-        with mock.patch("secagg.site.session_opening.sleep_excluding_stalls", sleep_in_iterations):
+        with mock.patch(
+            "secagg.site.network.session_opening.sleep_excluding_stalls", sleep_in_iterations
+        ):
             await connection._open_next_session("its node is silent")
 
     asyncio.run(run_test())

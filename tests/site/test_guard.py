@@ -10,8 +10,8 @@ from secagg.administration.watermark import Watermark, accept_lost_versions
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.protocol.rounds.known_sums import BaseId, KnownSums
 from secagg.protocol.wire import pack_indexes
-from secagg.site.base_records import BaseRecord, get_record, insert_record
-from secagg.site.guard import open_guard, read_guard_state
+from secagg.site.rounds.base_records import BaseRecord, get_record, insert_record
+from secagg.site.rounds.guard import open_guard, read_guard_state
 from tests.protocol.membership_fixtures import get_membership
 from tests.support.federations import create_small_federation
 

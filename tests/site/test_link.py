@@ -16,9 +16,9 @@ from secagg.protocol.messages import Endpoint, Status
 from secagg.protocol.rounds.requests import build_requests
 from secagg.protocol.rounds.state import Phase
 from secagg.protocol.settings import Settings
-from secagg.site import link
+from secagg.site.network import link
+from secagg.site.network.probes import get_probe_sizes, iterate_probes
 from secagg.site.observer import SiteObserver
-from secagg.site.probes import get_probe_sizes, iterate_probes
 from tests.site.scenario import OTHER_SITES
 from tests.support.polling import wait_until
 

@@ -5,8 +5,8 @@ import shutil
 
 from secagg.protocol.messages import Withdrawal, WithdrawalReason
 from secagg.protocol.rounds.requests import build_requests
-from secagg.site.guard import read_guard_state
-from secagg.site.model_cache import DiskModelCache
+from secagg.site.models.model_cache import DiskModelCache
+from secagg.site.rounds.guard import read_guard_state
 from tests.support.polling import wait_until
 
 

@@ -472,7 +472,7 @@ def test_repeated_confirmation_is_recorded_after_a_failed_audit_write(scenario, 
     async def script():
         await scenario.close_upload()
         with monkeypatch.context() as patch:
-            patch.setattr("secagg.site.audit.AuditLog.record_event", fail_record)
+            patch.setattr("secagg.site.rounds.audit.AuditLog.record_event", fail_record)
             await scenario.assert_refused(scenario.get_request(ConfirmRequest), "disk is full")
         await scenario.exchange_phase()
 

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from secagg.errors import ProtocolError
 from secagg.protocol.wire import compute_digest
-from secagg.site import model_cache
-from secagg.site.model_cache import DiskModelCache
+from secagg.site.models import model_cache
+from secagg.site.models.model_cache import DiskModelCache
 
 
 def flip_last_bit(path):

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from secagg.protocol.messages import Endpoint
-from secagg.site.node_selection import NodeSelector
+from secagg.site.network.node_selection import NodeSelector
 
 ENDPOINTS = tuple(Endpoint(f"replica-{index}", "node.invalid", 1) for index in range(3))
 DELAY_SECONDS = 15.0

@@ -13,10 +13,10 @@ from secagg.protocol.membership import Roster, RosterEntry, sign_document
 from secagg.protocol.rounds.known_sums import BaseId, KnownSums
 from secagg.protocol.rounds.retry_rule import RetryRule
 from secagg.protocol.wire import compute_digest, pack_indexes
-from secagg.site.base_records import BaseRecord
-from secagg.site.guard import Guard
-from secagg.site.verification import VerificationCache
-from secagg.site.versions import VersionTracker
+from secagg.site.models.verification import VerificationCache
+from secagg.site.models.versions import VersionTracker
+from secagg.site.rounds.base_records import BaseRecord
+from secagg.site.rounds.guard import Guard
 
 SIGNING_KEY = Ed25519PrivateKey.generate()
 RECORD = BaseRecord(BaseId(2, bytes(32), bytes(32)), KnownSums((pack_indexes([0, 1, 2, 3, 4]),)))

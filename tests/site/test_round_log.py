@@ -15,7 +15,7 @@ from secagg.protocol.messages import (
 )
 from secagg.protocol.operations import Exclusion
 from secagg.protocol.wire import compute_digest, encode
-from secagg.site.round_log import RoundLog
+from secagg.site.rounds.round_log import RoundLog
 
 DIGEST = bytes(32)
 DESCRIPTOR = encode(

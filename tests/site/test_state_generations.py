@@ -8,8 +8,8 @@ from unittest import mock
 import pytest
 
 from secagg import TrainContext, load_state, save_state
-from secagg.site import state_generations
-from secagg.site.state_generations import MAX_GENERATION_COUNT, StateGenerations
+from secagg.site.trainers import state_generations
+from secagg.site.trainers.state_generations import MAX_GENERATION_COUNT, StateGenerations
 
 
 @pytest.fixture(autouse=True)

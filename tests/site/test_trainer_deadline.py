@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from secagg.concurrency import get_monotonic_time
 from secagg.protocol.messages import KeysRequest
 from secagg.protocol.vector.encoding import estimate_upload_size
-from secagg.site import link
-from secagg.site.trainer_deadline import TrainerDeadline
+from secagg.site.network import link
+from secagg.site.trainers.trainer_deadline import TrainerDeadline
 from tests.site.test_link import MODEL_BYTES, SLOW_RATE, STATUS, create_link
 from tests.support.polling import wait_until
 

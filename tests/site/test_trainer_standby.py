@@ -11,7 +11,7 @@ import pytest
 from secagg import TrainContext
 from secagg.site.processes.trainer_child import TrainerChild, TrainerCommand
 from secagg.site.processes.trainer_client import TrainerClient
-from secagg.site.state_generations import StateGenerations
+from secagg.site.trainers.state_generations import StateGenerations
 from secagg.site.training import TrainerError
 from tests.integration.deployment import REPOSITORY_PATH
 from tests.integration.test_trainer_restarts import TRAINER_MODULE, list_events

@@ -13,10 +13,10 @@ from secagg.protocol.rounds.rates import STALL_SECONDS
 from secagg.protocol.rounds.requests import build_requests
 from secagg.protocol.rounds.state import Phase
 from secagg.protocol.wire import create_blob_ref, encode
-from secagg.site import link
-from secagg.site.model_cache import DiskModelCache
-from secagg.site.uploads import UploadTransfer
-from secagg.site.versions import VersionTracker
+from secagg.site.models.model_cache import DiskModelCache
+from secagg.site.models.versions import VersionTracker
+from secagg.site.network import link
+from secagg.site.rounds.uploads import UploadTransfer
 from secagg.transport.errors import HTTP_STATUS_BY_CODE, ErrorCode, RequestError
 from tests.site.scenario import Scenario
 from tests.support.polling import wait_until

@@ -10,9 +10,9 @@ from secagg.concurrency import Notifier, run_until_first_returns
 from secagg.errors import UnavailableError
 from secagg.protocol.messages import Endpoint, UploadProgress
 from secagg.protocol.wire import encode
-from secagg.site.link import Link
+from secagg.site.network.link import Link
 from secagg.site.observer import SiteObserver
-from secagg.site.uploads import UploadTransfer
+from secagg.site.rounds.uploads import UploadTransfer
 from secagg.transport.errors import ErrorCode, RequestError
 from tests.support.polling import wait_until
 

@@ -3,7 +3,7 @@ from unittest.mock import Mock
 import pytest
 
 from secagg.errors import ProtocolError
-from secagg.site.verification import VerificationCache
+from secagg.site.models.verification import VerificationCache
 
 
 @pytest.mark.parametrize(

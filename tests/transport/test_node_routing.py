@@ -12,7 +12,7 @@ from secagg.configuration import ClientDirectory
 from secagg.errors import UnavailableError
 from secagg.identity.certificates import load_certificate
 from secagg.protocol.messages import Endpoint, Endpoints
-from secagg.site.certified_hosts import EndpointFilter
+from secagg.site.network.certified_hosts import EndpointFilter
 from secagg.transport.client import NodeClient
 from tests.support.federations import create_small_federation
 from tests.support.haproxy import run_haproxy, set_endpoints

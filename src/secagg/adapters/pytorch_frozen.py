@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from secagg.adapters.pytorch_entries import ModuleEntries
 from secagg.adapters.pytorch_loading import compute_checksum
 from secagg.model_parts import match_frozen_patterns
-from secagg.site.frozen_tensors import create_changed_error
+from secagg.site.trainers.frozen_tensors import create_changed_error
 
 
 def select_frozen_names(

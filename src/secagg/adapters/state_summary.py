@@ -7,8 +7,8 @@ from pathlib import Path
 
 from secagg.adapters.divergence import ValueCounts
 from secagg.errors import ConfigurationError
-from secagg.site.state_generations import list_state_files
 from secagg.site.trainer_state import FLOWER_STATE_NAME, PYTORCH_STATE_NAME, StateFile
+from secagg.site.trainers.state_generations import list_state_files
 
 _MODULE_NAMES = {
     PYTORCH_STATE_NAME: "secagg.adapters.pytorch_state",

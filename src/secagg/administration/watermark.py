@@ -10,8 +10,8 @@ from pathlib import Path
 from secagg.configuration import ClientDirectory
 from secagg.errors import ProtocolError
 from secagg.protocol import wire
-from secagg.site.guard import open_guard, read_guard_state
-from secagg.site.model_cache import list_model_files
+from secagg.site.models.model_cache import list_model_files
+from secagg.site.rounds.guard import open_guard, read_guard_state
 from secagg.storage.files import CorruptFileError, read_state_file, sync_directory, write_state_file
 
 

@@ -22,7 +22,7 @@ def check_site(
     """Test credentials, nodes, link and trainer, and estimate whether the deadline is met."""
     import_numpy_without_threads()
     from secagg.administration.directories import require_site_directory
-    from secagg.site.check import Finding, Outcome, SiteCheck
+    from secagg.site.checks.check import Finding, Outcome, SiteCheck
     from secagg.site.processes.agent_loop import run_until_sigterm
     from secagg.site.processes.trainer_child import TrainerCommand
 

@@ -29,7 +29,7 @@ def list_generations(directory: SitePath, as_json: AsJson = False) -> None:
     """List the retained generations, the oldest first, and then the current state."""
     from secagg.adapters.state_summary import summarize_state
     from secagg.administration.directories import require_site_directory
-    from secagg.site.state_generations import StateGenerations
+    from secagg.site.trainers.state_generations import StateGenerations
 
     generations = StateGenerations(require_site_directory(directory).data_directory)
     sources = [
@@ -81,9 +81,9 @@ def restore_generation(
 ) -> None:
     """Make a generation the current state of a stopped site. The replaced state is retained."""
     from secagg.administration.directories import require_site_directory
-    from secagg.site.guard import open_guard
-    from secagg.site.state_generations import StateGenerations, list_state_files
+    from secagg.site.rounds.guard import open_guard
     from secagg.site.trainer_state import StateFile
+    from secagg.site.trainers.state_generations import StateGenerations, list_state_files
 
     data_directory = require_site_directory(directory).data_directory
     generations = StateGenerations(data_directory)

@@ -13,22 +13,22 @@ from secagg.errors import ProtocolError
 from secagg.protocol.membership import verify_policy
 from secagg.protocol.messages import Report
 from secagg.protocol.signed_base import SignedBase, verify_base
-from secagg.site.certified_hosts import EndpointFilter
-from secagg.site.connection import Connection
-from secagg.site.credentials import CredentialUpdater
-from secagg.site.downloads import Downloader
-from secagg.site.frozen_cache import FROZEN_DIRECTORY_NAME, DiskFrozenCache, FrozenCache
-from secagg.site.frozen_download import FrozenDownloader
-from secagg.site.guard import Guard, open_guard
-from secagg.site.link import Link
-from secagg.site.model_cache import DiskModelCache, ModelCache
+from secagg.site.models.downloads import Downloader
+from secagg.site.models.frozen_cache import FROZEN_DIRECTORY_NAME, DiskFrozenCache, FrozenCache
+from secagg.site.models.frozen_download import FrozenDownloader
+from secagg.site.models.model_cache import DiskModelCache, ModelCache
+from secagg.site.models.verification import VerificationCache
+from secagg.site.models.versions import VersionTracker
+from secagg.site.network.certified_hosts import EndpointFilter
+from secagg.site.network.connection import Connection
+from secagg.site.network.credentials import CredentialUpdater
+from secagg.site.network.link import Link
+from secagg.site.network.sockets import create_socket
 from secagg.site.observer import SiteObserver
-from secagg.site.runs import RunHandler
-from secagg.site.sockets import create_socket
+from secagg.site.rounds.guard import Guard, open_guard
+from secagg.site.rounds.runs import RunHandler
+from secagg.site.trainers.update_source import UpdateSource
 from secagg.site.training import TRAINER_DIRECTORY_NAME, UpdateProducer
-from secagg.site.update_source import UpdateSource
-from secagg.site.verification import VerificationCache
-from secagg.site.versions import VersionTracker
 from secagg.storage.files import delete_temporary_files
 from secagg.transport.client import NodeClient, SocketFactory
 from secagg.transport.errors import RequestError

@@ -36,8 +36,8 @@ from secagg.simulation.workload.frozen_part import SimulatedFrozenCache, must_do
 from secagg.simulation.workload.population import Population, format_site_id
 from secagg.simulation.workload.update_sources import create_update_source
 from secagg.site.agent import SiteAgent
+from secagg.site.models.verification import VerificationCache
 from secagg.site.training import TrainContext
-from secagg.site.verification import VerificationCache
 
 logger = logging.getLogger(__name__)
 

@@ -12,8 +12,8 @@ from secagg.site.agent import SiteAgent
 from secagg.site.processes.allocator import configure_allocator
 from secagg.site.processes.trainer_child import TrainerChild, TrainerCommand
 from secagg.site.processes.trainer_client import TrainerClient, TrainerProcess, get_call_timeout
-from secagg.site.round_log import RoundLog
-from secagg.site.state_generations import StateGenerations
+from secagg.site.rounds.round_log import RoundLog
+from secagg.site.trainers.state_generations import StateGenerations
 from secagg.transport.event_loop import run_event_loop
 
 

@@ -23,11 +23,11 @@ from secagg.protocol.messages import WithdrawalReason
 from secagg.protocol.settings import Settings
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.update import Update
-from secagg.site.frozen_cache import FrozenPart, ModelWithFrozenPart
+from secagg.site.models.frozen_cache import FrozenPart, ModelWithFrozenPart
 from secagg.site.processes.allocator import release_free_memory
 from secagg.site.processes.channel import Call, Failed, Packet, Returned
 from secagg.site.processes.shared_memory import create_file
-from secagg.site.state_generations import StateGenerations
+from secagg.site.trainers.state_generations import StateGenerations
 from secagg.site.training import (
     InvalidResultError,
     TrainContext,

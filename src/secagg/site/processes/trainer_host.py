@@ -13,11 +13,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from secagg.protocol.vector.model import Model
-from secagg.site.frozen_tensors import FrozenTensors
 from secagg.site.processes.allocator import copy_array
 from secagg.site.processes.channel import Call, Channel, Failed, Ready, Returned
 from secagg.site.processes.interruption import CallInterrupted, CallInterrupter
 from secagg.site.trainer_state import RestartRequiredError, record_call_start
+from secagg.site.trainers.frozen_tensors import FrozenTensors
 from secagg.site.training import InvalidResultError, Trainer, validate_result
 
 _RESERVED_DESCRIPTOR_COUNT = 4

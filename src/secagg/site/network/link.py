@@ -29,9 +29,8 @@ from secagg.protocol.rounds.rates import (
     RateEstimator,
 )
 from secagg.protocol.settings import Settings
-from secagg.site.connection import Connection, get_request_timeout
-from secagg.site.observer import SiteObserver
-from secagg.site.probes import (
+from secagg.site.network.connection import Connection, get_request_timeout
+from secagg.site.network.probes import (
     PROBE_COUNT,
     get_probe_sizes,
     iterate_probes,
@@ -39,6 +38,7 @@ from secagg.site.probes import (
     send_download_probe,
     send_upload_probe,
 )
+from secagg.site.observer import SiteObserver
 from secagg.transport.client import CHUNK_BYTES
 from secagg.transport.errors import RequestError
 

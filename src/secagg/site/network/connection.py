@@ -35,10 +35,10 @@ from secagg.protocol.messages import (
 )
 from secagg.protocol.settings import Settings
 from secagg.protocol.wire import decode_message, encode
-from secagg.site.guard import Guard
-from secagg.site.node_selection import NodeSelector
+from secagg.site.network.node_selection import NodeSelector
+from secagg.site.network.session_opening import Session, SessionOpener, close_websocket
 from secagg.site.observer import SiteObserver
-from secagg.site.session_opening import Session, SessionOpener, close_websocket
+from secagg.site.rounds.guard import Guard
 from secagg.transport.client import NodeClient, ServerError, translate_network_errors
 from secagg.transport.errors import (
     ConnectTimeoutError,

@@ -19,9 +19,9 @@ from secagg.protocol.rounds.known_sums import BaseId, KnownSums
 from secagg.protocol.rounds.waivers import remove_waived_sums
 from secagg.protocol.sharing.reports import SumStatement
 from secagg.protocol.wire import pack_indexes
-from secagg.site import base_records
-from secagg.site.audit import AuditLog
-from secagg.site.guard import Guard
+from secagg.site.rounds import base_records
+from secagg.site.rounds.audit import AuditLog
+from secagg.site.rounds.guard import Guard
 
 MemberRequest = MemberKeys | SumConfirmRequest | SumRevealRequest | ConfirmRequest | RevealRequest
 

@@ -20,10 +20,10 @@ from secagg.protocol.descriptor import RunContext
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import Policy, Roster
 from secagg.protocol.wire import compute_digest, decode, encode, verify_digest
-from secagg.site.connection import Connection
-from secagg.site.guard import Guard
+from secagg.site.models.verification import VerificationCache
+from secagg.site.network.connection import Connection
 from secagg.site.observer import SiteObserver
-from secagg.site.verification import VerificationCache
+from secagg.site.rounds.guard import Guard
 from secagg.storage.files import write_durably
 
 _RECENT_VERSION_COUNT = 4

@@ -12,8 +12,8 @@ from secagg.errors import ProtocolError, SecaggError, UnavailableError
 from secagg.protocol.messages import Endpoint, UploadProgress
 from secagg.protocol.vector.masking import MaskedUpload
 from secagg.protocol.wire import BytesLike, decode
-from secagg.site.connection import Connection, get_request_timeout
-from secagg.site.link import Direction
+from secagg.site.network.connection import Connection, get_request_timeout
+from secagg.site.network.link import Direction
 from secagg.site.observer import SiteObserver
 from secagg.transport.client import CHUNK_BYTES
 from secagg.transport.errors import ErrorCode, RequestError

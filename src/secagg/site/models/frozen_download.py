@@ -21,8 +21,8 @@ from secagg.errors import ProtocolError
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.wire import BlobRef
-from secagg.site.connection import Connection
-from secagg.site.frozen_cache import FrozenCache, FrozenPart
+from secagg.site.models.frozen_cache import FrozenCache, FrozenPart
+from secagg.site.network.connection import Connection
 from secagg.site.observer import SiteObserver
 from secagg.transport.errors import ErrorCode, RequestError
 

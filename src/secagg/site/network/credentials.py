@@ -15,7 +15,7 @@ from secagg.identity.renewal import (
     select_renewal_remedy,
 )
 from secagg.protocol.messages import Credentials
-from secagg.site.connection import Connection
+from secagg.site.network.connection import Connection
 
 logger = logging.getLogger(__name__)
 

@@ -30,16 +30,16 @@ from secagg.protocol.rounds.known_sums import BaseId
 from secagg.protocol.sharing.reports import UndecryptableShareError
 from secagg.protocol.signed_base import verify_base
 from secagg.protocol.wire import compute_digest, decode
-from secagg.site import base_records
-from secagg.site.audit import AuditLog
-from secagg.site.committee import CommitteeDuty
-from secagg.site.connection import Connection
-from secagg.site.contribution import Contribution, ContributionRequest, SiteServices
-from secagg.site.guard import Guard
-from secagg.site.link import Link
+from secagg.site.models.versions import VersionTracker
+from secagg.site.network.connection import Connection
+from secagg.site.network.link import Link
 from secagg.site.observer import SiteObserver
-from secagg.site.update_source import UpdateSource
-from secagg.site.versions import VersionTracker
+from secagg.site.rounds import base_records
+from secagg.site.rounds.audit import AuditLog
+from secagg.site.rounds.committee import CommitteeDuty
+from secagg.site.rounds.contribution import Contribution, ContributionRequest, SiteServices
+from secagg.site.rounds.guard import Guard
+from secagg.site.trainers.update_source import UpdateSource
 
 logger = logging.getLogger(__name__)
 

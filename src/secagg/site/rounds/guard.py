@@ -17,8 +17,8 @@ from secagg.protocol.descriptor import RunContext
 from secagg.protocol.membership import Roster
 from secagg.protocol.rounds.known_sums import BaseId
 from secagg.protocol.wire import Document, decode, encode
-from secagg.site.base_records import BaseRecord, get_record, insert_record
-from secagg.site.roster_indexes import translate_records
+from secagg.site.rounds.base_records import BaseRecord, get_record, insert_record
+from secagg.site.rounds.roster_indexes import translate_records
 from secagg.storage.files import (
     CorruptFileError,
     acquire_lock,

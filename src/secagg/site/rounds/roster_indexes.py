@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from secagg.protocol.membership import Roster
 from secagg.protocol.rounds.known_sums import KnownSums
 from secagg.protocol.wire import compute_digest, pack_indexes, unpack_indexes
-from secagg.site.base_records import BaseRecord
+from secagg.site.rounds.base_records import BaseRecord
 
 _MIN_PLACEHOLDER_INDEX = 2**31
 

@@ -20,13 +20,13 @@ from secagg.protocol.messages import KeysRequest, WithdrawalReason
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.update import Update
 from secagg.protocol.wire import encode
-from secagg.site.connection import Connection
-from secagg.site.downloads import Downloader
-from secagg.site.frozen_cache import ModelWithFrozenPart
-from secagg.site.frozen_download import FrozenDownloader
-from secagg.site.link import Link
-from secagg.site.model_cache import ModelCache
-from secagg.site.trainer_deadline import TrainerDeadline
+from secagg.site.models.downloads import Downloader
+from secagg.site.models.frozen_cache import ModelWithFrozenPart
+from secagg.site.models.frozen_download import FrozenDownloader
+from secagg.site.models.model_cache import ModelCache
+from secagg.site.network.connection import Connection
+from secagg.site.network.link import Link
+from secagg.site.trainers.trainer_deadline import TrainerDeadline
 from secagg.site.training import TrainContext, TrainerError, UpdateProducer
 
 logger = logging.getLogger(__name__)

@@ -12,9 +12,14 @@ from secagg.protocol.messages import MAX_PROBE_BYTES, Endpoint
 from secagg.protocol.rounds.rates import STALL_SECONDS, RateEstimator
 from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import BlobRef, compute_digest, verify_digest
-from secagg.site.frozen_cache import DiskFrozenCache, FrozenPart
-from secagg.site.model_cache import list_model_files
-from secagg.site.probes import MIN_PROBE_BYTES, iterate_probes, measure_seconds, send_upload_probe
+from secagg.site.models.frozen_cache import DiskFrozenCache, FrozenPart
+from secagg.site.models.model_cache import list_model_files
+from secagg.site.network.probes import (
+    MIN_PROBE_BYTES,
+    iterate_probes,
+    measure_seconds,
+    send_upload_probe,
+)
 from secagg.transport.client import NodeClient
 
 

@@ -39,14 +39,18 @@ from secagg.protocol.signed_base import verify_base
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.outliers import NO_LIMITS, OutlierError, validate_sizes
 from secagg.protocol.wire import BlobRef, compute_digest, decode, decode_message
-from secagg.site.deadline_estimate import DeadlineEstimate
-from secagg.site.frozen_cache import FROZEN_DIRECTORY_NAME, DiskFrozenCache, ModelWithFrozenPart
-from secagg.site.guard import read_guard_state
-from secagg.site.link_measurement import fetch_frozen_part, fetch_model, measure_upload_rate
-from secagg.site.model_cache import list_model_files
+from secagg.site.checks.deadline_estimate import DeadlineEstimate
+from secagg.site.checks.link_measurement import fetch_frozen_part, fetch_model, measure_upload_rate
+from secagg.site.models.frozen_cache import (
+    FROZEN_DIRECTORY_NAME,
+    DiskFrozenCache,
+    ModelWithFrozenPart,
+)
+from secagg.site.models.model_cache import list_model_files
+from secagg.site.network.sockets import create_socket
 from secagg.site.processes.trainer_child import TrainerChild, TrainerCommand
 from secagg.site.processes.trainer_client import TrainerClient, TrainerProcess
-from secagg.site.sockets import create_socket
+from secagg.site.rounds.guard import read_guard_state
 from secagg.site.training import TRAINER_DIRECTORY_NAME, TrainContext, TrainerError
 from secagg.storage.files import TEMPORARY_SUFFIX
 from secagg.transport.client import NodeClient

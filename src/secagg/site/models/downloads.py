@@ -16,10 +16,15 @@ from secagg.protocol.manifest import Manifest
 from secagg.protocol.messages import Endpoint, Status
 from secagg.protocol.rounds.pacing import MIN_QUEUED_BYTES
 from secagg.protocol.wire import BlobRef, decode
-from secagg.site.connection import Connection
-from secagg.site.download_plan import Step, create_catch_up_step, get_catch_up_timeout, select_plan
-from secagg.site.link import Link
-from secagg.site.model_cache import ModelCache
+from secagg.site.models.download_plan import (
+    Step,
+    create_catch_up_step,
+    get_catch_up_timeout,
+    select_plan,
+)
+from secagg.site.models.model_cache import ModelCache
+from secagg.site.network.connection import Connection
+from secagg.site.network.link import Link
 from secagg.site.observer import SiteObserver
 from secagg.transport.errors import ErrorCode, RequestError
 

@@ -11,7 +11,7 @@ from secagg.protocol.messages import Status
 from secagg.protocol.rounds.pacing import get_transfer_seconds
 from secagg.protocol.settings import Settings
 from secagg.protocol.vector.encoding import estimate_upload_size
-from secagg.site.link import Link
+from secagg.site.network.link import Link
 
 _ASSUMED_INGEST_RATE = 12_500_000
 """Bytes a second of all nodes together, until a queue proves longer."""

@@ -26,14 +26,14 @@ from secagg.protocol.rounds.known_sums import BaseId
 from secagg.protocol.vector.outliers import OutlierError
 from secagg.protocol.vector.update import UnencodableUpdateError
 from secagg.protocol.wire import compute_digest
-from secagg.site import base_records
-from secagg.site.audit import AuditLog
-from secagg.site.connection import Connection
-from secagg.site.guard import Guard
-from secagg.site.link import Link
+from secagg.site.network.connection import Connection
+from secagg.site.network.link import Link
 from secagg.site.observer import SiteObserver
-from secagg.site.update_source import TrainingResult, UpdateSource
-from secagg.site.uploads import UploadTransfer, keep_connection_open
+from secagg.site.rounds import base_records
+from secagg.site.rounds.audit import AuditLog
+from secagg.site.rounds.guard import Guard
+from secagg.site.rounds.uploads import UploadTransfer, keep_connection_open
+from secagg.site.trainers.update_source import TrainingResult, UpdateSource
 
 logger = logging.getLogger(__name__)
 

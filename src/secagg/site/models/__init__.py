@@ -1,0 +1,1 @@
+"""One job's versions at a site: their verification, their download and their caches."""
