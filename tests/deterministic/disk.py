@@ -17,9 +17,14 @@ class Disk:
         self.destroyed_names = set()
         """Durable files that an injected fault has deleted or corrupted."""
         self.loops_by_locked_descriptor = {}
+        self.lock_directory = directory
+        """It contains every file that this machine's processes lock."""
         self._synced_sizes, self._synced_entries = {}, {}
         directory.mkdir(parents=True, exist_ok=True)
-        for path in (directory, *directory.rglob("*")):
+        self.sync_all_files()
+
+    def sync_all_files(self):
+        for path in (self.directory, *self.directory.rglob("*")):
             self._record_sync(path)
 
     def charge_write(self, loop, seconds=0.0):
@@ -63,7 +68,7 @@ class Disk:
             if holder is loop:
                 del self.loops_by_locked_descriptor[descriptor]
                 path = Path(f"/proc/self/fd/{descriptor}")
-                if path.exists() and path.readlink().is_relative_to(self.directory):
+                if path.exists() and path.readlink().is_relative_to(self.lock_directory):
                     fcntl.flock(descriptor, fcntl.LOCK_UN)
 
     def lose_unsynced_writes(self):
@@ -82,8 +87,7 @@ class Disk:
                 data = path.read_bytes()[: generator.randint(synced_size, status.st_size)]
                 path.unlink()
                 path.write_bytes(data.ljust(generator.choice([0, status.st_size]), b"\0"))
-        for path in (self.directory, *self.directory.rglob("*")):
-            self._record_sync(path)
+        self.sync_all_files()
 
     def flip_bit(self, path):
         """The change is visible through existing mappings, as a fault of memory would be."""

@@ -43,7 +43,7 @@ def get_process_loop():
     return loop if isinstance(loop, ProcessLoop) else None
 
 
-def _intercept(patch, owner, name, replacement):
+def intercept_call(patch, owner, name, replacement):
     """In a simulated process, call `replacement(loop, original, ...)` instead."""
     original = getattr(owner, name)
 
@@ -72,8 +72,7 @@ def _replace_randomness(patch, seed):
     random.seed(seed)
 
 
-@contextlib.contextmanager
-def provision_deterministically(seed):
+def fix_signature_size(patch):
     sign = x509.CertificateBuilder.sign
 
     def sign_with_fixed_size(*arguments):
@@ -82,20 +81,25 @@ def provision_deterministically(seed):
             pass
         return certificate
 
+    patch.setattr(x509.CertificateBuilder, "sign", sign_with_fixed_size)
+
+
+@contextlib.contextmanager
+def provision_deterministically(seed):
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(x509.CertificateBuilder, "sign", sign_with_fixed_size)
+        fix_signature_size(patch)
         _replace_randomness(patch, seed)
         patch.setattr(time, "time", lambda: UNIX_TIME_AT_START)
         yield
 
 
 def _replace_clocks(patch):
-    _intercept(patch, time, "time", lambda loop, _: loop.machine.get_unix_time())
-    _intercept(patch, time, "monotonic", lambda loop, _: loop.time())
+    intercept_call(patch, time, "time", lambda loop, _: loop.machine.get_unix_time())
+    intercept_call(patch, time, "monotonic", lambda loop, _: loop.time())
     patch.setattr(aiohttp.connector, "monotonic", time.monotonic)
     for name in ("process_time", "thread_time"):
-        _intercept(patch, time, name, lambda loop, _: loop.cpu_seconds)
-    _intercept(patch, probes, "run_cpu_step", lambda loop, _: loop.use_cpu(_CPU_STEP_SECONDS))
+        intercept_call(patch, time, name, lambda loop, _: loop.cpu_seconds)
+    intercept_call(patch, probes, "run_cpu_step", lambda loop, _: loop.use_cpu(_CPU_STEP_SECONDS))
 
 
 def _replace_threads(patch):
@@ -107,9 +111,9 @@ def _replace_threads(patch):
             future.set_exception(error)
         return future
 
-    _intercept(patch, concurrent.futures.ThreadPoolExecutor, "submit", submit_inline)
-    _intercept(patch, os, "sched_getaffinity", lambda *_: {0, 1})
-    _intercept(patch, cpu_meter, "read_idle_seconds", lambda loop, _: loop.time())
+    intercept_call(patch, concurrent.futures.ThreadPoolExecutor, "submit", submit_inline)
+    intercept_call(patch, os, "sched_getaffinity", lambda *_: {0, 1})
+    intercept_call(patch, cpu_meter, "read_idle_seconds", lambda loop, _: loop.time())
 
 
 def _replace_disk(patch):
@@ -138,16 +142,16 @@ def _replace_disk(patch):
         )
 
     for name in ("fsync", "fdatasync"):
-        _intercept(patch, os, name, sync_file)
+        intercept_call(patch, os, name, sync_file)
     for name in ("pwrite", "pwritev"):
-        _intercept(patch, os, name, write_file)
+        intercept_call(patch, os, name, write_file)
     for name in ("stat", "fstat"):
-        _intercept(patch, os, name, get_status)
-    _intercept(patch, fcntl, "flock", lock_file)
-    _intercept(patch, shutil, "disk_usage", get_usage)
+        intercept_call(patch, os, name, get_status)
+    intercept_call(patch, fcntl, "flock", lock_file)
+    intercept_call(patch, shutil, "disk_usage", get_usage)
 
 
-class _ProcessGlobal:
+class ProcessGlobal:
     """Replaces a global object with the attribute `name` of the running process's loop."""
 
     def __init__(self, name):
@@ -161,9 +165,9 @@ class _ProcessGlobal:
 
 
 def _replace_traffic_counters(patch):
-    patch.setattr(health_reporter, "server_traffic", _ProcessGlobal("server_traffic"))
+    patch.setattr(health_reporter, "server_traffic", ProcessGlobal("server_traffic"))
     for module in (health_reporter, client):
-        patch.setattr(module, "client_traffic", _ProcessGlobal("client_traffic"))
+        patch.setattr(module, "client_traffic", ProcessGlobal("client_traffic"))
 
 
 def _replace_tls(patch, network):

@@ -112,19 +112,23 @@ class World:
 
         federation, site_ids = write_federation(layout, directory)
         self.federation = federation
-        entries = start_first_generation(federation.node_directories)
-        self._start_id = entries[-1].id
-        self.nodes = [self._add_node(item) for item in federation.node_directories]
-        self.store = StoreCluster(self.network, self.nodes, self._handle_commit)
-        self.checker = Checker(self.nodes, self.workload, layout.min_survivors)
-        self.ledger = LedgerChecker(self.nodes, entries)
-        self.checker.check_commit(entries[0].state, entries[0].records)
+        self._create_cluster()
         self.sites = [
             self._add_client(federation.get_site_directory(site_id), self._run_site, index)
             for index, site_id in enumerate(site_ids)
         ]
         self.site_indexes = {site_id: index for index, site_id in enumerate(site_ids)}
         self.reader = self._add_client(federation.operator_directory, self._read_heads)
+
+    def _create_cluster(self):
+        """The replicas stay in one generation, and have no supervisors."""
+        entries = start_first_generation(self.federation.node_directories)
+        self._start_id = entries[-1].id
+        self.nodes = [self._add_node(item) for item in self.federation.node_directories]
+        self.store = StoreCluster(self.network, self.nodes, self._handle_commit)
+        self.checker = Checker(self.nodes, self.workload, self.layout.min_survivors)
+        self.ledger = LedgerChecker(self.nodes, entries)
+        self.checker.check_commit(entries[0].state, entries[0].records)
 
     @property
     def now(self):
@@ -201,8 +205,8 @@ class World:
             if follower.degradation:
                 self.degraded_names.add(get_process_loop().machine.name)
             if follower.state is not None:
-                self.run_check(self.checker.check_read, reader, follower.state.head_digest)
                 self.run_check(self.ledger.check_state, reader, follower.encoded_state)
+                self.run_check(self.checker.check_read, reader, follower.state.head_digest)
 
     async def _run_site(self, machine, index):
         await SiteAgent(
@@ -284,11 +288,11 @@ def _capture_logs(world, log_level):
 
 
 @contextlib.contextmanager
-def open_world(seed, layout, *, log_level=None):
+def open_world(seed, layout, *, log_level=None, world_type=World):
     """With `log_level`, print the faults, the commits and the processes' logs."""
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(create_memory_directory()))
-        world = World(seed, layout, directory, log_level)
+        world = world_type(seed, layout, directory, log_level)
         patch = stack.enter_context(replace_operating_system(world.network, seed))
         stack.enter_context(_capture_logs(world, log_level))
 
