@@ -89,7 +89,8 @@ class Participant:
             self._stored_start = start.header
 
     async def _store_start(self, start: Entry, source_names: Sequence[str]) -> None:
-        await self._copy_chain(start.previous, source_names)
+        for entry_id in (start.previous, *start.header.state_entry_ids):
+            await self._copy_chain(entry_id, source_names)
         await self._write_entries([start])
         await run_in_thread_to_completion(lambda: self._disk.delete_repeated_starts(start.header))
 
@@ -176,7 +177,8 @@ class Participant:
             if header.position > start.position and knows_recoveries(start, header)
         )
         # A peer may have deleted a head without records by now, but keeps its chain.
-        for entry_id in (head.previous, head.id) if head else (start.previous,):
+        newest = head or start
+        for entry_id in (newest.previous, *newest.state_entry_ids, head.id if head else None):
             try:
                 await self._copy_chain(entry_id, names)
             except (

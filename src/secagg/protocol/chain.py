@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from secagg.errors import ProtocolError
 from secagg.protocol.descriptor import Descriptor, RunContext
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.manifest import Certificate, Evidence, Manifest, Statement
 from secagg.protocol.membership import Roster, verify_policy
 from secagg.protocol.sharing.reports import SumStatement
@@ -109,15 +110,16 @@ def verify_evidence(
     roster: Roster,
     authority_key: bytes,
     verify: SignatureVerifier = verify_signature,
+    job: str = DEFAULT_JOB,
 ) -> Evidence:
-    """Check that a committee certified the survivor set of `manifest`.
+    """Check that a committee of `job` certified the survivor set of `manifest`.
 
     `roster` must be the verified roster whose digest `get_roster_digest` returns.
     """
     if manifest.evidence is None or manifest.evidence.digest != compute_digest(encoded_evidence):
         raise ProtocolError(f"evidence does not match the manifest of version {manifest.version}")
     evidence = decode(encoded_evidence, Evidence)
-    policy = verify_policy(authority_key, evidence.signed_policy)
+    policy = verify_policy(authority_key, evidence.signed_policy, job)
     context = RunContext(evidence.descriptor, policy, roster)
     descriptor = context.descriptor
     if descriptor.policy_digest != compute_digest(evidence.signed_policy):

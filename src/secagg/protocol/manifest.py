@@ -1,7 +1,8 @@
 """The version chain: one small manifest for each version, linked by digests."""
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.membership import TrainerConfig
 from secagg.protocol.signed_base import SignedBase
 from secagg.protocol.vector.error_bounds import decode_tensor_bounds
@@ -104,7 +105,17 @@ def get_frozen_path(version: int, frozen: BlobRef) -> str:
     return f"/v1/versions/{version}/frozen/{frozen.digest.hex()}"
 
 
+class _JobGenesis(Manifest, frozen=True, kw_only=True):
+    """Its name gives each job other manifest digests, even if two jobs start from one model.
+
+    Descriptors, signed bases and waivers name such a digest, so none is valid for another job.
+    """
+
+    job: str
+
+
 def create_genesis_manifest(
-    model: BlobRef, published_at: float, frozen: BlobRef | None = None
+    model: BlobRef, published_at: float, frozen: BlobRef | None = None, job: str = DEFAULT_JOB
 ) -> bytes:
-    return encode(Manifest(version=0, model=model, frozen=frozen, published_at=published_at))
+    manifest = Manifest(version=0, model=model, frozen=frozen, published_at=published_at)
+    return encode(manifest if job == DEFAULT_JOB else _JobGenesis(**asdict(manifest), job=job))

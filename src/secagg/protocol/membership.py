@@ -6,6 +6,8 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from numpy.typing import NDArray
 
+from secagg.errors import ProtocolError
+from secagg.protocol.jobs import DEFAULT_JOB, JobName
 from secagg.protocol.parameters import Parameters, ThreatModel, compute_parameters
 from secagg.protocol.signatures import Purpose, sign_payload, verify_signature
 from secagg.protocol.wire import FORMAT_VERSION, Count, Digest, Document, decode, encode
@@ -73,6 +75,8 @@ class Policy(Document, frozen=True):
     """The accuracy floor, relative to the survivors' mean largest change. None is the default."""
     min_changed_sites: int = DEFAULT_MIN_CHANGED_SITES
     """An attempt aborts if some survivors changed the model, but fewer than this."""
+    job: JobName = DEFAULT_JOB
+    """The only job that may train under this policy. Each job has its own serial numbers."""
 
     @property
     def parameters(self) -> Parameters:
@@ -95,8 +99,13 @@ def sign_bytes(
     return encode(_Signed(payload, sign_payload(authority_key, purpose, payload)), format_version)
 
 
+def _get_policy_purpose(job: str) -> Purpose:
+    """A release without jobs ignores `Policy.job`, so another job's signature must fail there."""
+    return "policy" if job == DEFAULT_JOB else "job-policy"
+
+
 def sign_document(authority_key: Ed25519PrivateKey, document: Roster | Policy) -> bytes:
-    purpose: Purpose = "roster" if isinstance(document, Roster) else "policy"
+    purpose = "roster" if isinstance(document, Roster) else _get_policy_purpose(document.job)
     return sign_bytes(authority_key, purpose, encode(document))
 
 
@@ -117,5 +126,9 @@ def verify_roster(authority_key: bytes, signed_roster: bytes) -> Roster:
     return decode(verify_bytes(authority_key, "roster", signed_roster), Roster)
 
 
-def verify_policy(authority_key: bytes, signed_policy: bytes) -> Policy:
-    return decode(verify_bytes(authority_key, "policy", signed_policy), Policy)
+def verify_policy(authority_key: bytes, signed_policy: bytes, job: str = DEFAULT_JOB) -> Policy:
+    """Raise `ProtocolError` unless the authority has signed the policy for `job`."""
+    policy = decode(verify_bytes(authority_key, _get_policy_purpose(job), signed_policy), Policy)
+    if policy.job != job:
+        raise ProtocolError(f"the policy is signed for job={policy.job!r}, expected {job!r}")
+    return policy

@@ -11,6 +11,7 @@ from secagg.errors import ProtocolError
 SIGNATURE_BYTES = 64
 Purpose = Literal[
     "policy",
+    "job-policy",
     "roster",
     "base",
     "keys",

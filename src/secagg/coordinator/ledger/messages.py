@@ -26,9 +26,13 @@ class TailReceipt(Document, frozen=True, kw_only=True):
     """The newest entry that it has fsynced, with its chain. This is the acknowledgement."""
 
 
-async def fetch_chain_page(peers: Peers, start: EntryId, stop: EntryId | None) -> list[Entry]:
+async def fetch_chain_page(
+    peers: Peers, start: EntryId, stop: EntryId | None, *, limit: int | None = None
+) -> list[Entry]:
     """Return the entry `start` and some of its chain, newest first, from any other replica."""
     params = {"start": str(start)} | ({"stop": str(stop)} if stop else {})
+    if limit is not None:
+        params["limit"] = str(limit)
     for replica in peers.list_replicas():
         if replica.name == peers.config.name:
             continue

@@ -24,9 +24,10 @@ _NOTE_DELAY_SECONDS = 1.0
 class LedgerReplica:
     """The only writer of a running replica's ledger directory.
 
-    An entry is first offered, which puts it into memory. It is stored once it and its chain are
-    fsynced, and released once the leader has counted a majority of replicas that stored it. The
-    last two happen in either order, so that one slow disk delays no read.
+    An entry is first offered, which puts it into memory. It is stored once it, its chain and the
+    entries with the other jobs' states are fsynced. It is released once the leader has counted a
+    majority of replicas that stored it. The last two happen in either order, so that one slow disk
+    delays no read.
     """
 
     def __init__(self, directory: LedgerDirectory, peers: Peers, start_id: EntryId | None) -> None:
@@ -44,7 +45,7 @@ class LedgerReplica:
         self.released: Entry | None = None
         """The newest entry that clients may see. It can be of an earlier generation."""
         self.damaged_ids: set[EntryId] = set()
-        """The entries of the released chain whose files await a repair."""
+        """The entries that `released` needs, and whose files await a repair."""
         self._chain: dict[EntryId, EntryHeader] = {}
         """The chain of `released`, oldest first. It is empty while that chain has a gap."""
         self._index = RecordIndex()
@@ -80,7 +81,7 @@ class LedgerReplica:
         """A single replica continues the generation of its head, because no peer can fork it."""
         header = select_head(self._other_headers.values())
         head = self.directory.read_entry(header.id) if header else None
-        missing_id = self._find_missing(head.previous) if head else None
+        missing_id = self._find_missing_dependency(head) if head else None
         if head and self._noted_id and self._noted_id > head.id:
             missing_id = self._noted_id
         if head is None or missing_id is not None:
@@ -150,12 +151,28 @@ class LedgerReplica:
         self.released = entry
         self._offers = {key: item for key, item in self._offers.items() if key > entry.id}
         for key, item in list(self._unwritten.items()):
-            if key < entry.id and not item.header.has_records:
+            if key < entry.id and not self._is_needed(item.id):
                 del self._unwritten[key]
+        self.damaged_ids -= {item for item in self.damaged_ids if not self._is_needed(item)}
         self.changed.notify()
 
     def has_chain(self, entry: Entry) -> bool:
-        return self._find_missing(entry.previous) is None
+        """Whether this replica has the entry's chain, and the other jobs' states."""
+        return self._find_missing_dependency(entry) is None
+
+    def _is_needed(self, entry_id: EntryId) -> bool:
+        """Whether the entry is in the chain of `released`, or holds a state that it names."""
+        return entry_id in self._chain or entry_id in self._get_released_state_ids()
+
+    def _get_released_state_ids(self) -> tuple[EntryId, ...]:
+        return self.released.header.state_entry_ids if self.released else ()
+
+    def _is_known(self, entry_id: EntryId) -> bool:
+        return entry_id in self._chain or entry_id in self._other_headers
+
+    def _find_missing_dependency(self, entry: Entry) -> EntryId | None:
+        missing_ids = (item for item in entry.header.state_entry_ids if not self._is_known(item))
+        return self._find_missing(entry.previous) or next(missing_ids, None)
 
     def _find_missing(self, entry_id: EntryId | None) -> EntryId | None:
         """Return the newest unknown entry of the chain that ends with `entry_id`."""
@@ -185,12 +202,12 @@ class LedgerReplica:
                 key: item for key, item in headers.items() if key not in self._chain
             }
             self._index = RecordIndex(self._chain.values())
-            self.damaged_ids.intersection_update(self._chain)
         self._is_indexed = True
 
     def list_stored_chain(self) -> list[EntryId]:
-        """Return the entries of the released chain that must have a file, oldest first."""
-        return [entry_id for entry_id in self._chain if entry_id not in self._unwritten]
+        """Return the entries of the released chain and states that must have a file."""
+        entry_ids = dict.fromkeys((*self._chain, *self._get_released_state_ids()))
+        return [entry_id for entry_id in entry_ids if entry_id not in self._unwritten]
 
     def read_entry(self, entry_id: EntryId) -> Entry | None:
         """Read from memory or from this disk. This blocks, and may run in any thread."""
@@ -203,11 +220,20 @@ class LedgerReplica:
         if entry := await asyncio.to_thread(self.read_entry, entry_id):
             return entry
         self.report_damage(entry_id)
-        stop = header.previous if (header := self._chain.get(entry_id)) else None
-        return (await fetch_chain_page(self._peers, entry_id, stop))[0]
+        return await self._fetch_entry(entry_id)
+
+    async def _fetch_entry(self, entry_id: EntryId) -> Entry:
+        return (await fetch_chain_page(self._peers, entry_id, None, limit=1))[0]
+
+    async def load_states(self, entry: Entry) -> dict[str, bytes]:
+        """Return the state of each job as of `entry`, by name."""
+        return entry.states | {
+            job: (await self.load_entry(entry_id)).states[job]
+            for job, entry_id in entry.state_entry_ids.items()
+        }
 
     def report_damage(self, entry_id: EntryId) -> None:
-        if entry_id in self._chain and entry_id not in self.damaged_ids:
+        if self._is_needed(entry_id) and entry_id not in self.damaged_ids:
             self.damaged_ids.add(entry_id)
             self.changed.notify()
 
@@ -264,6 +290,7 @@ class LedgerReplica:
         if (entry := self.newest) is None:
             return
         await self._fetch_chain(entry)
+        await self._fetch_states(entry)
         if self._announced_id is not None:
             self.release_entry(self._announced_id)
         # A release may have dropped `entry` meanwhile. Its successor is then stored next.
@@ -279,15 +306,25 @@ class LedgerReplica:
         missing_id = self._find_missing(entry.previous)
         while missing_id is not None:
             page = await fetch_chain_page(self._peers, missing_id, self._get_chain_tip())
-            new_entries = [
-                item
-                for item in page
-                if item.id not in self._chain and item.id not in self._other_headers
-            ]
-            await asyncio.to_thread(self.directory.write_entries, new_entries)
-            self._other_headers.update((item.id, item.header) for item in new_entries)
+            await self._store_fetched(page)
             missing_id = self._find_missing(page[-1].previous)
-            self.changed.notify()
+
+    async def _fetch_states(self, entry: Entry) -> None:
+        """The leader offers only its newest entry, so a slow replica skips other jobs' commits.
+
+        If every peer has deleted one by now, a later offer names its successor.
+        """
+        missing_ids = {item for item in entry.header.state_entry_ids if not self._is_known(item)}
+        if missing_ids:
+            await self._store_fetched(
+                [await self._fetch_entry(item) for item in sorted(missing_ids)]
+            )
+
+    async def _store_fetched(self, entries: list[Entry]) -> None:
+        new_entries = [item for item in entries if not self._is_known(item.id)]
+        await asyncio.to_thread(self.directory.write_entries, new_entries)
+        self._other_headers.update((item.id, item.header) for item in new_entries)
+        self.changed.notify()
 
     async def _write_entries(self, entries: list[Entry]) -> None:
         """Only a single replica pays for a second copy of each state, as it has no peer."""

@@ -91,14 +91,17 @@ class LedgerWriter:
         deleted_keys: Iterable[str] = (),
         *,
         has_version: bool = False,
+        job: str | None = None,
     ) -> None:
-        """Return once the entry is released. With `state=None` it repeats the tail's state."""
+        """Return once the entry is released. `state` and `job` default to those of the tail."""
         async with self._commit_lock:
             await self.complete_tail()
             if has_version:
                 await self._update_members(is_publishing=True)
             tail = self._tail.entry
-            await self._append(create_successor(tail, state or tail.state, records, deleted_keys))
+            await self._append(
+                create_successor(tail, state or tail.state, records, deleted_keys, job=job)
+            )
             if has_version:
                 self._record_version()
 

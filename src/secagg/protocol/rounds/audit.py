@@ -54,7 +54,7 @@ def _describe_values(view: StateView, command: OperatorCommand) -> dict[str, obj
                     values[key] = value
         case ChangeMembership():
             if command.signed_policy:
-                policy = verify_policy(view.authority_key, command.signed_policy)
+                policy = verify_policy(view.authority_key, command.signed_policy, view.policy.job)
                 for key, value in asdict(policy).items():
                     if encode(value) != encode(getattr(view.policy, key)):  # 1 == True == 1.0
                         values["policy_serial" if key == "serial" else key] = value

@@ -109,7 +109,7 @@ def change_base(view: StateView, base: SignedBase, now: float) -> Proposal | Non
 def _change_membership(view: StateView, command: ChangeMembership) -> Proposal:
     state = view.state
     if command.signed_policy not in (None, state.signed_policy):
-        policy = verify_policy(view.authority_key, command.signed_policy or b"")
+        policy = verify_policy(view.authority_key, command.signed_policy or b"", state.job)
         _validate_serial("policy", policy.serial, view.policy.serial)
         _ = policy.parameters  # Raises if the policy is infeasible.
         size_error = describe_oversized_reports(policy, view.base_model)

@@ -1,4 +1,4 @@
-"""The replicated state of a cluster: one small record that names blobs by digest.
+"""The replicated state of one job and its federation: small records that name blobs by digest.
 
 A *round* is the work on one base model, until the next version is published. It consists of
 *attempts*, of which at most one is open. An attempt has a sample, its deadlines and one *run* of
@@ -35,6 +35,9 @@ the retry check of `retry_rule`, and in `RetryState`.
 from enum import StrEnum
 from functools import cached_property
 
+from msgspec.structs import replace
+
+from secagg.protocol.jobs import DEFAULT_JOB, JobName, get_job_key
 from secagg.protocol.manifest import Certificate, Manifest, Statement
 from secagg.protocol.operations import AttemptRecord, Exclusion
 from secagg.protocol.rounds.known_sums import BaseId, KnownSums
@@ -195,41 +198,25 @@ class UploadMeasurement(Document, frozen=True):
     """Of one upload at full width."""
 
 
-class ClusterState(Document, frozen=True, kw_only=True):
-    epoch: int = 0
-    leader: str = ""
+class FederationState(Document, frozen=True, kw_only=True):
+    """What all jobs share. Every ledger entry repeats it, and the newest entry's values apply."""
+
     sequence_number: int = 0
-    """Increases with every commit."""
+    """Increases with every commit of any job."""
     updated_at: float = 0.0
-    head: bytes
-    """The encoded manifest of the newest version."""
-    signed_base: SignedBase | None = None
-    """Set by a revert or a replacement, until the next version."""
-    signed_policy: bytes
+    """The cluster clock at that commit, in Unix seconds."""
+    epoch: int = 0
+    """Increases with every election."""
+    leader: str = ""
+    """The name of the replica that claimed `epoch`, or empty before the first election."""
+    job_names: tuple[str, ...] = (DEFAULT_JOB,)
+    """In the order of their creation."""
     roster: BlobRef
-    settings: Settings
-    attempt: Attempt | None = None
-    last_attempt: AttemptRecord | None = None
-    attempt_count: int = 0
-    first_prunable_attempt: int = 1
-    """Earlier attempts precede a recovery. Their blobs may be the last copies of lost versions."""
-    abort_count: int = 0
-    """Consecutive aborts since the last version."""
-    slot_at: float | None = None
-    """The cadence slot in which the last attempt opened."""
-    next_sample: bytes | None = None
-    last_upload: UploadMeasurement | None = None
-    publication_seconds: tuple[float, ...] = ()
-    """The durations of the latest publications, oldest first; see `publication_reserve`."""
-    revealed_sets: tuple[bytes, ...] = ()
-    """The survivor sets whose vectors this round has opened; see `KnownSums`."""
-    retry: RetryState = RetryState()
-    missed_floor_attempts: tuple[int, ...] = ()
-    """The numbers of the recent attempts that missed the floor; see `floor_margin`."""
-    signed_waivers: tuple[bytes, ...] = ()
-    """Of the current base."""
+    """The signed list of all sites that have ever enrolled."""
     signed_revocations: tuple[bytes, ...] = ()
+    """The revoked keys of nodes and operators. The roster marks those of sites."""
     renewals: BlobRef | None = None
+    """The signed list of renewed certificates, which nodes deliver to their holders."""
     recovery_nonce: bytes = b""
     """Drawn by the latest `recover` or `restore`. States with two nonces are of two histories."""
     signed_incarnation: bytes = b""
@@ -239,6 +226,65 @@ class ClusterState(Document, frozen=True, kw_only=True):
     def awaits_incarnation(self) -> bool:
         """Whether the authority has yet to confirm a recovery. No attempt opens until it has."""
         return bool(self.recovery_nonce) and not self.signed_incarnation
+
+
+_SHARED_FIELDS = tuple(
+    name
+    for name in FederationState.__struct_fields__
+    if name not in ("sequence_number", "updated_at")
+)
+
+
+class ClusterState(FederationState, frozen=True, kw_only=True):
+    """One job's record, together with the federation's. A round depends on nothing else.
+
+    `sequence_number` and `updated_at` are those of this job's latest commit.
+    """
+
+    job: JobName = DEFAULT_JOB
+    head: bytes
+    """The encoded manifest of the newest version."""
+    signed_base: SignedBase | None = None
+    """Set by a revert or a replacement, until the next version."""
+    signed_policy: bytes
+    """The authority's `Policy` for the next attempt."""
+    settings: Settings
+    """The operator's settings for the next attempt."""
+    attempt: Attempt | None = None
+    """The open attempt."""
+    last_attempt: AttemptRecord | None = None
+    """The outcome of the attempt that ended last."""
+    attempt_count: int = 0
+    """The number of the attempt that opened last. Each job counts its own."""
+    first_prunable_attempt: int = 1
+    """Earlier attempts precede a recovery. Their blobs may be the last copies of lost versions."""
+    abort_count: int = 0
+    """Consecutive aborts since the last version."""
+    slot_at: float | None = None
+    """The cadence slot in which the last attempt opened."""
+    next_sample: bytes | None = None
+    """The packed roster indexes that are announced for the next attempt, so that they prefetch."""
+    last_upload: UploadMeasurement | None = None
+    """How long the uploads of the latest attempt on this model took."""
+    publication_seconds: tuple[float, ...] = ()
+    """The durations of the latest publications, oldest first; see `publication_reserve`."""
+    revealed_sets: tuple[bytes, ...] = ()
+    """The survivor sets whose vectors this round has opened; see `KnownSums`."""
+    retry: RetryState = RetryState()
+    """What this round's aborts change in its next attempt."""
+    missed_floor_attempts: tuple[int, ...] = ()
+    """The numbers of the recent attempts that missed the floor; see `floor_margin`."""
+    signed_waivers: tuple[bytes, ...] = ()
+    """The authority's waivers of the retry rule for the current base."""
+
+    def adopt_federation(self, federation: FederationState) -> "ClusterState":
+        """Apply what other jobs' commits have changed. Return this object if they changed none."""
+        changes = {
+            name: value
+            for name in _SHARED_FIELDS
+            if (value := getattr(federation, name)) != getattr(self, name)
+        }
+        return replace(self, **changes) if changes else self
 
     @cached_property
     def head_manifest(self) -> Manifest:
@@ -282,14 +328,16 @@ class ClusterState(Document, frozen=True, kw_only=True):
 STATE_KEY = "secagg/state"
 
 
-def get_version_key(version: int) -> str:
-    return f"secagg/versions/{version:012d}"
+def get_version_key(version: int, job: str = DEFAULT_JOB) -> str:
+    return get_job_key(job, f"secagg/versions/{version:012d}")
 
 
-def get_attempt_key(attempt: int) -> str:
+def get_attempt_key(attempt: int, job: str = DEFAULT_JOB) -> str:
     """The letter sorts the longer numbers of later incarnations after those of incarnation 0."""
     digits = f"{attempt:012d}"
-    return f"secagg/attempts/{digits if len(digits) == 12 else f'i{attempt:016d}'}"
+    return get_job_key(
+        job, f"secagg/attempts/{digits if len(digits) == 12 else f'i{attempt:016d}'}"
+    )
 
 
 def get_roster_key(digest: bytes) -> str:

@@ -416,7 +416,7 @@ def publish_version(
         exposed_tensors=version.rarely_changed_tensors,
     )
     state = update_floor_margin(state, view, record, view.state.exclusions)
-    return _end_attempt(state, record, {get_version_key(manifest.version): head})
+    return _end_attempt(state, record, {get_version_key(manifest.version, state.job): head})
 
 
 def abort_attempt(
@@ -496,6 +496,6 @@ def _end_attempt(state: ClusterState, record: AttemptRecord, records: dict[str, 
     expired_attempt = record.attempt - RETAINED_ATTEMPT_COUNT
     return Proposal(
         replace(state, attempt=None, last_attempt=record),
-        records={**records, get_attempt_key(record.attempt): encode(record)},
-        deleted_keys=[get_attempt_key(expired_attempt)] if expired_attempt > 0 else [],
+        records={**records, get_attempt_key(record.attempt, state.job): encode(record)},
+        deleted_keys=[get_attempt_key(expired_attempt, state.job)] if expired_attempt > 0 else [],
     )

@@ -6,6 +6,7 @@ from functools import cached_property, lru_cache
 import numpy as np
 
 from secagg.protocol.descriptor import RunContext
+from secagg.protocol.jobs import MAX_JOB_COUNT
 from secagg.protocol.membership import Roster, verify_policy, verify_roster
 from secagg.protocol.rounds.pacing import Pacing
 from secagg.protocol.rounds.publication_reserve import get_extra_reserve_seconds
@@ -23,7 +24,7 @@ from secagg.protocol.wire import BlobRef, BytesLike, Flags, list_positions, unpa
 Blobs = Mapping[bytes, BytesLike]
 """Verified blob contents by digest."""
 
-_verify_policy = lru_cache(maxsize=4)(verify_policy)
+_verify_policy = lru_cache(maxsize=2 * MAX_JOB_COUNT)(verify_policy)
 
 
 def list_share_tables(run: Run) -> list[BlobRef]:
@@ -197,7 +198,7 @@ class StateView:
     ) -> None:
         self.state, self.blobs, self.authority_key = state, blobs, authority_key
         self._rosters: dict[bytes, Roster] = {}
-        self.policy = _verify_policy(authority_key, state.signed_policy)
+        self.policy = _verify_policy(authority_key, state.signed_policy, state.job)
         self.roster = self._load_roster(state.roster, previous)
         model = state.base_manifest.model
         self.base_model: Model = (
@@ -213,7 +214,7 @@ class StateView:
             else:
                 context = RunContext(
                     attempt.run.descriptor,
-                    _verify_policy(authority_key, attempt.signed_policy),
+                    _verify_policy(authority_key, attempt.signed_policy, state.job),
                     self._load_roster(attempt.roster, previous),
                 )
             self.run = RunView(attempt, context, self.base_model, blobs)

@@ -78,11 +78,13 @@ def list_superseded(
     """Return the obsolete entries and the entries of other branches.
 
     `other_headers` are those outside the chain of `released`. An entry that may still follow
-    `released` is in neither list.
+    `released`, or that holds the state of another job, is in neither list.
     """
     obsolete: list[EntryId] = []
     forked: list[EntryId] = []
     for header in other_headers:
+        if header.id in released.state_entry_ids:
+            continue
         if not knows_recoveries(released, header):
             forked.append(header.id)
         elif header.position < released.position or not header.has_state:

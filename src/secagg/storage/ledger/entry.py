@@ -9,10 +9,10 @@ from typing import NamedTuple, TypeVar
 import msgspec
 
 from secagg.errors import FormatVersionError, ProtocolError
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.wire import Count, Digest, Document, compute_digest
 
 LEDGER_FORMAT_VERSION = 4
-DEFAULT_JOB_ID = "default"
 _IMPORT_ENTRY_BYTES = 64 * 2**10
 _NAME_PATTERN = re.compile(r"([0-9]{1,19})-([0-9]{1,19})-([0-9a-f]{64})")
 
@@ -57,6 +57,8 @@ class EntryHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
     has_state: bool
     record_keys: tuple[str, ...]
     deleted_keys: tuple[str, ...]
+    state_entry_ids: tuple[EntryId, ...] = ()
+    """The earlier entries that hold the other jobs' states."""
 
     @property
     def position(self) -> Position:
@@ -84,8 +86,8 @@ def _intern_tuple(items: tuple[T, ...]) -> tuple[T, ...]:
 class Entry(Document, frozen=True, kw_only=True):
     """One commit. The ledger does not interpret `state` or the values of `records`."""
 
-    job_id: str = DEFAULT_JOB_ID
-    """The job to which `state` and `records` belong. All jobs share one chain."""
+    job_id: str = DEFAULT_JOB
+    """The job to which `state` belongs. All jobs share one chain."""
     recovery_ids: tuple[bytes, ...] = ()
     """One random ID for each recovery that this entry knows of, in ascending order."""
     generation: Count
@@ -104,7 +106,13 @@ class Entry(Document, frozen=True, kw_only=True):
     previous: EntryId | None = None
     """The newest earlier entry with records."""
     state: bytes = b""
-    """The whole cluster state. It is empty in an entry that only imports records."""
+    """The state of the federation and of the job `job_id`. It is empty in an entry that only
+    imports records."""
+    state_entry_ids: dict[str, EntryId] = msgspec.field(default_factory=dict)
+    """For every other job, the earlier entry that holds its newest state. A replica stores and
+    keeps those entries for as long as this one is its newest."""
+    recovered_states: dict[str, bytes] = msgspec.field(default_factory=dict)
+    """The other jobs' states in a recovery entry, which changes all jobs in one commit."""
     records: dict[str, bytes] = msgspec.field(default_factory=dict)
     deleted_keys: tuple[str, ...] = ()
 
@@ -126,7 +134,18 @@ class Entry(Document, frozen=True, kw_only=True):
             bool(self.state),
             tuple(map(sys.intern, self.records)),
             tuple(map(sys.intern, self.deleted_keys)),
+            tuple(self.state_entry_ids.values()),
         )
+
+    @property
+    def states(self) -> dict[str, bytes]:
+        """The states that this entry itself holds, by job."""
+        return {self.job_id: self.state, **self.recovered_states} if self.state else {}
+
+    def locate_other_states(self, job: str) -> dict[str, EntryId]:
+        """Return `state_entry_ids` for a successor that holds the state of `job`."""
+        entry_ids = self.state_entry_ids | dict.fromkeys(self.states, self.id)
+        return {name: entry_ids[name] for name in sorted(entry_ids) if name != job}
 
     @property
     def generation_digest(self) -> bytes:
@@ -159,11 +178,17 @@ def create_successor(
     deleted_keys: Iterable[str] = (),
     *,
     members: Iterable[str] | None = None,
+    job: str | None = None,
 ) -> Entry:
-    """Return the next entry of the same generation. By default it keeps the members."""
+    """Return the next entry of the same generation. By default it keeps the members and the job."""
+    job = job or predecessor.job_id
+    if predecessor.offset == 0 and job != predecessor.job_id:
+        # A rebuild infers from a start entry on a disk that the disk has a whole ledger, so no
+        # replica may copy one only for the state in it.
+        raise ValueError(f"job={job!r} follows a start entry, expected {predecessor.job_id!r}")
     names = predecessor.members if members is None else tuple(sorted(members))
     return Entry(
-        job_id=predecessor.job_id,
+        job_id=job,
         recovery_ids=predecessor.recovery_ids,
         generation=predecessor.generation,
         offset=predecessor.offset + 1,
@@ -172,6 +197,7 @@ def create_successor(
         voters=tuple(name for name in names if name in predecessor.members),
         previous=predecessor.header.chain_tip,
         state=state,
+        state_entry_ids=predecessor.locate_other_states(job),
         records=dict(records or {}),
         deleted_keys=tuple(deleted_keys),
     )
@@ -193,6 +219,7 @@ def create_start_entry(head: Entry, generation: int, members: Iterable[str], non
         voters=names,
         previous=head.header.chain_tip,
         state=head.state,
+        state_entry_ids=head.locate_other_states(head.job_id),
     )
 
 
