@@ -3,7 +3,7 @@
 import pytest
 
 from secagg.cluster import cpu_quota
-from secagg.cluster.cpu_quota import get_usable_core_count
+from secagg.cluster.cpu_quota import get_usable_core_count, get_usable_memory_size
 from secagg.coordinator.supervisor import main
 from tests.support.federations import create_small_federation
 
@@ -64,3 +64,17 @@ def test_automatic_worker_count_stays_within_the_quota(tmp_path, monkeypatch):
     write_groups(tmp_path, "0::/", {"cpu.max": "200000 100000"})
 
     assert main.select_worker_count(node) == 2
+
+
+@pytest.mark.parametrize(
+    ("membership", "files"),
+    [
+        ("0::/a/b", {"a/b/memory.max": "max", "a/memory.max": 2**20}),
+        ("4:memory:/a", {"memory/a/memory.limit_in_bytes": 2**20}),
+    ],
+)
+def test_memory_size_obeys_the_smallest_limit(tmp_path, membership, files):
+    assert get_usable_memory_size(tmp_path) > 2**20
+    write_groups(tmp_path, membership, files)
+
+    assert get_usable_memory_size(tmp_path) == 2**20

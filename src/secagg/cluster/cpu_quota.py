@@ -1,7 +1,8 @@
-"""The CPU quota of this process's control group, which a container's CPU affinity does not show."""
+"""The limits of this process's control group, which the machine's own figures do not show."""
 
 import contextlib
 import math
+import os
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -10,11 +11,21 @@ from secagg.concurrency import get_core_count
 
 def get_usable_core_count(root: Path = Path("/")) -> int:
     """Return the cores of the affinity mask, or the smallest quota, rounded up, if that is less."""
-    quotas = (_read_quota(directory) for directory in _iterate_group_directories(root))
+    quotas = (_read_quota(directory) for directory in _iterate_group_directories(root, "cpu"))
     return math.ceil(min((get_core_count(), *quotas)))
 
 
-def _iterate_group_directories(root: Path) -> Iterator[Path]:
+def get_usable_memory_size(root: Path = Path("/")) -> int:
+    """Return the machine's memory in bytes, or the smallest limit if that is less."""
+    sizes = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")]
+    for directory in _iterate_group_directories(root, "memory"):
+        for name in ("memory.max", "memory.high", "memory.limit_in_bytes"):
+            with contextlib.suppress(OSError, ValueError):  # "max" means no limit.
+                sizes.append(int((directory / name).read_text()))
+    return min(sizes)
+
+
+def _iterate_group_directories(root: Path, controller: str) -> Iterator[Path]:
     """Yield the process's groups with their ancestors, whose quotas also apply.
 
     A container may have its own group mounted as the hierarchy's root, under any listed path.
@@ -22,8 +33,8 @@ def _iterate_group_directories(root: Path) -> Iterator[Path]:
     with contextlib.suppress(OSError, ValueError):
         for line in (root / "proc/self/cgroup").read_text().splitlines():
             _, controllers, path = line.split(":", 2)
-            if not controllers or "cpu" in controllers.split(","):  # Version 2, or version 1.
-                hierarchy = root / "sys/fs/cgroup" / ("cpu" if controllers else "")
+            if not controllers or controller in controllers.split(","):  # Version 2, or version 1.
+                hierarchy = root / "sys/fs/cgroup" / (controller if controllers else "")
                 group = Path(path.lstrip("/"))
                 yield from (hierarchy / item for item in (group, *group.parents))
 

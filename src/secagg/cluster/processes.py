@@ -112,7 +112,10 @@ class Child:
         command: Sequence[str],
         on_revocation: Callable[[bytes], None] = lambda signed_revocation: None,
         on_exit: Callable[[int], None] = lambda exit_code: None,
+        descriptors: Sequence[int] = (),
     ) -> None:
+        """The process inherits `descriptors`."""
+        self._descriptors = descriptors
         self._on_exit = on_exit
         self._on_revocation = on_revocation
         self.degradations: Degradations = {}
@@ -148,6 +151,7 @@ class Child:
             CHILD_STOP_TIMEOUT_SECONDS,
             stdout=asyncio.subprocess.PIPE,
             env=environment,
+            pass_fds=self._descriptors,
         ) as process:
             return await run_until_first_returns(
                 wait_for_exit(), self._hang_detector.wait_for_hang(receive_heartbeat)
@@ -158,10 +162,13 @@ class ChildGroup:
     """The core and the workers of a node, which start and stop together."""
 
     def __init__(
-        self, commands: Mapping[str, Sequence[str]], on_revocation: Callable[[bytes], None]
+        self,
+        commands: Mapping[str, Sequence[str]],
+        on_revocation: Callable[[bytes], None],
+        descriptors: Sequence[int] = (),
     ) -> None:
         self._children = [
-            Child(name, command, on_revocation, self._count_exit)
+            Child(name, command, on_revocation, self._count_exit, descriptors)
             for name, command in commands.items()
         ]
         self._exit_counts: Counter[int] = Counter()

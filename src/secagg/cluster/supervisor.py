@@ -55,6 +55,7 @@ async def run_supervisor(
     directory: NodeDirectory,
     child_commands: Mapping[str, Sequence[str]],
     status: StatusWriter | None = None,
+    child_descriptors: Sequence[int] = (),
 ) -> None:
     """Run the node until SIGINT or SIGTERM. Must be called on the main thread.
 
@@ -66,7 +67,7 @@ async def run_supervisor(
         require_etcd()
     status = status or StatusWriter(directory)
     revocations = load_revocations(directory)
-    children = ChildGroup(child_commands, revocations.apply_entry)
+    children = ChildGroup(child_commands, revocations.apply_entry, child_descriptors)
     stop_requested = asyncio.Event()
 
     async def wait_for_stop() -> None:

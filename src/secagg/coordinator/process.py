@@ -16,6 +16,7 @@ from secagg.concurrency import run_until_first_returns
 from secagg.configuration import NodeDirectory
 from secagg.coordinator.core.main import run_core
 from secagg.coordinator.garbage_collection import collect_garbage_forever
+from secagg.coordinator.ingest.upload_memory import DESCRIPTOR_VARIABLE, UploadMemory
 from secagg.coordinator.services import NodeServices, PublicationCallback, ignore_publication_step
 from secagg.coordinator.worker.main import run_worker
 from secagg.core_dumps import disable_core_dumps
@@ -35,11 +36,13 @@ async def _run_role(
 ) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(32))
     is_worker = role == "worker"
+    descriptor = os.environ.get(DESCRIPTOR_VARIABLE)
     services = NodeServices(
         directory,
         is_worker=is_worker,
         start_id=parse_entry_id(os.environ.get(START_ENTRY_VARIABLE, "")),
         on_publication_step=on_publication_step,
+        upload_memory=UploadMemory(int(descriptor) if descriptor else None),
     )
     store = open_local_store(directory) if directory.config.is_replica and not is_worker else None
     await run_until_first_returns(

@@ -11,6 +11,7 @@ from secagg.coordinator.credentials import CredentialCache
 from secagg.coordinator.descriptors import report_descriptor_exhaustion_forever
 from secagg.coordinator.follower import Follower
 from secagg.coordinator.ingest.staging import Staging
+from secagg.coordinator.ingest.upload_memory import UploadMemory
 from secagg.coordinator.peers import Peers
 from secagg.coordinator.replication import BlobReplicator
 from secagg.identity.server_tls import ServerCredentials
@@ -38,6 +39,7 @@ class NodeServices:
         is_worker: bool,
         start_id: EntryId | None = None,
         on_publication_step: PublicationCallback = ignore_publication_step,
+        upload_memory: UploadMemory | None = None,
     ) -> None:
         self.start_id = start_id
         """The start entry of the generation in which this replica runs."""
@@ -59,7 +61,7 @@ class NodeServices:
             directory, self.follower, self.blobs, is_worker=is_worker
         )
         self.catalog = Catalog(self.peers, self.follower)
-        self.staging = Staging(directory.staging_directory)
+        self.staging = Staging(directory.staging_directory, upload_memory)
         self.compute_pool = ThreadPoolExecutor(get_core_count())
         """For loops over the vector, which release the GIL."""
 

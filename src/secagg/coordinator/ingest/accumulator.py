@@ -117,7 +117,7 @@ class Accumulator:
         """Return None if the upload is intact; otherwise, the size that remains of its file."""
         slot = upload.slot
         try:
-            with self._files.open_file(slot, 0) as file:
+            with self._files.open_reader(slot) as file:
                 if not should_add:
                     if is_upload_intact(self._format, slot, file.read):
                         return None

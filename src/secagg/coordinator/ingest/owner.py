@@ -33,6 +33,9 @@ from secagg.transport.errors import ErrorCode, RequestError
 
 logger = logging.getLogger(__name__)
 
+_RETAINED_ROUND_COUNT = 2
+"""The upload memory returns its pages after this many `round_seconds` without an upload phase."""
+
 
 class IngestOwner:
     def __init__(self, services: NodeServices) -> None:
@@ -74,9 +77,14 @@ class IngestOwner:
         return run if run and run.open_slots.any() else None
 
     async def _follow_runs(self) -> NoReturn:
+        retention_seconds: float | None = 0.0
         while True:
-            await self._follower.changed.wait_until(self._get_upload_run)
-            if (run := self._get_upload_run()) is not None:
+            await self._follower.changed.wait_until(self._get_upload_run, retention_seconds)
+            if (run := self._get_upload_run()) is None:
+                retention_seconds = None
+                await asyncio.to_thread(self._services.staging.memory.release_free_pages)
+            else:
+                retention_seconds = _RETAINED_ROUND_COUNT * run.attempt.settings.round_seconds
                 await self._ingest_run(run)
             del run  # It holds the base model, which the next version replaces.
 

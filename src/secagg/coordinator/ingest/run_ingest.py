@@ -70,7 +70,7 @@ class RunIngest:
             lambda: self._access_staging(self._files.list_sizes), SAMPLE_SECONDS
         )
         for slot, size in sizes.items():
-            self.state.record_file_size(slot, size, self._get_time())
+            self._record_file_size(slot, size)
         self._closed_slots = [slot for slot in sizes if not self.state.is_open(slot)]
         await retry_until_available(self._release_disk_space, SAMPLE_SECONDS)
 
@@ -200,8 +200,14 @@ class RunIngest:
         if not self._is_open(slot):
             raise RequestError(ErrorCode.UPLOAD_CLOSED, "the run no longer accepts this upload")
         if upload.stage not in (Stage.COMPLETE, Stage.ADDED):
-            size = await self._access_staging(lambda: self._files.create_file(slot))
-            self._record_file_size(slot, size)
+            fraction = state.select_memory_fraction(slot, call.rate, self._get_time())
+
+            def create_buffer_or_file() -> int:
+                if fraction:
+                    self._files.create_buffer(slot, upload.size, fraction)
+                return self._files.create_file(slot)
+
+            self._record_file_size(slot, await self._access_staging(create_buffer_or_file))
         return Reservation(
             offset=min(upload.staged_size, upload.size),
             is_complete=upload.stage in (Stage.COMPLETE, Stage.ADDED),
@@ -237,5 +243,7 @@ class RunIngest:
 
     def _record_file_size(self, slot: int, size: int) -> None:
         self.state.record_file_size(slot, size, self._get_time())
-        if self.state.get_upload(slot).stage is Stage.COMPLETE:
+        upload = self.state.get_upload(slot)
+        upload.is_in_memory = self._files.find_buffer(slot) is not None
+        if upload.stage is Stage.COMPLETE:
             self.changed.notify()

@@ -15,7 +15,13 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from secagg.coordinator.ingest.messages import MirrorRange
-from secagg.protocol.rounds.pacing import get_slack_seconds, get_transfer_seconds, is_slow
+from secagg.protocol.rounds.pacing import (
+    MIN_QUEUED_BYTES,
+    RATE_VARIATION,
+    get_slack_seconds,
+    get_transfer_seconds,
+    is_slow,
+)
 from secagg.protocol.rounds.rates import RateEstimator
 from secagg.protocol.rounds.view import RunView
 
@@ -29,6 +35,8 @@ _CHECKPOINT_FRACTION = 0.75
 _CHECKPOINT_BYTES_PER_SECOND = 2e6
 """Checkpoints are spaced to replicate at most this, up to `get_stall_seconds` apart."""
 _MIN_CHECKPOINT_SECONDS = 0.1
+_LONG_UPLOAD_MEMORY_FRACTION = 0.5
+"""Long uploads start first. They leave the rest to short ones, which reuse a buffer more often."""
 
 
 class Stage(Enum):
@@ -54,13 +62,19 @@ class Upload:
     staged_size: int = 0
     mirrored_size: int | None = None
     """None until the mirror node has told it."""
+    is_in_memory: bool = False
     is_verified: bool = False
     corruption_count: int = 0
     link: RateEstimator = field(default_factory=RateEstimator)
 
+    @property
+    def disk_size(self) -> int:
+        return 0 if self.is_in_memory else self.staged_size
+
     def predict_size(self, seconds: float) -> float:
-        if self.stage not in _INCOMING_STAGES:
-            return self.staged_size
+        """Return the bytes on the disk."""
+        if self.stage not in _INCOMING_STAGES or self.is_in_memory:
+            return self.disk_size
         return min(self.size, self.staged_size + seconds * (self.link.rate or math.inf))
 
 
@@ -109,7 +123,7 @@ class IngestState:
     # Admission
 
     def set_free_size(self, free_size: int) -> None:
-        staged_size = sum(upload.staged_size for upload in self.uploads.values())
+        staged_size = sum(upload.disk_size for upload in self.uploads.values())
         self._disk_budget = _DISK_FRACTION * (free_size + staged_size)
 
     def exceeds_disk_budget(self, slot: int) -> bool:
@@ -129,10 +143,27 @@ class IngestState:
             self._set_stage(upload, Stage.RESERVED, now)
         return True
 
+    def select_memory_fraction(self, slot: int, rate: int, now: float) -> float:
+        """Return the part of the upload memory within which the upload gets a buffer.
+
+        A restart of the whole node loses its memory, so a slow or unmeasured upload gets a file,
+        from which it can resume. A small one would not repay a huge page.
+        """
+        transfer = (size := self.get_upload(slot).size, rate)
+        seconds_left = self.run.attempt.upload_deadline - now
+        if size < MIN_QUEUED_BYTES or not rate or is_slow(seconds_left, transfer):
+            return 0.0
+        is_long = get_transfer_seconds(transfer) > RATE_VARIATION * get_stall_seconds(self.run)
+        return _LONG_UPLOAD_MEMORY_FRACTION if is_long else 1.0
+
     def evict_prefixes(self, waiting_slot: int, rate: int) -> list[int]:
         """Return the idle slots to delete so that `waiting_slot` fits, or none if it cannot."""
         waiting = self.get_upload(waiting_slot)
-        prefixes = [item for item in self.iterate_uploads(Stage.IDLE) if item is not waiting]
+        prefixes = [
+            item
+            for item in self.iterate_uploads(Stage.IDLE)
+            if item is not waiting and not item.is_in_memory
+        ]
         spare_size = self._predict_spare_size(waiting, rate)
         spare_size += sum(upload.staged_size for upload in prefixes)
         if spare_size < 0:
@@ -216,6 +247,7 @@ class IngestState:
         """`remaining_size` is that of a truncated file, whose prefix the site need not repeat."""
         self.is_sum_valid &= not is_added
         upload.staged_size, upload.is_verified = remaining_size, False
+        upload.is_in_memory &= remaining_size > 0
         upload.corruption_count += 1
         self._set_stage(upload, Stage.IDLE, now)
 

@@ -6,23 +6,27 @@ The core sums uploads and, on a replica, stands for leader. Workers serve sites 
 import asyncio
 import asyncio.sslproto
 import gc
+import logging
 import math
 import os
 import resource
 import sys
 from collections.abc import Sequence
 
-from secagg.cluster.cpu_quota import get_usable_core_count
+from secagg.cluster.cpu_quota import get_usable_core_count, get_usable_memory_size
 from secagg.cluster.status import StatusWriter
 from secagg.cluster.supervisor import run_supervisor
 from secagg.concurrency import run_until_first_returns
-from secagg.configuration import Genesis, NodeDirectory
+from secagg.configuration import Genesis, NodeConfig, NodeDirectory
 from secagg.coordinator.garbage_collection import collect_garbage_forever
+from secagg.coordinator.ingest import upload_memory
 from secagg.coordinator.supervisor.monitoring import serve_monitoring
 from secagg.core_dumps import disable_core_dumps
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_policy
 from secagg.protocol.wire import decode
+
+logger = logging.getLogger(__name__)
 
 _CHILD_PROGRAM = ("secagg.coordinator.process",)
 _TLS_BUFFER_BYTES = 2**14
@@ -35,12 +39,28 @@ def get_max_worker_count(core_count: int, sharing_count: int) -> int:
     return min(16, math.ceil(core_count / (3 * sharing_count - 2)))
 
 
+def _count_sharing_nodes(config: NodeConfig) -> int:
+    return max(1, sum(item.host == config.address.host for item in config.replicas))
+
+
+def _create_upload_memory(config: NodeConfig) -> list[int]:
+    """Return the descriptors for the children. The memory outlasts their restarts."""
+    os.environ.pop(upload_memory.DESCRIPTOR_VARIABLE, None)
+    memory_size = get_usable_memory_size() // _count_sharing_nodes(config)
+    try:
+        descriptor = upload_memory.create_memory_file(upload_memory.select_capacity(memory_size))
+    except OSError as error:
+        logger.warning("all uploads are staged on the disk, because memory is refused: %s", error)
+        return []
+    os.environ[upload_memory.DESCRIPTOR_VARIABLE] = str(descriptor)
+    return [descriptor]
+
+
 def select_worker_count(directory: NodeDirectory) -> int:
     config = directory.config
     if config.worker_count is not None:
         return config.worker_count
-    sharing_count = max(1, sum(item.host == config.address.host for item in config.replicas))
-    available_count = get_max_worker_count(get_usable_core_count(), sharing_count)
+    available_count = get_max_worker_count(get_usable_core_count(), _count_sharing_nodes(config))
     if not directory.genesis_path.exists():
         return available_count
     genesis = decode(directory.genesis_path.read_bytes(), Genesis)
@@ -73,7 +93,11 @@ def run_node(directory: NodeDirectory, core_program: Sequence[str] = _CHILD_PROG
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
     gc.freeze()  # A collection then skips the objects of the imported modules.
     status = StatusWriter(directory)
-    loops = [run_supervisor(directory, child_commands, status), collect_garbage_forever()]
+    descriptors = _create_upload_memory(directory.config)
+    loops = [
+        run_supervisor(directory, child_commands, status, descriptors),
+        collect_garbage_forever(),
+    ]
     if address := directory.config.monitoring:
         loops.append(serve_monitoring(directory, address, status))
     asyncio.run(run_until_first_returns(*loops))

@@ -2,12 +2,9 @@
 
 import asyncio
 import contextlib
-import functools
-import io
 
 from aiohttp import web
 
-from secagg.concurrency import open_in_thread, run_in_thread_to_completion
 from secagg.coordinator.http import (
     create_response,
     get_content_length,
@@ -19,7 +16,7 @@ from secagg.coordinator.ingest.client import IngestClient, Transfer
 from secagg.coordinator.ingest.messages import UploadId
 from secagg.coordinator.ingest.mirror_recovery import MirrorRecovery
 from secagg.coordinator.ingest.open_run import find_open_run, wait_for_open_run
-from secagg.coordinator.ingest.staging import append_to_file
+from secagg.coordinator.ingest.staging import Appender
 from secagg.coordinator.ingest.state import get_stall_seconds
 from secagg.coordinator.request_body import iterate_body
 from secagg.coordinator.services import NodeServices
@@ -88,10 +85,9 @@ class UploadHandlers:
         offset = parse_integer(request, "offset")
         if offset + get_content_length(request, size) != size:
             raise RequestError(ErrorCode.BAD_REQUEST, f"offset plus Content-Length must be {size}")
-        open_file = functools.partial(self._staging.get_run(run).open_file, upload.slot, offset)
-        async with open_in_thread(open_file) as file:
+        async with self._staging.get_run(run).open_appender(upload.slot, offset) as append_bytes:
             with self._ingest.track_transfer(upload, offset) as transfer:
-                await self._write_body(request, run, upload, transfer, file)
+                await self._write_body(request, run, upload, transfer, append_bytes)
         await self._ingest.complete_upload(upload)
         return web.Response()
 
@@ -101,7 +97,7 @@ class UploadHandlers:
         run: RunView,
         upload: UploadId,
         transfer: Transfer,
-        file: io.FileIO,
+        append_bytes: Appender,
     ) -> None:
         loop, stall_seconds = asyncio.get_running_loop(), get_stall_seconds(run)
         chunks = iterate_body(request, run.attempt.settings.heartbeat_seconds / 2)
@@ -109,7 +105,5 @@ class UploadHandlers:
             async for chunk in chunks:
                 timeout.reschedule(loop.time() + stall_seconds)
                 self._validate_open_slot(upload)
-                await run_in_thread_to_completion(
-                    functools.partial(append_to_file, file, transfer.offset, chunk)
-                )
+                await append_bytes(transfer.offset, chunk)
                 transfer.add_bytes(len(chunk))

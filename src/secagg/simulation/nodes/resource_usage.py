@@ -7,12 +7,17 @@ from dataclasses import dataclass
 
 import psutil
 
+from secagg.simulation.nodes.staged_uploads import measure_upload_memory
+
 
 @dataclass
 class ResourceUsage:
     cpu_seconds: float = 0.0
     rss_bytes: int = 0
-    """Pages that several processes map are counted once for each process."""
+    """Pages that several processes map are counted once for each process.
+
+    A node's upload memory is included, once.
+    """
     anonymous_bytes: int = 0
     """The part of `rss_bytes` that no file backs, so that the kernel cannot reclaim it."""
 
@@ -66,4 +71,7 @@ def measure_groups(group_ids: Collection[int]) -> dict[int, ResourceUsage]:
             memory = process.memory_info()
             usages[group_id].rss_bytes += memory.rss
             usages[group_id].anonymous_bytes += memory.rss - memory.shared
+    for group_id, usage in usages.items():
+        usage.rss_bytes += (size := measure_upload_memory(group_id))
+        usage.anonymous_bytes += size
     return usages
