@@ -10,6 +10,7 @@ from typing import Annotated, TypeVar
 import msgspec
 
 from secagg.errors import ConfigurationError
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.settings import Settings
 from secagg.protocol.wire import Document
@@ -142,6 +143,11 @@ def format_url(host: str, port: int) -> str:
     return f"https://[{host}]:{port}" if ":" in host else f"https://{host}:{port}"
 
 
+def get_job_directory(directory: Path, job: str) -> Path:
+    """Return the directory in which `job` has what `directory` holds for the default job."""
+    return directory if job == DEFAULT_JOB else directory / "jobs" / job
+
+
 @dataclass(frozen=True)
 class CredentialDirectory:
     path: Path
@@ -168,6 +174,9 @@ class CredentialDirectory:
     def data_directory(self) -> Path:
         """Everything that changes at run time, except the certificate and the revocations."""
         return self.path / "data"
+
+    def get_job_directory(self, job: str) -> Path:
+        return get_job_directory(self.data_directory, job)
 
 
 @dataclass(frozen=True)

@@ -90,8 +90,8 @@ def test_delays_triple_only_after_every_node_refused_before_a_hedge(
 def create_connection(status):
     endpoints = tuple(Endpoint(f"replica-{index}", "node.invalid", 1) for index in range(3))
     client = mock.Mock(endpoints=endpoints)
-    connection = Connection("site-1", client, mock.Mock(), SiteObserver(), Report)
-    connection.status = status
+    connection = Connection("site-1", client)
+    connection.add_job("default", mock.Mock(), SiteObserver(), Report).status = status
     return connection
 
 
@@ -152,8 +152,9 @@ def test_site_reaches_a_live_replica_past_any_number_of_silent_aggregators(site_
 
     async def run_test():
         client = mock.Mock(endpoints=replicas, connect_websocket=connect_websocket)
-        connection = Connection(f"site-{site_number}", client, mock.Mock(), SiteObserver(), Report)
-        connection.status, connection._endpoint = STATUS, aggregators[0]
+        connection = Connection(f"site-{site_number}", client)
+        connection.add_job("default", mock.Mock(), SiteObserver(), Report).status = STATUS
+        connection._endpoint = aggregators[0]
         connection._nodes.set_announced_nodes(replicas + aggregators, 0.0)
         with mock.patch(
             "secagg.site.network.session_opening.sleep_excluding_stalls", sleep_in_iterations

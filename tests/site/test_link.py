@@ -234,7 +234,7 @@ def test_uplink_is_probed_again_only_after_a_missed_upload(scenario, monkeypatch
 @pytest.mark.parametrize(("round_count", "expected_rate"), [(7, SLOW_RATE), (9, 0)])
 def test_old_rate_expires_and_is_probed_again(round_count, expected_rate):
     site_link = create_link(SLOW_RATE)
-    site_link.upload.needs_probes = False
+    site_link.upload._state.needs_probes = False
     site_link.upload.estimator.measured_at -= round_count * STATUS.round_seconds
 
     assert site_link.get_report_fields()["upload_rate"] == expected_rate

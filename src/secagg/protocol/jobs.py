@@ -30,6 +30,11 @@ def validate_job_name(name: str) -> str:
     return name
 
 
+def format_job_option(job: str) -> str:
+    """Return what a command in a message needs after its name to select `job`."""
+    return "" if job == DEFAULT_JOB else f" --job {job}"
+
+
 def get_job_path(job: str, path: str) -> str:
     """Return the URL path under which `job` has what `path` names for the default job."""
     return path if job == DEFAULT_JOB else f"/v1/jobs/{job}{path.removeprefix('/v1')}"

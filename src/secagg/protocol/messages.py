@@ -2,13 +2,17 @@
 
 `run` is the digest of the run's descriptor. A node repeats the current phase's request after
 every reconnection or change of leader, and a site repeats its answer.
+
+One connection carries all jobs that the site runs. A message of any job but the default one is
+inside a `JobMessage`. `Endpoints` and `Credentials` belong to no job.
 """
 
 from enum import StrEnum
-from typing import Annotated
+from typing import Annotated, Generic, TypeVar
 
 import msgspec
 
+from secagg.protocol.jobs import DEFAULT_JOB, JobName
 from secagg.protocol.manifest import Certificate, Statement
 from secagg.protocol.operations import Exclusion
 from secagg.protocol.rounds.known_sums import KnownSums
@@ -28,6 +32,7 @@ MAX_PROCESS_COUNT = 4
 ProcessIds = Annotated[tuple[Count, ...], msgspec.Meta(max_length=MAX_PROCESS_COUNT)]
 
 HeadReceipt = Annotated[bytes, msgspec.Meta(max_length=24)]
+MessageT = TypeVar("MessageT")
 
 
 class Message(Document, frozen=True, tag=True):
@@ -85,6 +90,10 @@ class Status(Message, frozen=True, kw_only=True):
     """False while the node reaches no leader. The site then moves to the first node that does."""
     head_receipt: HeadReceipt = b""
     """A single replica's proof, for itself, that it has published `head_version`."""
+
+
+class UnknownJob(Message, frozen=True):
+    """Replaces the `Status` of a job that the federation does not have."""
 
 
 class Endpoints(Message, frozen=True):
@@ -321,8 +330,27 @@ PhaseAnswer = (
 )
 """Each of these belongs to one phase."""
 Answer = PhaseAnswer | Withdrawal
-NodeMessage = Status | Endpoints | Credentials | Request
+NodeMessage = Status | UnknownJob | Endpoints | Credentials | Request
 SiteMessage = Report | Answer
+
+
+class JobMessage(Message, Generic[MessageT], frozen=True):
+    job: JobName
+    message: MessageT
+
+
+NodeFrame = NodeMessage | JobMessage[NodeMessage]
+SiteFrame = SiteMessage | JobMessage[SiteMessage]
+
+
+def wrap_message(job: str, message: MessageT) -> MessageT | JobMessage[MessageT]:
+    return message if job == DEFAULT_JOB else JobMessage(job, message)
+
+
+def unwrap_message(frame: MessageT | JobMessage[MessageT]) -> tuple[str, MessageT]:
+    """Return the job and the message."""
+    return (frame.job, frame.message) if isinstance(frame, JobMessage) else (DEFAULT_JOB, frame)
+
 
 MAX_PROBE_BYTES = 2**20
 

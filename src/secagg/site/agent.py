@@ -1,42 +1,25 @@
-"""A running site: it follows the head version, and takes part in the runs that sample it."""
+"""A running site: one connection and one link estimate, and an agent for each of its jobs."""
 
-import asyncio
 import contextlib
 import functools
-import logging
-import random
 from concurrent.futures import Executor
 
-from secagg.concurrency import run_until_first_returns, wait_until_cancelled
+from secagg.concurrency import run_until_first_returns
 from secagg.configuration import ClientDirectory
-from secagg.errors import ProtocolError
-from secagg.protocol.membership import verify_policy
-from secagg.protocol.messages import Report
-from secagg.protocol.signed_base import SignedBase, verify_base
-from secagg.site.models.downloads import Downloader
-from secagg.site.models.frozen_cache import FROZEN_DIRECTORY_NAME, DiskFrozenCache, FrozenCache
-from secagg.site.models.frozen_download import FrozenDownloader
-from secagg.site.models.model_cache import DiskModelCache, ModelCache
+from secagg.protocol.jobs import DEFAULT_JOB
+from secagg.site.job_agent import JobAgent, SharedServices, SiteJob
+from secagg.site.models.frozen_cache import FrozenCache
+from secagg.site.models.model_cache import ModelCache
 from secagg.site.models.verification import VerificationCache
-from secagg.site.models.versions import VersionTracker
 from secagg.site.network.certified_hosts import EndpointFilter
 from secagg.site.network.connection import Connection
 from secagg.site.network.credentials import CredentialUpdater
-from secagg.site.network.link import Link
+from secagg.site.network.link import LinkState
 from secagg.site.network.sockets import create_socket
 from secagg.site.observer import SiteObserver
-from secagg.site.rounds.guard import Guard, open_guard
-from secagg.site.rounds.runs import RunHandler
-from secagg.site.trainers.update_source import UpdateSource
-from secagg.site.training import TRAINER_DIRECTORY_NAME, UpdateProducer
-from secagg.storage.files import delete_temporary_files
+from secagg.site.rounds.guard import open_guard
+from secagg.site.training import UpdateProducer
 from secagg.transport.client import NodeClient, SocketFactory
-from secagg.transport.errors import RequestError
-
-logger = logging.getLogger(__name__)
-
-_Target = tuple[int, bytes, SignedBase | None, bool]
-"""The head version, its manifest's digest, what replaces its model, and whether it is needed."""
 
 
 class SiteAgent:
@@ -45,6 +28,7 @@ class SiteAgent:
         directory: ClientDirectory,
         produce_update: UpdateProducer,
         *,
+        job: str = DEFAULT_JOB,
         models: ModelCache | None = None,
         frozen_cache: FrozenCache | None = None,
         observer: SiteObserver | None = None,
@@ -53,173 +37,57 @@ class SiteAgent:
         verification_cache: VerificationCache | None = None,
         executor: Executor | None = None,
     ) -> None:
-        """`executor` runs the signature checks and key agreements; the default is the loop's."""
-        self._executor = executor
-        self._genesis_digest: bytes | None = None
-        self._directory, self._produce_update, self._models = directory, produce_update, models
-        self._frozen_cache = frozen_cache or DiskFrozenCache(
-            directory.data_directory / FROZEN_DIRECTORY_NAME
-        )
-        self._observer = observer or SiteObserver()
+        """`executor` runs the signature checks and key agreements; the default is the loop's.
+
+        `produce_update`, both caches and `observer` belong to the site's first job, `job`.
+        """
+        self._directory = directory
+        self._jobs = [
+            SiteJob(job, produce_update, observer or SiteObserver(), models, frozen_cache)
+        ]
         self._proxy, self._socket_factory = proxy, socket_factory
         self._verification_cache = verification_cache or VerificationCache()
+        self._executor = executor
+
+    def add_job(self, job: SiteJob) -> None:
+        """Call this before `run`. A site takes part in no job that was not added."""
+        self._jobs.append(job)
 
     async def run(self, until_version: int | None = None) -> None:
+        """Return once every job has published `until_version`."""
+        directory = self._directory
         socket_factory = functools.partial(create_socket, socket_factory=self._socket_factory)
-        with open_guard(self._directory.data_directory) as guard:
-            async with NodeClient(
-                self._directory, proxy=self._proxy, socket_factory=socket_factory
-            ) as client:
-                self._assemble(client, guard)
-                await run_until_first_returns(
-                    self._connection.run(),
-                    self._runs.run(),
-                    self._credentials.run(),
-                    self._frozen.run(),
-                    self._link.probe_before_transfers(self._downloader.is_refresh_due),
-                    self._follow_head(guard, until_version),
-                )
+        pending_names = {job.name for job in self._jobs}
 
-    def _assemble(self, client: NodeClient, guard: Guard) -> None:
-        directory, observer = self._directory, self._observer
-        config, data_directory = directory.config, directory.data_directory
-        models = self._models or DiskModelCache(data_directory / "model")
-        self._connection = connection = Connection(
-            config.name,
-            client,
-            guard,
-            observer,
-            lambda: self._build_report(guard),
-            EndpointFilter(directory).select_endpoints,
-        )
-        self._credentials = CredentialUpdater(directory, connection)
-        self._versions = VersionTracker(
-            config,
-            data_directory / "roster.bin",
-            connection,
-            guard,
-            self._verification_cache,
-            observer,
-            self._executor,
-        )
-        self._link = Link(connection, observer)
-        self._downloader = Downloader(
-            connection, self._link, models, observer, lambda: self._runs.is_model_needed
-        )
-        self._frozen = FrozenDownloader(
-            connection, self._frozen_cache, observer, self._downloader.restart_refresh
-        )
-        trainer_directory = data_directory.absolute() / TRAINER_DIRECTORY_NAME
-        trainer_directory.mkdir(mode=0o700, exist_ok=True)
-        delete_temporary_files(data_directory)
-        delete_temporary_files(trainer_directory)
-        self._updates = updates = UpdateSource(
-            config.name,
-            trainer_directory,
-            connection,
-            self._downloader,
-            models,
-            self._produce_update,
-            self._link,
-            self._frozen,
-        )
-        self._runs = RunHandler(
-            directory,
-            connection,
-            guard,
-            self._versions,
-            updates,
-            self._link,
-            observer,
-            self._executor,
-        )
+        def record_arrival(name: str) -> bool:
+            pending_names.remove(name)
+            return not pending_names
 
-    def _build_report(self, guard: Guard) -> Report:
-        status = self._connection.status
-        used_attempt = guard.state.last_attempt
-        return Report(
-            run=status.run if status else None,
-            target_version=self._downloader.target_version,
-            download_bytes_left=self._downloader.bytes_left,
-            frozen_digest=self._frozen.held_blob.digest if self._frozen.held_blob else None,
-            upload_bytes_left=self._runs.upload_bytes_left,
-            certificate_expires_at=self._credentials.expires_at,
-            process_ids=status.process_ids if status else (),
-            used_attempt=used_attempt if status and used_attempt > status.ended_attempt + 1 else 0,
-            **self._link.get_report_fields(),
-        )
-
-    async def _wait_for_genesis_proof(self, digest: bytes) -> None:
-        """Only a signed policy proves version 0. A node serves it, and each run brings it too."""
-
-        async def wait_for_run() -> None:
-            await self._connection.changed.wait_until(lambda: self._runs.genesis_digest == digest)
-
-        async def fetch_policy() -> None:
-            client, authority_key = self._connection.client, self._directory.config.authority_key
-            with contextlib.suppress(RequestError, ProtocolError):
-                data = await self._connection.call(
-                    lambda node: client.request(node, "GET", "/v1/policy")
-                )
-                if verify_policy(authority_key, data).genesis_digest == digest:
-                    return
-            await wait_until_cancelled()
-
-        if digest not in (self._genesis_digest, self._runs.genesis_digest):
-            await run_until_first_returns(wait_for_run(), fetch_policy())
-            self._genesis_digest = digest
-
-    async def _follow_head(self, guard: Guard, until_version: int | None) -> None:
-        """Return once `until_version` is verified."""
-        connection = self._connection
-        await self._downloader.start()
-
-        def get_target() -> _Target | None:
-            if (status := connection.status) is None:
-                return None
-            is_final = until_version is not None and status.head_version >= until_version
-            is_needed = is_final or status.is_in_next_sample or self._runs.is_model_needed
-            is_needed = is_needed or self._downloader.should_refresh(status)
-            return status.head_version, status.head_digest, status.signed_base, is_needed
-
-        async def fetch_target(
-            version: int, digest: bytes, base: SignedBase | None, is_needed: bool
-        ) -> bool:
-            if not is_needed:  # An idle site only verifies the head, and all hear of it at once.
-                await asyncio.sleep(random.uniform(0, connection.heartbeat_seconds))
-            while True:
-                try:
-                    manifests = await self._versions.verify_version(version, digest)
-                    if until_version is not None and version >= until_version:
-                        return True
-                    verify_base(self._directory.config.authority_key, base, digest)
-                    target = manifests[-1].apply_base(base)
-                    if (is_needed or target.frozen) and version == 0 and base is None:
-                        await self._wait_for_genesis_proof(digest)
-                    self._frozen.set_base(target)
-                    if is_needed:
-                        # The trained part would be outdated before the frozen part is complete.
-                        await connection.changed.wait_until(lambda: not self._frozen.is_pending)
-                        await self._downloader.fetch_version([*manifests[:-1], target])
-                    await wait_until_cancelled()
-                except (ProtocolError, RequestError, OSError) as error:
-                    if version < guard.state.version:
-                        # A run verified a newer version meanwhile; the next status names it.
-                        await wait_until_cancelled()
-                    logger.error("cannot accept version %d: %s", version, error)
-                    if isinstance(error, OSError):
-                        self._updates.record_disk_error()
-                    else:
-                        connection.move_to_next_node()
-                    await asyncio.sleep(connection.heartbeat_seconds)
-
-        async def wait_for_other_target(target: _Target | None) -> bool:
-            await connection.changed.wait_until(lambda: get_target() != target)
-            return False
-
-        while True:
-            target = get_target()
-            if await run_until_first_returns(
-                wait_for_other_target(target), *([fetch_target(*target)] if target else [])
-            ):
-                return
+        async with contextlib.AsyncExitStack() as stack:
+            guards = {
+                job.name: stack.enter_context(open_guard(directory.data_directory, job.name))
+                for job in self._jobs
+            }
+            client = await stack.enter_async_context(
+                NodeClient(directory, proxy=self._proxy, socket_factory=socket_factory)
+            )
+            connection = Connection(
+                directory.config.name, client, EndpointFilter(directory).select_endpoints
+            )
+            shared = SharedServices(
+                directory,
+                connection,
+                CredentialUpdater(directory, connection),
+                LinkState(),
+                self._verification_cache,
+                self._executor,
+            )
+            agents = {job.name: JobAgent(shared, job, guards[job.name]) for job in self._jobs}
+            await run_until_first_returns(
+                connection.run(),
+                shared.credentials.run(),
+                *(
+                    agent.run(until_version, functools.partial(record_arrival, name))
+                    for name, agent in agents.items()
+                ),
+            )

@@ -50,6 +50,14 @@ def read_from_disk(path: Path) -> bytes:
     return path.read_bytes()
 
 
+def create_directory(path: Path) -> None:
+    """Create `path` and its missing parents for their owner only, and make their names durable."""
+    if not path.is_dir():
+        create_directory(path.parent)
+        path.mkdir(mode=0o700, exist_ok=True)
+        sync_directory(path.parent)
+
+
 def sync_directory(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
     try:

@@ -23,7 +23,7 @@ from secagg.site.models.download_plan import (
     select_plan,
 )
 from secagg.site.models.model_cache import ModelCache
-from secagg.site.network.connection import Connection
+from secagg.site.network.job_connection import JobConnection
 from secagg.site.network.link import Link
 from secagg.site.observer import SiteObserver
 from secagg.transport.errors import ErrorCode, RequestError
@@ -41,7 +41,7 @@ _MIN_NOT_FOUND_SECONDS = 2.0
 class Downloader:
     def __init__(
         self,
-        connection: Connection,
+        connection: JobConnection,
         link: Link,
         models: ModelCache,
         observer: SiteObserver,

@@ -22,7 +22,7 @@ from secagg.protocol.manifest import Manifest
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.wire import BlobRef
 from secagg.site.models.frozen_cache import FrozenCache, FrozenPart
-from secagg.site.network.connection import Connection
+from secagg.site.network.job_connection import JobConnection
 from secagg.site.observer import SiteObserver
 from secagg.transport.errors import ErrorCode, RequestError
 
@@ -38,7 +38,7 @@ _PROGRESS_LOG_SECONDS = 60.0
 class FrozenDownloader:
     def __init__(
         self,
-        connection: Connection,
+        connection: JobConnection,
         cache: FrozenCache,
         observer: SiteObserver,
         on_downloaded: Callable[[], None],

@@ -21,7 +21,7 @@ from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import Policy, Roster
 from secagg.protocol.wire import compute_digest, decode, encode, verify_digest
 from secagg.site.models.verification import VerificationCache
-from secagg.site.network.connection import Connection
+from secagg.site.network.job_connection import JobConnection
 from secagg.site.observer import SiteObserver
 from secagg.site.rounds.guard import Guard
 from secagg.storage.files import write_durably
@@ -36,7 +36,7 @@ class VersionTracker:
         self,
         config: ClientConfig,
         roster_path: Path,
-        connection: Connection,
+        connection: JobConnection,
         guard: Guard,
         cache: VerificationCache,
         observer: SiteObserver,
@@ -151,12 +151,12 @@ class VersionTracker:
         roster = await self.get_roster(get_roster_digest(evidence))
         if roster.federation_id != self._config.federation_id:
             raise ProtocolError(f"version {manifest.version} belongs to another federation")
-        authority_key = self._config.authority_key
+        authority_key, job = self._config.authority_key, self._connection.job
         await asyncio.get_running_loop().run_in_executor(
             self._executor,
             self._cache.run_check,
-            (authority_key, encode(manifest), evidence),
+            (authority_key, job, encode(manifest), evidence),
             functools.partial(
-                verify_evidence, manifest, evidence, roster, authority_key, self.verify
+                verify_evidence, manifest, evidence, roster, authority_key, self.verify, job
             ),
         )

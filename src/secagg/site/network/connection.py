@@ -1,4 +1,4 @@
-"""A site's control connection and its heartbeats. Transfers use the same node.
+"""A site's control connection and its heartbeats. All jobs and their transfers use one node.
 
 A session is replaced, not closed, when its node is silent, has no leader or lets requests time out.
 If every node is merely busy, the old session answers first, and nothing is repeated; see
@@ -8,12 +8,12 @@ journal/overload.md.
 import asyncio
 import contextlib
 import logging
+import math
 import random
 from collections.abc import Callable, Coroutine
 from typing import Any, NoReturn, TypeVar
 
 import aiohttp
-from msgspec.structs import replace
 
 from secagg.concurrency import (
     Notifier,
@@ -26,15 +26,19 @@ from secagg.protocol.messages import (
     Credentials,
     Endpoint,
     Endpoints,
-    KeysRequest,
-    NodeMessage,
+    NodeFrame,
     Report,
-    Request,
-    SiteMessage,
     Status,
+    UnknownJob,
+    unwrap_message,
 )
 from secagg.protocol.settings import Settings
-from secagg.protocol.wire import decode_message, encode
+from secagg.protocol.wire import decode_message
+from secagg.site.network.job_connection import (
+    DEFAULT_HEARTBEAT_SECONDS,
+    JobConnection,
+    NodeBehindError,
+)
 from secagg.site.network.node_selection import NodeSelector
 from secagg.site.network.session_opening import Session, SessionOpener, close_websocket
 from secagg.site.observer import SiteObserver
@@ -54,7 +58,6 @@ ResultT = TypeVar("ResultT")
 _RETRANSMISSION_SECONDS = 2.0
 """Three lost copies of one segment delay a reply by less than this."""
 _MAX_REQUEST_FAILURES = 3
-_MAX_QUEUED_REQUESTS = 64
 _MIN_REQUEST_TIMEOUT_SECONDS = 10.0
 _MAX_REQUEST_TIMEOUT_SECONDS = 120.0
 _LATE_RESPONSE_HEARTBEATS = 5
@@ -72,31 +75,22 @@ def get_request_timeout(status: Status | None, body_size: int = 0) -> float:
     return min(seconds + body_size / _MIN_UPLOAD_RATE, _MAX_REQUEST_TIMEOUT_SECONDS)
 
 
-class _NodeBehindError(UnavailableError):
-    pass
-
-
 class Connection:
     def __init__(
         self,
         site_id: str,
         client: NodeClient,
-        guard: Guard,
-        observer: SiteObserver,
-        build_report: Callable[[], Report],
         select_endpoints: Callable[[Endpoints], list[Endpoint]] = lambda message: [],
     ) -> None:
         self.client = client
-        self.status: Status | None = None
         self.credentials = Credentials()
         self.changed = Notifier()
-        self.requests: asyncio.Queue[Request] = asyncio.Queue(_MAX_QUEUED_REQUESTS)
-        self.latest_descriptor = b""
-        """Of the last `KeysRequest` that arrived, which may still be in `requests`."""
-        self._guard, self._observer = guard, observer
-        self._build_report, self._select_endpoints = build_report, select_endpoints
+        self._jobs: dict[str, JobConnection] = {}
+        self._is_node_ready = True
+        """As the latest `Status` of any job says."""
+        self._select_endpoints = select_endpoints
         self._nodes = NodeSelector(site_id, client.endpoints)
-        self._opener = SessionOpener(client)
+        self._opener = SessionOpener(client, self._jobs.keys())
         self._endpoint = self._nodes.endpoints[0]
         self._websocket: aiohttp.ClientWebSocketResponse | None = None
         self._move_count = 0
@@ -110,9 +104,25 @@ class Connection:
         self._next_session: Session | None = None
         """The open replacement of `_websocket`."""
 
+    def add_job(
+        self, job: str, guard: Guard, observer: SiteObserver, build_report: Callable[[], Report]
+    ) -> JobConnection:
+        """Call this before `run`."""
+        self._jobs[job] = JobConnection(self, job, guard, observer, build_report)
+        return self._jobs[job]
+
+    def _list_statuses(self) -> list[Status]:
+        return [job.status for job in self._jobs.values() if job.status]
+
+    @property
+    def status(self) -> Status | None:
+        """That of the job with the shortest heartbeat interval, which sets all timeouts."""
+        return min(self._list_statuses(), key=lambda item: item.heartbeat_seconds, default=None)
+
     @property
     def heartbeat_seconds(self) -> float:
-        return max(0.05, self.status.heartbeat_seconds) if self.status else 1.0
+        intervals = (job.heartbeat_seconds for job in self._jobs.values() if job.status)
+        return min(intervals, default=DEFAULT_HEARTBEAT_SECONDS)
 
     @property
     def _reply_seconds(self) -> float:
@@ -136,18 +146,13 @@ class Connection:
         self._endpoint, self._move_count = endpoint, self._move_count + 1
         self.changed.notify()
 
-    async def send(self, message: SiteMessage) -> None:
-        """A message that cannot be sent is dropped: the next connection repeats the request."""
-        await self._observer.before_send(message)
+    async def send_frame(self, data: bytes) -> bool:
+        """Return whether `data` was written to a session."""
         if self._websocket is not None:
-            data = encode(message)
             with contextlib.suppress(ConnectionError, aiohttp.ClientError):
                 await self._websocket.send_bytes(data)
-                self._observer.on_sent(message)
-                self._observer.on_transferred(uploaded_bytes=len(data))
-
-    async def send_report(self) -> None:
-        await self.send(self._build_report())
+                return True
+        return False
 
     async def call(self, operation: Callable[[Endpoint], Coroutine[Any, Any, ResultT]]) -> ResultT:
         """Repeat `operation` on the current node until it succeeds or is refused."""
@@ -300,7 +305,7 @@ class Connection:
     def _is_node_awaiting_leader(self) -> bool:
         """Such a node refuses a new session, until it announces its recovery on the current one."""
         is_responsive = not self._missed_reply_count and not self._stall_cause
-        return is_responsive and self.status is not None and not self.status.is_node_ready
+        return is_responsive and not self._is_node_ready
 
     async def _use_node(
         self, endpoint: Endpoint, websocket: aiohttp.ClientWebSocketResponse
@@ -309,7 +314,8 @@ class Connection:
         move_count = self._move_count
         self._websocket, self._suspicion, self._missed_reply_count = websocket, None, 0
         self._stall_cause = None
-        self._observer.on_connected(endpoint.name)
+        for job in self._jobs.values():
+            job.observer.on_connected(endpoint.name)
         self.changed.notify()
         close_code: int = aiohttp.WSCloseCode.OK
         try:
@@ -320,10 +326,10 @@ class Connection:
                     self._replace_suspected_session(),
                     self.changed.wait_until(lambda: self._move_count != move_count),
                 )
-        except _NodeBehindError:
+        except NodeBehindError:
             close_code = NODE_BEHIND_CLOSE_CODE
-            if receipt := self._guard.state.head_receipt:
-                await self.send(replace(self._build_report(), head_receipt=receipt))
+            for job in self._jobs.values():
+                await job.send_receipt()
             raise
         except asyncio.CancelledError:
             close_code = aiohttp.WSCloseCode.GOING_AWAY  # The leader then need not wait for it.
@@ -336,9 +342,15 @@ class Connection:
         def is_interval_shorter() -> bool:
             return self.heartbeat_seconds < interval_seconds
 
+        reported_at = dict.fromkeys(self._jobs.values(), -math.inf)
         while True:
             self._is_reply_due = True
-            await self.send_report()
+            for job in self._jobs.values():
+                # A job with a longer interval uses the last heartbeat before that interval ends.
+                next_heartbeat_at = get_monotonic_time() + self.heartbeat_seconds
+                if next_heartbeat_at >= reported_at[job] + job.heartbeat_seconds:
+                    reported_at[job] = get_monotonic_time()
+                    await job.send_report()
             interval_seconds, reply_seconds = self.heartbeat_seconds, self._reply_seconds
             if await self.changed.wait_until(is_interval_shorter, reply_seconds):
                 continue
@@ -354,32 +366,33 @@ class Connection:
             if frame.type is not aiohttp.WSMsgType.BINARY:
                 return
             self._is_reply_due, self._missed_reply_count = False, 0
-            message = decode_message(frame.data, NodeMessage, self._endpoint.name)
-            self._observer.on_transferred(downloaded_bytes=len(frame.data))
-            self._observer.on_received(message)
+            name, message = unwrap_message(
+                decode_message(frame.data, NodeFrame, self._endpoint.name)
+            )
+            if isinstance(message, Endpoints | Credentials):
+                name = next(iter(self._jobs))
+            if (job := self._jobs.get(name)) is None:
+                raise ProtocolError(f"this site does not run job={name!r}, but got its message")
+            job.observer.on_transferred(downloaded_bytes=len(frame.data))
+            job.observer.on_received(message)
             if isinstance(message, Status):
-                self._apply_status(message)
+                self._apply_status(job, message)
+            elif isinstance(message, UnknownJob):
+                job.record_unknown_job()
+                self._set_suspicion(self._stall_cause)
             elif isinstance(message, Endpoints):
                 self._apply_endpoints(message)
             elif isinstance(message, Credentials):
                 self.credentials = message
                 self.changed.notify()
             else:
-                if isinstance(message, KeysRequest):
-                    self.latest_descriptor = message.descriptor
-                    self.changed.notify()
-                await self.requests.put(message)
+                await job.queue_request(message)
 
-    def _apply_status(self, status: Status) -> None:
-        if status.head_version < self._guard.state.version:
-            raise _NodeBehindError(
-                f"{self._endpoint.name} is behind: it has version {status.head_version}, and this "
-                f"site has seen version {self._guard.state.version}; if the operator confirms "
-                "that versions were lost, run `secagg accept-loss`"
-            )
-        previous, self.status = self.status, status
-        self._guard.announced_receipt = status.head_receipt
-        self.client.connect_timeout_seconds = get_request_timeout(status)
+    def _apply_status(self, job: JobConnection, status: Status) -> None:
+        previous = job.status
+        job.adopt_status(status, self._endpoint.name)
+        self._is_node_ready = status.is_node_ready
+        self.client.connect_timeout_seconds = get_request_timeout(self.status)
         self._set_suspicion(
             self._stall_cause
             if status.is_node_ready
@@ -387,11 +400,13 @@ class Connection:
         )
         self._nodes.confirm_announced_nodes(get_monotonic_time())
         is_between_rounds = previous is not None and status.head_version > previous.head_version
+        is_sampled = any(
+            item.run is not None and not (item is status and is_between_rounds)
+            for item in self._list_statuses()
+        )
         # While a duplicated site moves, its other process would pass for the only one.
-        if (status.run is None or is_between_rounds) and not status.is_duplicated:
+        if not is_sampled and not status.is_duplicated:
             self._rebalance()
-        if status != previous:
-            self.changed.notify()
 
     def _apply_endpoints(self, message: Endpoints) -> None:
         self._nodes.set_announced_nodes(self._select_endpoints(message), get_monotonic_time())

@@ -5,6 +5,7 @@ import contextlib
 import math
 import random
 from collections.abc import Callable, Coroutine, Iterator
+from dataclasses import dataclass, field
 from typing import Any, NoReturn
 
 from secagg.concurrency import (
@@ -29,7 +30,8 @@ from secagg.protocol.rounds.rates import (
     RateEstimator,
 )
 from secagg.protocol.settings import Settings
-from secagg.site.network.connection import Connection, get_request_timeout
+from secagg.site.network.connection import get_request_timeout
+from secagg.site.network.job_connection import JobConnection
 from secagg.site.network.probes import (
     PROBE_COUNT,
     get_probe_sizes,
@@ -74,22 +76,45 @@ def _measure_loop_lag(add_delay: Callable[[float], None]) -> Iterator[None]:
         timer.cancel()
 
 
+@dataclass
+class DirectionState:
+    """What all jobs of a site know about its uplink or its downlink."""
+
+    estimator: RateEstimator = field(default_factory=RateEstimator)
+    needs_probes: bool = True
+    probe_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    is_measuring: bool = False
+    """Whether a transfer uses `estimator`. It then also counts the bytes of other jobs."""
+
+
+@dataclass(frozen=True)
+class LinkState:
+    download: DirectionState = field(default_factory=DirectionState)
+    upload: DirectionState = field(default_factory=DirectionState)
+
+
 class Direction:
-    """The uplink or the downlink."""
+    """The uplink or the downlink, as one job uses it."""
 
     def __init__(
         self,
-        connection: Connection,
+        connection: JobConnection,
         send_probe: Callable[[Endpoint, int], Coroutine[Any, Any, None]],
+        state: DirectionState,
         *,
         is_buffered: bool,
     ) -> None:
-        self.estimator = RateEstimator()
-        self.needs_probes = True
+        self.estimator = state.estimator
+        self._state = state
+        self._is_unmeasured = False
+        """Whether this job's transfer began during that of another job."""
         self._connection, self._send_probe, self._is_buffered = connection, send_probe, is_buffered
-        self._probe_lock = asyncio.Lock()
         self._interrupted_at_node: Endpoint | None = None
         self._was_replaced = False
+
+    @property
+    def needs_probes(self) -> bool:
+        return self._state.needs_probes
 
     @property
     def rate(self) -> int:
@@ -108,17 +133,18 @@ class Direction:
             self.request_probes()
 
     def request_probes(self) -> None:
-        self.needs_probes = True
+        self._state.needs_probes = True
         self._connection.changed.notify()
 
     async def end_probes(self, transfer_size: int) -> None:
         """Let the probe in flight finish before a transfer that is large enough to replace it."""
         if transfer_size >= MIN_MEASURED_BYTES:
-            async with self._probe_lock:
-                self.needs_probes = False
+            async with self._state.probe_lock:
+                self._state.needs_probes = False
 
     def add_bytes(self, byte_count: int) -> None:
-        self.estimator.add_bytes(byte_count, get_monotonic_time())
+        if self._state.is_measuring or not self._is_unmeasured:
+            self.estimator.add_bytes(byte_count, get_monotonic_time())
 
     async def run_transfer(
         self, endpoint: Endpoint, size: int, transfer: Coroutine[Any, Any, None]
@@ -129,6 +155,18 @@ class Direction:
         policer from losses. `Connection.call` then repeats the request. That next connection is
         kept, because a second slow one shows the link's own rate.
         """
+        self._is_unmeasured = self._state.is_measuring
+        if self._is_unmeasured:
+            return await transfer
+        self._state.is_measuring = True
+        try:
+            await self._measure_transfer(endpoint, size, transfer)
+        finally:
+            self._state.is_measuring = False
+
+    async def _measure_transfer(
+        self, endpoint: Endpoint, size: int, transfer: Coroutine[Any, Any, None]
+    ) -> None:
         if self._interrupted_at_node not in (None, endpoint):
             self.estimator.discard_transfer()
         is_replacement = self._was_replaced
@@ -194,7 +232,7 @@ class Direction:
             )
             with contextlib.suppress(RequestError, ProtocolError):
                 await self._send_probes(size, settings)
-            self.needs_probes = False
+            self._state.needs_probes = False
             connection.changed.notify()
 
     async def _send_probes(self, transfer_size: int, settings: Settings) -> None:
@@ -203,7 +241,7 @@ class Direction:
         # Inconclusive probes must not undo what a transfer has proven.
         known_max_rate = self.estimator.max_rate
         for probe_count in range(1, PROBE_COUNT + 1):
-            async with self._probe_lock:
+            async with self._state.probe_lock:
                 if not self.needs_probes:
                     return
                 rate, proven_rate, max_rate = await anext(probes)
@@ -236,10 +274,16 @@ class Direction:
 
 
 class Link:
-    def __init__(self, connection: Connection, observer: SiteObserver) -> None:
+    def __init__(
+        self, connection: JobConnection, observer: SiteObserver, state: LinkState | None = None
+    ) -> None:
+        """The jobs of a site pass one `state`, so that any transfer measures the link for all."""
         self._connection, self._observer = connection, observer
-        self.download = Direction(connection, self._send_download_probe, is_buffered=False)
-        self.upload = Direction(connection, self._send_upload_probe, is_buffered=True)
+        state = state or LinkState()
+        self.download = Direction(
+            connection, self._send_download_probe, state.download, is_buffered=False
+        )
+        self.upload = Direction(connection, self._send_upload_probe, state.upload, is_buffered=True)
 
     @property
     def is_slow(self) -> bool:

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import secrets
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import NoReturn
 from urllib.parse import urlencode
 
@@ -30,10 +30,13 @@ async def close_websocket(websocket: aiohttp.ClientWebSocketResponse, code: int)
 
 
 class SessionOpener:
-    def __init__(self, client: NodeClient) -> None:
+    def __init__(self, client: NodeClient, jobs: Collection[str]) -> None:
         self._client = client
-        query = {"process_id": secrets.randbits(62), "software_version": SOFTWARE_VERSION}
-        self._path = f"/v1/session?{urlencode(query)}"
+        self._query = {
+            "process_id": secrets.randbits(62),
+            "software_version": SOFTWARE_VERSION,
+            "job": jobs,
+        }
         self._unhedged_attempt_count = 0
         """Consecutive attempts that failed before their first hedge."""
         self._timeout_factor = 1
@@ -61,7 +64,7 @@ class SessionOpener:
         async def connect_node(endpoint: Endpoint) -> None:
             websocket = await self._client.connect_websocket(
                 endpoint,
-                self._path,
+                f"/v1/session?{urlencode(self._query, doseq=True)}",
                 timeout_seconds=None,
                 max_message_bytes=MAX_NODE_MESSAGE_BYTES,
             )

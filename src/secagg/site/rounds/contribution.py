@@ -26,7 +26,7 @@ from secagg.protocol.rounds.known_sums import BaseId
 from secagg.protocol.vector.outliers import OutlierError
 from secagg.protocol.vector.update import UnencodableUpdateError
 from secagg.protocol.wire import compute_digest
-from secagg.site.network.connection import Connection
+from secagg.site.network.job_connection import JobConnection
 from secagg.site.network.link import Link
 from secagg.site.observer import SiteObserver
 from secagg.site.rounds import base_records
@@ -46,7 +46,7 @@ class SiteServices:
 
     site_id: str
     fingerprint_secret: bytes
-    connection: Connection
+    connection: JobConnection
     guard: Guard
     audit_log: AuditLog
     updates: UpdateSource

@@ -12,8 +12,10 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from secagg.concurrency import run_in_thread_to_completion
+from secagg.configuration import get_job_directory
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.protocol.descriptor import RunContext
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.membership import Roster
 from secagg.protocol.rounds.known_sums import BaseId
 from secagg.protocol.wire import Document, decode, encode
@@ -22,8 +24,8 @@ from secagg.site.rounds.roster_indexes import translate_records
 from secagg.storage.files import (
     CorruptFileError,
     acquire_lock,
+    create_directory,
     read_state_file,
-    sync_directory,
     write_state_file,
 )
 
@@ -128,23 +130,23 @@ class Guard:
         await self._store_changes(version=version, version_digest=digest)
 
 
-def read_guard_state(data_directory: Path) -> GuardState:
+def read_guard_state(data_directory: Path, job: str = DEFAULT_JOB) -> GuardState:
     """Takes no lock, so it is safe beside a running site."""
-    return Guard(data_directory / _FILE_NAME).state
+    return Guard(get_job_directory(data_directory, job) / _FILE_NAME).state
 
 
 @contextlib.contextmanager
-def open_guard(data_directory: Path) -> Iterator[Guard]:
-    """Lock the directory: two processes of one site could post two sets of keys for one run."""
-    if not data_directory.exists():
-        data_directory.mkdir(mode=0o700, exist_ok=True)
-        sync_directory(data_directory.parent)
-    with (data_directory / "lock").open("wb") as file:
+def open_guard(data_directory: Path, job: str = DEFAULT_JOB) -> Iterator[Guard]:
+    """Lock the job's directory: two processes could post two sets of keys for one run."""
+    job_directory = get_job_directory(data_directory, job)
+    create_directory(job_directory)
+    subject = "the site" if job == DEFAULT_JOB else f"the job {job} of the site"
+    with (job_directory / "lock").open("wb") as file:
         acquire_lock(
             file.fileno(),
-            f"another process already runs the site in {data_directory.parent}; stop it first",
+            f"another process already runs {subject} in {data_directory.parent}; stop it first",
         )
         try:
-            yield Guard(data_directory / _FILE_NAME)
+            yield Guard(job_directory / _FILE_NAME)
         finally:
             fcntl.flock(file, fcntl.LOCK_UN)  # A process forked by the trainer shares the lock.

@@ -31,7 +31,7 @@ from secagg.protocol.sharing.reports import UndecryptableShareError
 from secagg.protocol.signed_base import verify_base
 from secagg.protocol.wire import compute_digest, decode
 from secagg.site.models.versions import VersionTracker
-from secagg.site.network.connection import Connection
+from secagg.site.network.job_connection import JobConnection
 from secagg.site.network.link import Link
 from secagg.site.observer import SiteObserver
 from secagg.site.rounds import base_records
@@ -67,7 +67,7 @@ class RunHandler:
     def __init__(
         self,
         directory: ClientDirectory,
-        connection: Connection,
+        connection: JobConnection,
         guard: Guard,
         versions: VersionTracker,
         updates: UpdateSource,
@@ -77,7 +77,7 @@ class RunHandler:
     ) -> None:
         self._executor = executor
         self._config, self._identity_key = directory.config, load_identity_key(directory)
-        self._audit_log = AuditLog(directory.data_directory / "audit.jsonl")
+        self._audit_log = AuditLog(directory.get_job_directory(connection.job) / "audit.jsonl")
         self._connection, self._guard, self._versions = connection, guard, versions
         self._updates, self._link = updates, link
         self._services = SiteServices(
@@ -221,7 +221,9 @@ class RunHandler:
             raise ProtocolError("descriptor belongs to another federation")
         if descriptor.policy_digest != compute_digest(request.signed_policy):
             raise ProtocolError("policy does not match the descriptor")
-        policy = verify_policy(self._config.authority_key, request.signed_policy)
+        policy = verify_policy(
+            self._config.authority_key, request.signed_policy, self._connection.job
+        )
         verify_base(self._config.authority_key, descriptor.signed_base, descriptor.base_digest)
         roster = await run_until_first_returns(
             self._versions.get_roster(descriptor.roster_digest), self._raise_when_outdated(request)

@@ -12,7 +12,8 @@ from secagg.errors import ProtocolError, SecaggError, UnavailableError
 from secagg.protocol.messages import Endpoint, UploadProgress
 from secagg.protocol.vector.masking import MaskedUpload
 from secagg.protocol.wire import BytesLike, decode
-from secagg.site.network.connection import Connection, get_request_timeout
+from secagg.site.network.connection import get_request_timeout
+from secagg.site.network.job_connection import JobConnection
 from secagg.site.network.link import Direction
 from secagg.site.observer import SiteObserver
 from secagg.transport.client import CHUNK_BYTES
@@ -25,7 +26,7 @@ _MAX_REJECTION_COUNT = 4
 """Two of five replicas may each corrupt the upload, and its mirror on another node."""
 
 
-async def keep_connection_open(connection: Connection) -> NoReturn:
+async def keep_connection_open(connection: JobConnection) -> NoReturn:
     """Keep an idle HTTPS connection in the pool, so that the upload starts without handshakes."""
 
     async def repeat_request(endpoint: Endpoint) -> NoReturn:
@@ -41,7 +42,7 @@ async def keep_connection_open(connection: Connection) -> NoReturn:
 class UploadTransfer:
     def __init__(
         self,
-        connection: Connection,
+        connection: JobConnection,
         observer: SiteObserver,
         uplink: Direction,
         run: bytes,

@@ -24,7 +24,7 @@ from secagg.site.models.downloads import Downloader
 from secagg.site.models.frozen_cache import ModelWithFrozenPart
 from secagg.site.models.frozen_download import FrozenDownloader
 from secagg.site.models.model_cache import ModelCache
-from secagg.site.network.connection import Connection
+from secagg.site.network.job_connection import JobConnection
 from secagg.site.network.link import Link
 from secagg.site.trainers.trainer_deadline import TrainerDeadline
 from secagg.site.training import TrainContext, TrainerError, UpdateProducer
@@ -40,7 +40,7 @@ class UpdateSource:
         self,
         site_id: str,
         trainer_directory: Path,
-        connection: Connection,
+        connection: JobConnection,
         downloader: Downloader,
         models: ModelCache,
         produce_update: UpdateProducer,

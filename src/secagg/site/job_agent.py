@@ -1,0 +1,225 @@
+"""One job at a running site: it follows the head, and takes part in the runs that sample it."""
+
+import asyncio
+import contextlib
+import logging
+import random
+from collections.abc import Callable
+from concurrent.futures import Executor
+from dataclasses import dataclass
+
+from secagg.concurrency import run_until_first_returns, wait_until_cancelled
+from secagg.configuration import ClientDirectory
+from secagg.errors import ProtocolError
+from secagg.protocol.membership import verify_policy
+from secagg.protocol.messages import Report
+from secagg.protocol.signed_base import SignedBase, verify_base
+from secagg.site.models.downloads import Downloader
+from secagg.site.models.frozen_cache import FROZEN_DIRECTORY_NAME, DiskFrozenCache, FrozenCache
+from secagg.site.models.frozen_download import FrozenDownloader
+from secagg.site.models.model_cache import DiskModelCache, ModelCache
+from secagg.site.models.verification import VerificationCache
+from secagg.site.models.versions import VersionTracker
+from secagg.site.network.connection import Connection
+from secagg.site.network.credentials import CredentialUpdater
+from secagg.site.network.link import Link, LinkState
+from secagg.site.observer import SiteObserver
+from secagg.site.rounds.guard import Guard
+from secagg.site.rounds.runs import RunHandler
+from secagg.site.trainers.update_source import UpdateSource
+from secagg.site.training import TRAINER_DIRECTORY_NAME, UpdateProducer
+from secagg.storage.files import delete_temporary_files
+from secagg.transport.errors import RequestError
+
+logger = logging.getLogger(__name__)
+
+_Target = tuple[int, bytes, SignedBase | None, bool]
+"""The head version, its manifest's digest, what replaces its model, and whether it is needed."""
+
+
+@dataclass(frozen=True)
+class SiteJob:
+    """What a site's owner supplies for one job."""
+
+    name: str
+    produce_update: UpdateProducer
+    observer: SiteObserver
+    models: ModelCache | None = None
+    frozen_cache: FrozenCache | None = None
+    """Both caches default to files in the job's directory."""
+
+
+@dataclass(frozen=True)
+class SharedServices:
+    """What all jobs of one agent share."""
+
+    directory: ClientDirectory
+    connection: Connection
+    credentials: CredentialUpdater
+    link_state: LinkState
+    verification_cache: VerificationCache
+    executor: Executor | None
+
+
+class JobAgent:
+    """It has its own directory, guard, model and trainer, so no other job's failure reaches it."""
+
+    def __init__(self, shared: SharedServices, job: SiteJob, guard: Guard) -> None:
+        directory, observer = shared.directory, job.observer
+        job_directory = directory.get_job_directory(job.name)
+        self._directory = directory
+        self._credentials = shared.credentials
+        self._guard = guard
+        self._genesis_digest: bytes | None = None
+        models = job.models or DiskModelCache(job_directory / "model")
+        frozen_cache = job.frozen_cache or DiskFrozenCache(job_directory / FROZEN_DIRECTORY_NAME)
+        connection = shared.connection.add_job(job.name, guard, observer, self._build_report)
+        self._connection = connection
+        self._versions = VersionTracker(
+            directory.config,
+            job_directory / "roster.bin",
+            connection,
+            guard,
+            shared.verification_cache,
+            observer,
+            shared.executor,
+        )
+        self._link = Link(connection, observer, shared.link_state)
+        self._downloader = Downloader(
+            connection, self._link, models, observer, lambda: self._runs.is_model_needed
+        )
+        self._frozen = FrozenDownloader(
+            connection, frozen_cache, observer, self._downloader.restart_refresh
+        )
+        trainer_directory = job_directory.absolute() / TRAINER_DIRECTORY_NAME
+        trainer_directory.mkdir(mode=0o700, exist_ok=True)
+        delete_temporary_files(job_directory)
+        delete_temporary_files(trainer_directory)
+        self._updates = UpdateSource(
+            directory.config.name,
+            trainer_directory,
+            connection,
+            self._downloader,
+            models,
+            job.produce_update,
+            self._link,
+            self._frozen,
+        )
+        self._runs: RunHandler = RunHandler(
+            directory,
+            connection,
+            guard,
+            self._versions,
+            self._updates,
+            self._link,
+            observer,
+            shared.executor,
+        )
+
+    async def run(self, until_version: int | None, record_arrival: Callable[[], bool]) -> None:
+        """Call `record_arrival` once `until_version` is verified, and return if that is true."""
+
+        async def follow_versions() -> None:
+            await self._downloader.start()
+            await self._follow_head(until_version)
+            if not record_arrival():
+                await self._follow_head(None)
+
+        await run_until_first_returns(
+            self._runs.run(),
+            self._frozen.run(),
+            self._link.probe_before_transfers(self._downloader.is_refresh_due),
+            follow_versions(),
+        )
+
+    def _build_report(self) -> Report:
+        status = self._connection.status
+        used_attempt = self._guard.state.last_attempt
+        return Report(
+            run=status.run if status else None,
+            target_version=self._downloader.target_version,
+            download_bytes_left=self._downloader.bytes_left,
+            frozen_digest=self._frozen.held_blob.digest if self._frozen.held_blob else None,
+            upload_bytes_left=self._runs.upload_bytes_left,
+            certificate_expires_at=self._credentials.expires_at,
+            process_ids=status.process_ids if status else (),
+            used_attempt=used_attempt if status and used_attempt > status.ended_attempt + 1 else 0,
+            **self._link.get_report_fields(),
+        )
+
+    async def _wait_for_genesis_proof(self, digest: bytes) -> None:
+        """Only a signed policy proves version 0. A node serves it, and each run brings it too."""
+
+        async def wait_for_run() -> None:
+            await self._connection.changed.wait_until(lambda: self._runs.genesis_digest == digest)
+
+        async def fetch_policy() -> None:
+            client, authority_key = self._connection.client, self._directory.config.authority_key
+            with contextlib.suppress(RequestError, ProtocolError):
+                data = await self._connection.call(
+                    lambda node: client.request(node, "GET", "/v1/policy")
+                )
+                if (
+                    verify_policy(authority_key, data, self._connection.job).genesis_digest
+                    == digest
+                ):
+                    return
+            await wait_until_cancelled()
+
+        if digest not in (self._genesis_digest, self._runs.genesis_digest):
+            await run_until_first_returns(wait_for_run(), fetch_policy())
+            self._genesis_digest = digest
+
+    async def _follow_head(self, until_version: int | None) -> None:
+        """Return once `until_version` is verified."""
+        connection = self._connection
+
+        def get_target() -> _Target | None:
+            if (status := connection.status) is None:
+                return None
+            is_final = until_version is not None and status.head_version >= until_version
+            is_needed = is_final or status.is_in_next_sample or self._runs.is_model_needed
+            is_needed = is_needed or self._downloader.should_refresh(status)
+            return status.head_version, status.head_digest, status.signed_base, is_needed
+
+        async def fetch_target(
+            version: int, digest: bytes, base: SignedBase | None, is_needed: bool
+        ) -> bool:
+            if not is_needed:  # An idle site only verifies the head, and all hear of it at once.
+                await asyncio.sleep(random.uniform(0, connection.heartbeat_seconds))
+            while True:
+                try:
+                    manifests = await self._versions.verify_version(version, digest)
+                    if until_version is not None and version >= until_version:
+                        return True
+                    verify_base(self._directory.config.authority_key, base, digest)
+                    target = manifests[-1].apply_base(base)
+                    if (is_needed or target.frozen) and version == 0 and base is None:
+                        await self._wait_for_genesis_proof(digest)
+                    self._frozen.set_base(target)
+                    if is_needed:
+                        # The trained part would be outdated before the frozen part is complete.
+                        await connection.changed.wait_until(lambda: not self._frozen.is_pending)
+                        await self._downloader.fetch_version([*manifests[:-1], target])
+                    await wait_until_cancelled()
+                except (ProtocolError, RequestError, OSError) as error:
+                    if version < self._guard.state.version:
+                        # A run verified a newer version meanwhile; the next status names it.
+                        await wait_until_cancelled()
+                    logger.error("cannot accept version %d: %s", version, error)
+                    if isinstance(error, OSError):
+                        self._updates.record_disk_error()
+                    else:
+                        connection.move_to_next_node()
+                    await asyncio.sleep(connection.heartbeat_seconds)
+
+        async def wait_for_other_target(target: _Target | None) -> bool:
+            await connection.changed.wait_until(lambda: get_target() != target)
+            return False
+
+        while True:
+            target = get_target()
+            if await run_until_first_returns(
+                wait_for_other_target(target), *([fetch_target(*target)] if target else [])
+            ):
+                return

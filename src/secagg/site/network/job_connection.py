@@ -1,0 +1,134 @@
+"""One job's part of a site's control connection: its status, its requests and its heartbeats."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Coroutine
+from typing import Any, Protocol, TypeVar
+
+from msgspec.structs import replace
+
+from secagg.concurrency import Notifier
+from secagg.errors import UnavailableError
+from secagg.protocol.jobs import format_job_option
+from secagg.protocol.messages import (
+    Endpoint,
+    KeysRequest,
+    Report,
+    Request,
+    SiteMessage,
+    Status,
+    wrap_message,
+)
+from secagg.protocol.wire import encode
+from secagg.site.observer import SiteObserver
+from secagg.site.rounds.guard import Guard
+from secagg.transport.client import NodeClient
+from secagg.transport.job_client import create_job_client
+
+logger = logging.getLogger(__name__)
+
+ResultT = TypeVar("ResultT")
+
+_MAX_QUEUED_REQUESTS = 64
+DEFAULT_HEARTBEAT_SECONDS = 1.0
+"""Until a node has stated the job's interval."""
+
+
+class NodeBehindError(UnavailableError):
+    """The node's head is older than a version that this site has verified."""
+
+
+class _SharedConnection(Protocol):
+    """What a job uses of `Connection`."""
+
+    client: NodeClient
+    changed: Notifier
+
+    async def send_frame(self, data: bytes) -> bool: ...
+
+    async def call(
+        self, operation: Callable[[Endpoint], Coroutine[Any, Any, ResultT]]
+    ) -> ResultT: ...
+
+    def move_to_next_node(self) -> None: ...
+
+
+class JobConnection:
+    def __init__(
+        self,
+        connection: _SharedConnection,
+        job: str,
+        guard: Guard,
+        observer: SiteObserver,
+        build_report: Callable[[], Report],
+    ) -> None:
+        self.job = job
+        self.observer = observer
+        self.client = create_job_client(connection.client, job)
+        self.changed = connection.changed
+        self.call = connection.call
+        self.move_to_next_node = connection.move_to_next_node
+        self.status: Status | None = None
+        """None until a node has described the job, and while the federation has no such job."""
+        self.requests: asyncio.Queue[Request] = asyncio.Queue(_MAX_QUEUED_REQUESTS)
+        self.latest_descriptor = b""
+        """Of the last `KeysRequest` that arrived, which may still be in `requests`."""
+        self.is_unknown = False
+        """Whether the node's last answer was that the federation has no such job."""
+        self._connection = connection
+        self._guard = guard
+        self._build_report = build_report
+
+    @property
+    def heartbeat_seconds(self) -> float:
+        return (
+            max(0.05, self.status.heartbeat_seconds) if self.status else DEFAULT_HEARTBEAT_SECONDS
+        )
+
+    async def send(self, message: SiteMessage) -> None:
+        """A message that cannot be sent is dropped: the next connection repeats the request."""
+        await self.observer.before_send(message)
+        data = encode(wrap_message(self.job, message))
+        if await self._connection.send_frame(data):
+            self.observer.on_sent(message)
+            self.observer.on_transferred(uploaded_bytes=len(data))
+
+    async def send_report(self) -> None:
+        await self.send(self._build_report())
+
+    async def send_receipt(self) -> None:
+        """Show a single replica the version that it has lost."""
+        if receipt := self._guard.state.head_receipt:
+            await self.send(replace(self._build_report(), head_receipt=receipt))
+
+    async def queue_request(self, request: Request) -> None:
+        if isinstance(request, KeysRequest):
+            self.latest_descriptor = request.descriptor
+            self.changed.notify()
+        await self.requests.put(request)
+
+    def adopt_status(self, status: Status, node_name: str) -> None:
+        if status.head_version < self._guard.state.version:
+            option = format_job_option(self.job)
+            raise NodeBehindError(
+                f"{node_name} is behind: it has version {status.head_version}, and this "
+                f"site has seen version {self._guard.state.version}; if the operator confirms "
+                f"that versions were lost, run `secagg accept-loss{option}`"
+            )
+        previous, self.status = self.status, status
+        self.is_unknown = False
+        self._guard.announced_receipt = status.head_receipt
+        if status != previous:
+            self.changed.notify()
+
+    def record_unknown_job(self) -> None:
+        """The site's other jobs continue, and this one starts once it has been created."""
+        if not self.is_unknown:
+            logger.error(
+                "the federation has no job=%r, so this site waits for it; `secagg job list` prints "
+                "the names",
+                self.job,
+            )
+            self.is_unknown = True
+            self.status = None
+            self.changed.notify()
