@@ -43,6 +43,11 @@ def use_slowest_cadence(scenario):
     del scenario["faults"]
 
 
+def set_slowest_rate(scenario, mbps, **settings):
+    scenario["links"][-1].update(down_mbps=mbps, up_mbps=mbps)
+    scenario.update(settings=settings, faults=[])
+
+
 def lengthen_training(scenario):
     scenario["timing"]["train_seconds"][1] *= 4
     del scenario["faults"]
@@ -67,6 +72,9 @@ VARIANTS = {
     ),
     "cadence": lambda scenario: scenario["timing"].update(back_to_back=False),
     "slowest-cadence": use_slowest_cadence,
+    "1.3-mbps": lambda scenario: set_slowest_rate(scenario, 1.3),
+    "1.1-mbps-tolerance-1e-3": lambda scenario: set_slowest_rate(scenario, 1.1, tolerance=1e-3),
+    "tolerance-1e-2": lambda scenario: scenario.update(settings={"tolerance": 1e-2}),
     "long-training": lengthen_training,
     "two-jumps": add_two_jumps,
     "steady": lambda scenario: scenario.update(versions=24, faults=[]),

@@ -104,7 +104,7 @@ def test_page_follows_a_cluster_through_a_round_and_an_outage(tmp_path, browser,
     browser.get(url)
     wait_for_text(browser, "#health", "Stalled")
     wait_for_text(browser, "#alerts", "no leader answers; unreachable: replica-1", "Remedy: start")
-    for selector in ("#cut-offs", "#curves", "#excluded-now"):
+    for selector in ("#cut-offs", "#curves", "#excluded-now", "#durations"):
         wait_for_text(browser, selector, "unknown")
 
     command = [*COMMAND, "site", "run", "--trainer", "trainer:train"]
@@ -121,6 +121,12 @@ def test_page_follows_a_cluster_through_a_round_and_an_outage(tmp_path, browser,
         try:
             wait_for_text(browser, "#round", "for version 3", "1 training", "Deadline in")
             wait_for_text(browser, "[aria-current]", "report")
+            wait_for_text(browser, "#awaited", "1 site", "1 training", f"store-1 ({MARKUP})")
+            wait_for_text(browser, "#durations", "version 2", "version 1", "report", "publish")
+            status_text = " ".join(run_command("status", federation.path).stdout.split())
+            assert "Phase report, open for" in status_text
+            assert f"SECONDS LEFT store-1 {MARKUP} training - - Seconds by phase" in status_text
+            assert "KEYS SHARES REPORT PLAN UPLOAD CONFIRM REVEAL PUBLISH 2 2 " in status_text
             wait_for_text(browser, "#site-software", f"{SOFTWARE_VERSION}: 4 sites")
             wait_for_text(browser, "#curves", "loss 0.3333 version 2")
             wait_for_text(browser, "#cut-offs", f"West {MARKUP} store-4 1", "training failed")

@@ -98,6 +98,26 @@ def test_uploads_are_open_until_their_phase_ends(page):
         wait_for_text(page, "#round", expected_text)
 
 
+def test_page_shows_where_the_time_goes(page):
+    site = {"site_id": "store-9", "organization": "North", "bytes_left": 25e6, "seconds_left": 100}
+    attempt = {"attempt": 3, "phase": "upload", "site_counts": {}, "opened_at": 0, "deadline": 9}
+    attempt["awaited"] = [{"state": "uploading", "site_count": 31, "sites": [site]}]
+    durations = [
+        {"attempt": 2, "version": 1, "seconds": 400, "phase_seconds": {"keys": 100, "upload": 300}},
+        {"attempt": 1, "abort_reason": "too_few_keys", "seconds": 5, "phase_seconds": {"keys": 5}},
+    ]
+    settings = {"sample_size": 40, "min_survivors": 3}
+    report = {"attempt": attempt, "durations": durations, "settings": settings, "error": None}
+    change_overview(page, report)
+    expected_site_text = "store-9 (North), 25.0 MB left, about 1 min 40 s and 30 more"
+    wait_for_text(page, "#awaited", "31 uploading", expected_site_text)
+    wait_for_text(page, "#durations", "version 1 upload 5 min 0 s, keys 1 min 40 s 6 min 40 s")
+    wait_for_text(page, "#durations", "attempt 1: too few keys keys 5.0 s")
+    segments = page.find_elements(By.CSS_SELECTOR, "#durations .bar span")
+    assert segments[1].rect["width"] == pytest.approx(3 * segments[0].rect["width"], rel=0.02)
+    assert len({item.value_of_css_property("background-color") for item in segments}) == 2
+
+
 def test_reasons_differ_in_text_and_color(page):
     reasons = {reason.value: 1 for reason in Exclusion}
     group = {"organization": "North", "site_ids": [], "site_count": 0, "reasons": reasons}

@@ -17,6 +17,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from secagg.administration.authority import read_authority_state
 from secagg.administration.client import ClusterClient
 from secagg.administration.directories import FederationDirectory
+from secagg.administration.durations import AttemptDuration, list_durations
 from secagg.administration.failover import request_all
 from secagg.administration.settings import POLICY_KEYS
 from secagg.administration.synchronization import is_synchronized
@@ -51,6 +52,7 @@ PROBE_GRACE_SECONDS = 1.0
 """How long a replica may take to answer after the leader's status has arrived."""
 _STORAGE_TIMEOUT_SECONDS = 5.0
 """Likewise for the storage report of a replica that is known to run."""
+MAX_DURATION_COUNT = 50
 _DROPOUT_REASONS = (
     Exclusion.NOT_CONNECTED,
     Exclusion.DISCONNECTED,
@@ -138,6 +140,8 @@ class StatusReport:
     nodes: list[NodeReport] = field(default_factory=list)
     recorded_attempt_count: int = 0
     last_attempt: int | None = None
+    durations: list[AttemptDuration] = field(default_factory=list)
+    """Of the latest attempts, the newest first."""
     excluded_now: list[ExcludedGroup] = field(default_factory=list)
     """By `last_attempt`."""
     excluded_sites: list[ExcludedSite] = field(default_factory=list)
@@ -307,6 +311,7 @@ async def _add_leader_status(
 def _add_attempts(report: StatusReport, records: Sequence[AttemptRecord], roster: Roster) -> None:
     """`records` are in the order of their attempts."""
     report.recorded_attempt_count = len(records)
+    report.durations = list_durations(records[-MAX_DURATION_COUNT:])
     report.excluded_sites = count_exclusions(records, roster)
     if records:
         report.last_attempt = records[-1].attempt

@@ -17,6 +17,8 @@ if TYPE_CHECKING:
 
 STATUS_TIMEOUT_SECONDS = 5.0
 MAX_LISTED_SITE_COUNT = 10
+MAX_LISTED_ROW_COUNT = 5
+"""Of the awaited sites in one state, and of the attempts' durations."""
 EXIT_CODE_BY_VERDICT = {"healthy": 0, "warning": 3, "stalled": 4}
 """Every command exits with 1 on an error and with 2 on a usage error."""
 
@@ -58,6 +60,8 @@ def show_status(
     else:
         _print_verdict(report)
         _print_summary(report)
+        _print_awaited_sites(report)
+        _print_durations(report)
         _print_nodes(report)
         _print_site_software(report)
         _print_current_exclusions(report)
@@ -117,6 +121,54 @@ def _print_summary(report: "StatusReport") -> None:
         )
     print_line(f"This directory's certificate expires on {report.certificate_expiry:%Y-%m-%d}.")
     print_line(f"This command is secagg {report.software_version}.")
+
+
+def _print_awaited_sites(report: "StatusReport") -> None:
+    if not (attempt := report.attempt) or not attempt.awaited:
+        return
+    print_line()
+    print_line(
+        f"Phase {attempt.phase}, open for {max(report.time - attempt.phase_started_at, 0):.0f} s, "
+        f"waits for {', '.join(f'{group.site_count} {group.state}' for group in attempt.awaited)}:"
+    )
+    print_table(
+        ("SITE", "ORGANIZATION", "STATE", "MB LEFT", "SECONDS LEFT"),
+        (
+            (
+                site.site_id,
+                site.organization,
+                group.state,
+                "-" if site.bytes_left is None else f"{site.bytes_left / 1e6:.1f}",
+                "-" if site.seconds_left is None else f"{site.seconds_left:.0f}",
+            )
+            for group in attempt.awaited
+            for site in group.sites[:MAX_LISTED_ROW_COUNT]
+        ),
+    )
+
+
+def _print_durations(report: "StatusReport") -> None:
+    from secagg.administration.durations import PHASE_LABELS
+
+    if not report.durations:
+        return
+    print_line()
+    print_line("Seconds by phase:")
+    print_table(
+        ("ATTEMPT", "VERSION", "TOTAL", *map(str.upper, PHASE_LABELS)),
+        (
+            (
+                item.attempt,
+                "aborted" if item.abort_reason else item.version,
+                f"{item.seconds:.1f}",
+                *(
+                    f"{item.phase_seconds[label]:.1f}" if label in item.phase_seconds else "-"
+                    for label in PHASE_LABELS
+                ),
+            )
+            for item in report.durations[:MAX_LISTED_ROW_COUNT]
+        ),
+    )
 
 
 def _format_days(seconds: float | None) -> str | None:

@@ -23,6 +23,7 @@ _ASSETS = {
     "/icon.svg": ("icon.svg", "image/svg+xml"),
     "/app.js": ("app.js", "text/javascript"),
     "/sites.js": ("sites.js", "text/javascript"),
+    "/timing.js": ("timing.js", "text/javascript"),
     "/charts.js": ("charts.js", "text/javascript"),
     "/elements.js": ("elements.js", "text/javascript"),
 }

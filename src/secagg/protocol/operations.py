@@ -176,6 +176,36 @@ class SiteSoftware(Document, frozen=True, kw_only=True):
     """The first of them, if they are behind."""
 
 
+class AwaitedState(StrEnum):
+    """What a site is doing while the open phase waits for it."""
+
+    RECONNECTING = "reconnecting"
+    """Its connection has ended, and its lease still runs."""
+    DOWNLOADING = "downloading"
+    TRAINING = "training"
+    UPLOADING = "uploading"
+    COMMITTING = "committing"
+    """A node holds its whole upload, and has not yet committed it."""
+    ANSWERING = "answering"
+    """It has not yet answered a request that needs neither training nor a transfer."""
+
+
+class AwaitedSite(Document, frozen=True, kw_only=True):
+    site_id: str
+    organization: str
+    bytes_left: int | None
+    """Of its download or upload; None in the other states."""
+    seconds_left: float | None
+    """Of that transfer at the site's measured rate; None without a rate."""
+
+
+class AwaitedGroup(Document, frozen=True):
+    state: AwaitedState
+    site_count: int
+    sites: tuple[AwaitedSite, ...]
+    """The first of them, starting with the longest transfer."""
+
+
 class AttemptStatus(Document, frozen=True, kw_only=True):
     attempt: int
     phase: str
@@ -186,6 +216,9 @@ class AttemptStatus(Document, frozen=True, kw_only=True):
     site_counts: dict[str, int]
     """Sampled sites by state: connected, downloading, training, reported, uploading, committed
     or an `Exclusion`."""
+    phase_started_at: float
+    awaited: tuple[AwaitedGroup, ...]
+    """The sites that the phase still waits for."""
 
 
 class ClusterStatus(Document, frozen=True, kw_only=True):

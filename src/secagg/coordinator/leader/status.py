@@ -5,6 +5,7 @@ from secagg.coordinator.leader.links import LinkHub
 from secagg.coordinator.leader.site_software import group_site_software
 from secagg.coordinator.peers import Peers
 from secagg.protocol.operations import AttemptStatus, ClusterStatus, NodeStatus
+from secagg.protocol.rounds.awaited_sites import group_awaited_sites
 from secagg.protocol.rounds.leader import Leader
 from secagg.protocol.rounds.waivers import create_waiver
 from secagg.protocol.verdict import Verdict, compute_verdict
@@ -25,6 +26,8 @@ def build_status(
             upload_deadline=run.attempt.upload_deadline,
             deadline=run.attempt.deadline,
             site_counts=leader.collection.count_site_states(now),
+            phase_started_at=run.state.phase_started_at,
+            awaited=group_awaited_sites(leader.collection, leader.presence, now),
         )
     replica_names = {replica.name for replica in peers.config.replicas}
     connected_names = {node.name for node in hub.list_nodes()}

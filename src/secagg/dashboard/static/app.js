@@ -12,6 +12,7 @@ import {
   renderSection,
 } from "./elements.js";
 import { createCurrentExclusions, createCutOffs, createParticipation, createSiteSoftware } from "./sites.js";
+import { createAwaitedSites, createDurations } from "./timing.js";
 
 const POLL_MILLISECONDS = 1000;
 const REQUEST_TIMEOUT_MILLISECONDS = 10_000;
@@ -285,6 +286,8 @@ async function updatePage() {
   renderSection("name", overview.name, (name) => name);
   renderSection("summary", listSummaryItems(report, newestPage[0]), createSummary);
   renderSection("round", { report, now: report?.time + overview.report_age_seconds }, createRound);
+  renderSection("awaited", report?.attempt?.awaited ?? null, createAwaitedSites);
+  renderSection("durations", report?.settings && !report.error ? report.durations : null, createDurations);
   renderSection("nodes", report?.nodes ?? [], createNodes);
   renderSection("site-software", report?.site_software ?? [], createSiteSoftware);
   renderSection(

@@ -14,11 +14,11 @@ const MIN_TRIMMED_POINT_COUNT = 6;
 const selectedVersions = new Map(); // By curve name, so that a selection outlasts a new version.
 
 // `counts` holds [state, count] pairs. The bar is full at `total`.
-export function createStackedBar(counts, total) {
+export function createStackedBar(counts, total, formatAmount = formatCount) {
   const createSegment = ([state, count]) =>
     createElement("span", {
       "data-state": state,
-      title: `${formatLabel(state)}: ${formatCount(count)}`,
+      title: `${formatLabel(state)}: ${formatAmount(count)}`,
       style: { width: `${(100 * count) / total}%` },
     });
   return createElement("div", { class: "bar" }, counts.map(createSegment));
