@@ -271,8 +271,8 @@ def test_interactive_restore_keeps_the_later_versions_of_its_own_disk(backup, no
 @pytest.mark.parametrize("later_name", ["replica-1", "replica-2"])
 def test_restore_beside_a_running_peer_keeps_later_versions(tmp_path, monkeypatch, later_name):
     node = extract_archive(tmp_path, 3).node_directories[0]
-    peers, versions = {"replica-2": LedgerSummary()}, {later_name: HEAD_VERSION}
-    survey = Survey(LedgerSummary(), peers, versions, ["replica-3"])
+    states = {later_name: mock.Mock(head_manifest=mock.Mock(version=HEAD_VERSION))}
+    survey = Survey(LedgerSummary(), {"replica-2": LedgerSummary()}, states, ["replica-3"])
     monkeypatch.setattr(restore, "survey_replicas", mock.AsyncMock(return_value=survey))
 
     with pytest.raises(ConfigurationError, match=f"{later_name} has 4 .* every replica is stopped"):

@@ -10,7 +10,7 @@ from secagg.protocol.differencing import require_disclosure_acceptance
 from secagg.protocol.membership import verify_policy, verify_roster
 from secagg.protocol.operations import AuditRecord
 from secagg.protocol.rounds.state import ClusterState, get_audit_key
-from secagg.protocol.wire import encode
+from secagg.protocol.wire import decode, encode
 
 
 @dataclass(frozen=True)
@@ -48,3 +48,13 @@ class DiscardVersions:
             },
         )
         return {get_audit_key(record.sequence_number): encode(record)}
+
+
+def is_version_discarded(encoded_record: bytes, version: int) -> bool:
+    """Whether this record of the command log gives up `version`."""
+    record = decode(encoded_record, AuditRecord)
+    if record.command != DiscardVersions.__name__:
+        return False
+    kept_version, newest_version = record.values["version"], record.values["newest_version"]
+    is_known = not isinstance(newest_version, int) or version <= newest_version
+    return isinstance(kept_version, int) and kept_version < version and is_known

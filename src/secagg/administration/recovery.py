@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import itertools
 import time
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,17 +18,18 @@ from secagg.administration.blob_copy import copy_missing_blobs
 from secagg.administration.client import EncodedManifest
 from secagg.administration.discarded_versions import DiscardVersions
 from secagg.administration.launcher import validate_node
-from secagg.administration.recovery_losses import (
-    derive_lost_records,
-    describe_gap,
-    describe_lost_successor,
+from secagg.administration.recovery_choice import (
+    Choice,
+    SourceHistory,
+    choose_history,
+    read_genesis,
+    read_source_history,
 )
 from secagg.administration.recovery_sources import (
-    EntryPool,
     Survey,
-    get_entry_version,
     open_entry_pool,
     open_offered_ledger,
+    summarize_source,
     survey_replicas,
 )
 from secagg.administration.recovery_state import advance_counters, discard_later_versions
@@ -39,9 +40,8 @@ from secagg.cluster.data_replacement import (
 )
 from secagg.cluster.migration.files import has_released_store
 from secagg.cluster.migration.single_replica import migrate_stopped_replica
-from secagg.cluster.rebuild_rules import LedgerSummary, is_recovery_entry, plan_recovery
+from secagg.cluster.rebuild_rules import LedgerSummary, plan_recovery
 from secagg.cluster.recovery_entry import commit_recovery_entry
-from secagg.cluster.replica_disk import summarize_ledger
 from secagg.configuration import Genesis, NodeAddress, NodeDirectory
 from secagg.errors import ConfigurationError, SecaggError, UnavailableError
 from secagg.identity.revocations import load_revocations, read_unsent_revocations
@@ -52,21 +52,17 @@ from secagg.protocol.membership import verify_policy
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.rounds.state import (
     ClusterState,
-    get_audit_key,
-    get_roster_key,
     get_version_key,
 )
 from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import is_snapshot, list_stored_blobs, read_intact_blob, read_model
-from secagg.storage.ledger.chain import Chain, select_head, trace_chain
+from secagg.storage.ledger.chain import trace_chain
 from secagg.storage.ledger.directory import LedgerDirectory, open_node_ledger
-from secagg.storage.ledger.entry import Entry, EntryHeader, EntryId, create_import_entries
-from secagg.storage.ledger.genesis import create_genesis_entry
-from secagg.storage.ledger.index import MissingEntryError, RecordIndex, read_records
+from secagg.storage.ledger.entry import Entry, EntryId, create_import_entries
+from secagg.storage.ledger.index import MissingEntryError
 from secagg.transport.client import HttpClient
 
-AUDIT_PREFIX = get_audit_key(0).rstrip("0")
 _BLOB_TIMEOUT_SECONDS = 600.0
 _WORKER_START_SECONDS = 30.0
 """A replica that has just been started answers as a supervisor before it serves blobs."""
@@ -96,16 +92,6 @@ class Findings:
 
 
 @dataclass(frozen=True)
-class _Source:
-    """A head, the surviving records of its chain, and a way to read that chain's entries."""
-
-    head: Entry
-    chain: Chain
-    records: dict[str, bytes]
-    read_entry: Callable[[EntryId], Entry | None]
-
-
-@dataclass(frozen=True)
 class _Continuation:
     state: ClusterState
     items: Sequence[EncodedManifest]
@@ -119,17 +105,13 @@ def select_version(version: int | None, head_version: int, source: Path) -> int:
     return head_version if version is None else version
 
 
-def _read_genesis(node: NodeDirectory) -> Genesis:
-    return wire.decode(node.genesis_path.read_bytes(), Genesis)
-
-
 def check_replica(node: NodeDirectory) -> tuple[Genesis, float]:
     """Return the genesis and its time."""
     if not node.config.is_replica:
         raise ConfigurationError(f"{node.path} is an aggregator, expected a replica")
     validate_node(node)
     require_service_user(node)
-    genesis = _read_genesis(node)
+    genesis = read_genesis(node)
     return genesis, wire.decode(genesis.manifest, Manifest).published_at
 
 
@@ -152,18 +134,20 @@ async def recover_from_disk(
         migrate_stopped_replica(node)
         node.data_directory.mkdir(mode=0o700, exist_ok=True)
         survey = await survey_replicas(node)
-        summaries = [summarize_ledger(item, item.read_headers().values()) for item in offered]
-        for path, ledger, summary in zip(source_paths, offered, summaries, strict=True):
-            _check_federation(node, path, ledger, summary)
-        summaries += survey.peer_summaries.values()
+        summaries = dict(survey.peer_summaries)
+        for path, ledger in zip(source_paths, offered, strict=True):
+            summaries[str(path)] = summarize_source(path, ledger)
+            _check_federation(node, path, ledger, summaries[str(path)])
+        file_ids = [key for item in (open_node_ledger(node), *offered) for key in item.list_ids()]
         async with open_entry_pool(node, offered, survey) as pool:
-            source, losses = await _select_source(node, pool, survey, summaries, offered)
+            choice = await choose_history(node, pool, survey.own_summary, summaries, file_ids)
+            source, losses = choice.history, choice.losses
             for path in source_paths:
                 with contextlib.suppress(ConfigurationError):  # It may hold only entries.
                     copy_missing_blobs(path, node)
-            continuation = await _prepare_continuation(node, source, version, survey, losses)
+            continuation = await _prepare_continuation(node, choice, version, survey)
             final_version = continuation.state.head_manifest.version
-            newest_version = get_entry_version(source.head)
+            newest_version = source.version
             discard = None
             if final_version < newest_version:
                 discard = DiscardVersions(final_version, newest_version, accepts_disclosure)
@@ -171,7 +155,9 @@ async def recover_from_disk(
                 roster = read_intact_blob(BlobStore(node.blob_directory), state.roster) or b""
                 discard.require_acceptance(node.config, state.signed_policy, roster)
             confirm(Findings(final_version, newest_version, losses, survey.unreachable_names))
-            return await _commit_recovery(node, source, continuation, survey, summaries, discard)
+            return await _commit_recovery(
+                node, source, continuation, survey, summaries.values(), discard
+            )
 
 
 async def install_chain(
@@ -190,8 +176,8 @@ async def install_chain(
     chain = trace_chain(
         entries[-1].header, {key: item.header for key, item in entries_by_id.items()}
     )
-    source = _read_source(node, entries[-1], chain, entries_by_id.get)
-    continuation = await _prepare_continuation(node, source, version, survey, ())
+    source = read_source_history(node, entries[-1], chain, entries_by_id.get)
+    continuation = await _prepare_continuation(node, Choice(source, [], ()), version, survey)
     summaries = [LedgerSummary(headers=(source.head.header,)), *survey.peer_summaries.values()]
     return await _commit_recovery(node, source, continuation, survey, summaries, discard)
 
@@ -209,104 +195,6 @@ def _check_federation(
             ) from None
 
 
-def _read_source(
-    node: NodeDirectory, head: Entry, chain: Chain, read_entry: Callable[[EntryId], Entry | None]
-) -> _Source:
-    records = dict(read_records(RecordIndex(chain.headers).list_locations(), read_entry))
-    if chain.gaps:
-        state = upgrade_state(head.state).state
-        genesis_entry = create_genesis_entry(_read_genesis(node), ())
-        deleted_keys = {key for header in chain.headers for key in header.deleted_keys}
-        derived = genesis_entry.records | derive_lost_records(chain.gaps, read_entry)
-        records = {key: item for key, item in derived.items() if key not in deleted_keys} | records
-        records[get_version_key(state.head_manifest.version)] = state.head
-        records[get_roster_key(state.roster.digest)] = wire.encode(state.roster)
-    return _Source(head, chain, records, read_entry)
-
-
-async def _select_source(
-    node: NodeDirectory,
-    pool: EntryPool,
-    survey: Survey,
-    other_summaries: Sequence[LedgerSummary],
-    offered: Sequence[LedgerDirectory],
-) -> tuple[_Source, list[str]]:
-    """Return the newest history, and a description of everything that it lacks."""
-    plan = plan_recovery(survey.own_summary, other_summaries)
-    if plan.head is None:
-        raise ConfigurationError(
-            f"{node.data_directory} holds no cluster state; choose another replica, offer a disk "
-            "or a backup with --from, or run `secagg restore`"
-        )
-    head = await pool.load_entry(plan.head.id)
-    if is_recovery_entry(head.header):
-        head = await _find_later_history(pool, head, [survey.own_summary, *other_summaries]) or head
-    source = _read_source(node, head, await pool.load_chain(head.header), pool.read_entry)
-    _require_own_history(node, source)
-    losses = [describe_gap(gap, source.records, pool.read_entry) for gap in source.chain.gaps[::-1]]
-    # A file name and the file `released` each outlast damage to an entry's content.
-    named_ids = [item.lost_id for item in (survey.own_summary, *other_summaries) if item.lost_id]
-    named_ids += (key for item in (open_node_ledger(node), *offered) for key in item.list_ids())
-    if lost_ids := [key for key in named_ids if key > head.id and pool.read_entry(key) is None]:
-        losses.append(describe_lost_successor(max(lost_ids), head))
-    for header in plan.discarded_heads:
-        version = get_entry_version(await pool.load_entry(header.id))
-        losses.append(
-            f"Another history, from a `recover` or `restore` of which this one does not know, "
-            f"ends with version {version} in the entry {header.id}. It will be discarded."
-        )
-    return source, losses
-
-
-def _require_own_history(node: NodeDirectory, source: _Source) -> None:
-    """A single replica can fork without a recovery, by a rollback or by a second migration."""
-    ledger = open_node_ledger(node)
-    released_id = ledger.read_released()
-    released = ledger.read_entry(released_id) if released_id else None
-    if released is None or released.recovery_ids != source.head.recovery_ids:
-        return
-    if ledger.read_entry(source.head.id):  # This disk's own entries have only one history.
-        return
-    state = upgrade_state(released.state).state
-    version = state.head_manifest.version
-    known_ids = {header.id for header in source.chain.headers}
-    has_version = source.records.get(get_version_key(version)) == state.head
-    if released.header.chain_tip in known_ids or (source.chain.gaps and has_version):
-        return
-    raise ConfigurationError(
-        f"nothing was changed, because the entry {source.head.id} of another source does not "
-        f"continue this disk's history, which has version {version}. To keep this disk's history, "
-        "repeat the command without that source. To replace it, run `secagg restore`"
-    )
-
-
-def _select_regular_head(summaries: Iterable[LedgerSummary]) -> EntryHeader | None:
-    headers = (header for summary in summaries for header in summary.headers)
-    return select_head(header for header in headers if not is_recovery_entry(header))
-
-
-async def _find_later_history(
-    pool: EntryPool, recovery: Entry, summaries: Sequence[LedgerSummary]
-) -> Entry | None:
-    """An unused recovery is only as recent as its source. Return a later head that it never saw."""
-    holders = [summary for summary in summaries if recovery.header in summary.headers]
-    header = _select_regular_head(summaries)
-    if header is None or header == _select_regular_head(holders):
-        return None
-    entry = await pool.load_entry(header.id)
-    if get_entry_version(entry) != get_entry_version(recovery):
-        return entry if get_entry_version(entry) > get_entry_version(recovery) else None
-    # A recovery replaces the counters, so only the commands order two heads of one version.
-    chain, recovery_chain = await pool.load_chain(header), await pool.load_chain(recovery.header)
-    is_earlier = not chain.gaps and _list_command_keys(chain) < _list_command_keys(recovery_chain)
-    return None if is_earlier else entry
-
-
-def _list_command_keys(chain: Chain) -> set[str]:
-    keys = (key for header in chain.headers for key in header.record_keys)
-    return {key for key in keys if key.startswith(AUDIT_PREFIX)}
-
-
 def _list_linked_manifests(
     records: Mapping[str, bytes], last_version: int
 ) -> list[EncodedManifest]:
@@ -321,11 +209,12 @@ def _list_linked_manifests(
 
 
 async def _prepare_continuation(
-    node: NodeDirectory, source: _Source, version: int | None, survey: Survey, losses: Sequence[str]
+    node: NodeDirectory, choice: Choice, version: int | None, survey: Survey
 ) -> _Continuation:
     """Refuse unless training can continue from `version`. This writes only blobs."""
     blobs = BlobStore(node.blob_directory)
-    state = upgrade_state(source.head.state).state
+    source = choice.history
+    state = source.state
     head_version = state.head_manifest.version
     version = select_version(version, head_version, node.data_directory)
     items = _list_linked_manifests(source.records, head_version)
@@ -334,7 +223,7 @@ async def _prepare_continuation(
             f"no source has an intact record of version {len(items)}, and nothing was changed; "
             "offer another disk or a backup with --from"
             + (f", or pass --version {len(items) - 1} to discard the later ones" if items else "")
-            + "".join(f"\n  {loss}" for loss in losses)
+            + "".join(f"\n  {loss}" for loss in choice.losses)
         )
     deleted_keys: list[str] = []
     if version < head_version:
@@ -344,12 +233,13 @@ async def _prepare_continuation(
         )
     # Other nodes and a restored authority may lack what this directory has stored.
     revocations = (*load_revocations(node).entries, *read_unsent_revocations(node))
+    revocations += choice.signed_revocations
     state = replace(
         state,
         signed_revocations=tuple(dict.fromkeys((*state.signed_revocations, *revocations))),
         attempt_count=max([state.attempt_count, *blobs.list_attempts()]),
     )
-    created_at = wire.decode(_read_genesis(node).manifest, Manifest).published_at
+    created_at = wire.decode(read_genesis(node).manifest, Manifest).published_at
     state = advance_counters(state, created_at, time.time())
     head = items[version].manifest
     base = state.signed_base.model if state.signed_base else None
@@ -412,7 +302,7 @@ def _prepare_head(node: NodeDirectory, manifests: list[Manifest], state: Cluster
         blobs.write_known_blob(head.model, model)
 
 
-def _write_chain(ledger: LedgerDirectory, source: _Source) -> EntryId | None:
+def _write_chain(ledger: LedgerDirectory, source: SourceHistory) -> EntryId | None:
     """Store a whole chain with the source's records, oldest entry first, and return its tip."""
     tip_id = None
     if source.chain.gaps:
@@ -430,10 +320,10 @@ def _write_chain(ledger: LedgerDirectory, source: _Source) -> EntryId | None:
 
 async def _commit_recovery(
     node: NodeDirectory,
-    source: _Source,
+    source: SourceHistory,
     continuation: _Continuation,
     survey: Survey,
-    other_summaries: Sequence[LedgerSummary],
+    other_summaries: Collection[LedgerSummary],
     discard: DiscardVersions | None,
 ) -> RestoreReport:
     ledger = open_node_ledger(node)
@@ -463,7 +353,8 @@ async def _commit_recovery(
         for manifest in (item.manifest for item in continuation.items)
         if not all(map(has_blob, list_stored_blobs(manifest, is_whole=is_snapshot(manifest))))
     ]
-    has_other_branch = survey.versions.get(node.config.name, 0) > get_entry_version(source.head)
+    own_state = survey.states.get(node.config.name)
+    has_other_branch = own_state is not None and not source.has_versions_of(own_state)
     return RestoreReport(
         continuation.items[-1],
         ledger.forks.path if has_other_branch else None,

@@ -1,18 +1,26 @@
 """Where `recover` and `restore` find ledger entries: disks, backups and the running replicas."""
 
+import asyncio
 import contextlib
 import shutil
 from collections.abc import AsyncIterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from secagg.cluster.peer_messages import EntriesRequest
-from secagg.cluster.peers import CONNECTION_TIMEOUT_SECONDS, DISK_TIMEOUT_SECONDS, PeerClient
+from secagg.administration.backup import Backup
+from secagg.cluster.peer_messages import EntriesRequest, Report, ReportRequest
+from secagg.cluster.peers import (
+    CONNECTION_TIMEOUT_SECONDS,
+    DISK_TIMEOUT_SECONDS,
+    PeerClient,
+    RefusalError,
+)
 from secagg.cluster.rebuild_rules import LedgerSummary, get_majority_size, plan_recovery
-from secagg.cluster.replica_disk import ReplicaDisk
+from secagg.cluster.replica_disk import ReplicaDisk, summarize_ledger
 from secagg.configuration import NodeDirectory
-from secagg.errors import ConfigurationError
+from secagg.errors import ConfigurationError, UnavailableError
 from secagg.identity.tls import create_peer_client_context
+from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.storage.ledger.chain import Chain, trace_chain
 from secagg.storage.ledger.directory import LedgerDirectory, LedgerUnion, open_node_ledger
@@ -26,8 +34,8 @@ class Survey:
 
     own_summary: LedgerSummary
     peer_summaries: Mapping[str, LedgerSummary] = field(default_factory=dict)
-    versions: Mapping[str, int] = field(default_factory=dict)
-    """The newest version on each of those disks that has a ledger, by replica name."""
+    states: Mapping[str, ClusterState] = field(default_factory=dict)
+    """The newest state on each of those disks that has a ledger, by replica name."""
     unreachable_names: Sequence[str] = ()
 
 
@@ -40,17 +48,38 @@ async def _connect_to_peers(node: NodeDirectory) -> AsyncIterator[PeerClient]:
         await peers.close()
 
 
-def get_entry_version(entry: Entry) -> int:
-    return upgrade_state(entry.state).state.head_manifest.version
+async def _fetch_reports(peers: PeerClient, names: Sequence[str]) -> dict[str, Report]:
+    """A replica that answers without a report has a store that this release cannot compare."""
+    reports: dict[str, Report] = {}
+    unconverted_names: list[str] = []
+
+    async def fetch_report(name: str) -> None:
+        try:
+            reports[name] = await peers.send_request(
+                name, ReportRequest(), Report, CONNECTION_TIMEOUT_SECONDS
+            )
+        except RefusalError:
+            unconverted_names.append(name)
+        except UnavailableError:
+            pass
+
+    await asyncio.gather(*map(fetch_report, names))
+    if unconverted_names:
+        raise ConfigurationError(
+            f"nothing was changed, because {', '.join(sorted(unconverted_names))} run(s) with the "
+            "store of an earlier release, which may have later versions. To keep those, start "
+            "every replica or its successor with this release. To discard them, stop every replica"
+        )
+    return {name: report for name, report in reports.items() if report.name == name}
 
 
 async def survey_replicas(node: NodeDirectory) -> Survey:
     """Raise `ConfigurationError` beside a serving majority, or a replica that cannot be read."""
     own_name = node.config.name
     names = [replica.name for replica in node.config.replicas if replica.name != own_name]
-    versions = {}
+    states = {}
     async with _connect_to_peers(node) as peers:
-        reports = await peers.fetch_reports(names, CONNECTION_TIMEOUT_SECONDS)
+        reports = await _fetch_reports(peers, names)
         serving_names = sorted(name for name, report in reports.items() if report.has_leader)
         if len(serving_names) >= get_majority_size(len(node.config.replicas)):
             raise ConfigurationError(
@@ -68,14 +97,14 @@ async def survey_replicas(node: NodeDirectory) -> Survey:
             )
         for name, summary in summaries.items():
             if head := plan_recovery(summary, ()).head:
-                versions[name] = get_entry_version(
-                    (await peers.fetch_chain_page([name], head.id))[0]
-                )
+                entry = (await peers.fetch_chain_page([name], head.id))[0]
+                states[name] = upgrade_state(entry.state).state
     disk = ReplicaDisk(node)
     own_summary = disk.create_summary()
-    if (head := plan_recovery(own_summary, ()).head) and (entry := disk.ledger.read_entry(head.id)):
-        versions[own_name] = get_entry_version(entry)
-    return Survey(own_summary, summaries, versions, sorted(set(names) - reports.keys()))
+    head = plan_recovery(own_summary, ()).head
+    if own_entry := head and disk.ledger.read_entry(head.id):
+        states[own_name] = upgrade_state(own_entry.state).state
+    return Survey(own_summary, summaries, states, sorted(set(names) - reports.keys()))
 
 
 def open_offered_ledger(path: Path) -> LedgerDirectory:
@@ -88,6 +117,15 @@ def open_offered_ledger(path: Path) -> LedgerDirectory:
             "directory of this release. `secagg restore` reads a backup of an earlier one"
         )
     return ledger
+
+
+def summarize_source(path: Path, ledger: LedgerDirectory) -> LedgerSummary:
+    """A backup ends with its released entry. Higher ones are of another branch, or incomplete."""
+    headers = ledger.read_headers()
+    released_id = ledger.read_released()
+    if Backup(path).has_index() and released_id in headers:
+        return summarize_ledger(ledger, [headers[released_id]])
+    return summarize_ledger(ledger, headers.values())
 
 
 class EntryPool:

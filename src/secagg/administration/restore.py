@@ -6,7 +6,7 @@ step, which `recover` shares, takes effect, so a command that refuses or is kill
 
 import contextlib
 import shutil
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from dataclasses import replace as replace_fields
 from pathlib import Path
@@ -17,15 +17,16 @@ from secagg.administration.backup import Backup, BackupIndex
 from secagg.administration.backup_history import create_aggregator_records, create_released_state
 from secagg.administration.backup_verification import VerifiedBackup, verify_backup
 from secagg.administration.blob_copy import find_data_directory
+from secagg.administration.client import EncodedManifest
 from secagg.administration.discarded_versions import DiscardVersions
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.administration.recovery import (
-    AUDIT_PREFIX,
     RestoreReport,
     check_replica,
     install_chain,
     select_version,
 )
+from secagg.administration.recovery_choice import AUDIT_PREFIX
 from secagg.administration.recovery_sources import Survey, survey_replicas
 from secagg.administration.renewals import select_latest_renewals
 from secagg.cluster.data_replacement import (
@@ -98,16 +99,17 @@ async def restore_backup(
         raise ConfigurationError(f"{path} is inside {node.data_directory}; move it out first")
     with lock_node_directory(node):
         finish_replacement(node)
-        with contextlib.suppress(ConfigurationError):  # `_describe_later_data` names that store.
+        with contextlib.suppress(ConfigurationError):  # The plan names a store that remains.
             migrate_stopped_replica(node)
         backup = open_backup(path, sources, node)
         verified = verify_backup(backup, index, version, report_progress)
         if verified.history.manifests[0].data != genesis.manifest:
             raise ConfigurationError(f"version 0 of {path} differs from {node.genesis_path}")
         survey = await survey_replicas(node)
-        _refuse_later_peer(index, survey)
-        later_data = _describe_later_data(node, index, survey.versions.get(config.name, 0))
-        discard = _find_discard(node, index, survey, version, accepts_disclosure)
+        lost_versions = _describe_lost_versions(index, verified.history.manifests, survey)
+        _refuse_later_peer(lost_versions, survey)
+        later_data = _describe_released_store(node, index) or lost_versions.get(config.name)
+        discard = _find_discard(node, index, survey, version, lost_versions, accepts_disclosure)
         if discard:
             rosters = (backup.read_blob(blob) for blob in reversed(index.rosters))
             discard.require_acceptance(
@@ -122,46 +124,57 @@ async def restore_backup(
     return replace_fields(report, backup_damage=verified.damage)
 
 
+def _describe_lost_versions(
+    index: BackupIndex, items: Sequence[EncodedManifest], survey: Survey
+) -> dict[str, str]:
+    """Return a description for each surveyed disk that has a version which the backup lacks."""
+    descriptions = {}
+    for name, state in survey.states.items():
+        version = state.head_manifest.version
+        if version > index.head_version:
+            count = version - index.head_version
+            finding = f"{count} version(s) after the backup's version {index.head_version}"
+        elif version < len(items) and items[version].data != state.head:
+            finding = f"another version {version} than the backup"
+        else:
+            continue
+        descriptions[name] = f"{name} has {finding}, which `secagg coordinator recover` keeps"
+    return descriptions
+
+
 def _find_discard(
-    node: NodeDirectory, index: BackupIndex, survey: Survey, version: int, accepts_disclosure: bool
+    node: NodeDirectory,
+    index: BackupIndex,
+    survey: Survey,
+    version: int,
+    lost_versions: Mapping[str, str],
+    accepts_disclosure: bool,
 ) -> DiscardVersions | None:
-    """Only the backup, this disk and the running peers can show that later versions exist."""
+    """Only the backup, this disk and the running peers can show that other versions exist."""
     if has_released_store(node):
         return DiscardVersions(version, None, accepts_disclosure)
-    newest_version = max([index.head_version, *survey.versions.values()])
-    if version < newest_version:
-        return DiscardVersions(version, newest_version, accepts_disclosure)
-    return None
+    if version == index.head_version and not lost_versions:
+        return None
+    versions = (state.head_manifest.version for state in survey.states.values())
+    return DiscardVersions(version, max([index.head_version, *versions]), accepts_disclosure)
 
 
-def _refuse_later_peer(index: BackupIndex, survey: Survey) -> None:
-    """Later versions are discarded only after the operator has stopped every replica."""
-    versions = survey.versions
-    name = max(versions, key=versions.__getitem__, default=None)
-    if survey.peer_summaries and name and versions[name] > index.head_version:
+def _refuse_later_peer(lost_versions: Mapping[str, str], survey: Survey) -> None:
+    """Versions are discarded only after the operator has stopped every replica."""
+    if survey.peer_summaries and lost_versions:
         raise ConfigurationError(
-            f"nothing was changed, because {_describe_later_versions(name, versions[name], index)}"
-            ". If that fails, or to discard them, repeat this command while every replica is "
-            "stopped"
+            f"nothing was changed, because {'; '.join(lost_versions.values())}. If that fails, "
+            "or to discard them, repeat this command while every replica is stopped"
         )
 
 
-def _describe_later_versions(name: str, version: int, index: BackupIndex) -> str:
+def _describe_released_store(node: NodeDirectory, index: BackupIndex) -> str | None:
+    if not has_released_store(node):
+        return None
     return (
-        f"{name} has {version - index.head_version} version(s) after the backup's version "
-        f"{index.head_version}, which `secagg coordinator recover` keeps"
+        f"{node.config.name} has a store of the previous release, which may have versions "
+        f"after the backup's version {index.head_version}. Starting every replica keeps them"
     )
-
-
-def _describe_later_data(node: NodeDirectory, index: BackupIndex, version: int) -> str | None:
-    if has_released_store(node):
-        return (
-            f"{node.config.name} has a store of the previous release, which may have versions "
-            f"after the backup's version {index.head_version}. Starting every replica keeps them"
-        )
-    if version > index.head_version:
-        return _describe_later_versions(node.config.name, version, index)
-    return None
 
 
 def _copy_blobs(

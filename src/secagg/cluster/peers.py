@@ -100,6 +100,8 @@ class PeerClient:
                 body = await response.read()
             if response.status == web.HTTPConflict.status_code:
                 raise RefusalError(f"{name}: {body.decode(errors='replace')}")
+            if response.status == web.HTTPNotFound.status_code:
+                raise RefusalError(f"{name} runs an earlier release")
             response.raise_for_status()
             return decode_message(body, reply_type, name)
         except (aiohttp.ClientError, OSError, ProtocolError) as error:
