@@ -5,7 +5,14 @@ import gc
 import sys
 import time
 
-from tests.deterministic.schedules import KINDS, run_schedule
+from tests.deterministic import schedules
+from tests.deterministic.supervised import schedules as supervised_schedules
+
+KINDS = {kind: module for module in (schedules, supervised_schedules) for kind in module.KINDS}
+
+
+def run_schedule(kind, seed, **options):
+    return KINDS[kind].run_schedule(kind, seed, **options)
 
 
 def search_seeds(kind, seeds):

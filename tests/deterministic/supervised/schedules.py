@@ -1,0 +1,265 @@
+"""Random schedules of restarts, lost disks, recoveries and credential changes, during rounds."""
+
+import random
+
+from secagg.errors import SecaggError
+from tests.deterministic import faults
+from tests.deterministic.checker import require
+from tests.deterministic.federation import Layout
+from tests.deterministic.schedules import inject_fault
+from tests.deterministic.supervised import faults as node_faults
+from tests.deterministic.supervised import procedures
+from tests.deterministic.supervised.faults import StepCrash
+from tests.deterministic.supervised.world import open_supervised_world
+
+RESTARTS = (
+    faults.crash,
+    faults.lose_power,
+    node_faults.restart_service,
+    node_faults.kill_supervisor,
+    node_faults.kill_etcd,
+    node_faults.kill_core,
+)
+OUTAGES = (
+    faults.pause,
+    node_faults.pause_process,
+    faults.isolate,
+    faults.cut_one_path,
+    faults.cut_off_peers,
+    faults.reset_connections,
+    faults.stall_disk,
+    faults.fill_disk,
+    node_faults.break_etcd,
+)
+DISK_LOSSES = (
+    faults.replace_disk,
+    node_faults.roll_back_disk,
+    node_faults.roll_back_disk,
+    node_faults.restore_file_copy,
+    node_faults.truncate_ledger,
+    node_faults.damage_ledger,
+)
+_SINGLE_REPLICA_FAULTS = (*RESTARTS, faults.pause, faults.fill_disk, node_faults.damage_one_copy)
+_STEP_FAULTS = (faults.crash, faults.lose_power)
+_DURATIONS = (0.05, 0.5, 0.5, 2.0, 4.0, 13.0)
+
+
+def allow_lost_attempts(world):
+    world.checker.is_abort_allowed = world.checker.is_exclusion_allowed = True
+    world.tolerated_errors = (OSError, SecaggError)
+
+
+def train_briefly(world):
+    """Stop at a random point of a round, with a snapshot of each disk from an earlier one."""
+    generator = world.generator
+    world.workload.max_training_seconds = generator.choice([0.5, 4.0])
+    for node in world.nodes:
+        world.scheduler.call_later(generator.uniform(0.5, 4.0), node.take_snapshot)
+    world.wait_for_version(1, world.layout.round_seconds)
+    world.run_for(generator.uniform(0.0, 2.0))
+
+
+class FaultInjector:
+    """Any replica may fail at any time, but only a fixed minority of the disks loses data."""
+
+    def __init__(self, world):
+        self._world, self._generator = world, world.generator
+        self.fragile_nodes = self._generator.sample(world.nodes, len(world.nodes) // 2)
+        self._end_time = 0.0
+
+    def draw_fault(self, node):
+        generator = self._generator
+        if len(self._world.nodes) == 1:
+            return generator.choice(_SINGLE_REPLICA_FAULTS)
+        kinds = [RESTARTS, OUTAGES, *[DISK_LOSSES] * 2 * (node in self.fragile_nodes)]
+        return generator.choice(generator.choice(kinds))
+
+    def inject_fault(self, fault, node, seconds):
+        self._end_time = max(self._end_time, self._world.now + seconds)
+        inject_fault(self._world, fault, node, seconds)
+
+    def inject_random_faults(self):
+        world, generator = self._world, self._generator
+        draw = generator.random()
+        if draw < 0.15:
+            generator.choice(self.fragile_nodes or world.nodes).take_snapshot()
+        if draw < 0.3:
+            fault = generator.choice(_STEP_FAULTS)
+            StepCrash(world, generator.randrange(25), fault, is_total=generator.random() < 0.3)
+        count = 1 if generator.random() < 0.5 else generator.randint(1, len(world.nodes))
+        for node in generator.sample(world.nodes, count):
+            self.inject_fault(self.draw_fault(node), node, generator.choice(_DURATIONS))
+
+    def wait_for_end(self):
+        self._world.on_step = lambda host, step: None
+        self._world.run_for(max(0.0, self._end_time - self._world.now))
+
+
+def require_progress(world):
+    procedures.wait_for_next_version(world)
+    procedures.wait_until_healed(world)
+
+
+def run_rebuilds(world):
+    """No operator is needed, and nothing that was released is lost."""
+    generator, injector = world.generator, FaultInjector(world)
+    allow_lost_attempts(world)
+    world.network.loss_rate = generator.choice([0, 0, 0, 0.02])
+    if generator.random() < 0.9:  # Otherwise the faults interrupt the first boot.
+        train_briefly(world)
+    for _ in range(generator.randint(2, 8)):
+        injector.inject_random_faults()
+        world.run_for(generator.choice([0.05, 0.3, 1.0, 3.0]) * generator.uniform(0.5, 1.5))
+    injector.wait_for_end()
+    require_progress(world)
+
+
+def run_rejoins(world):
+    """P6: faults of a minority, with any disk, cost no attempt, no site and no generation."""
+    generator, injector = world.generator, FaultInjector(world)
+    world.tolerated_errors = (OSError, SecaggError)
+    world.is_refusal_allowed = False
+    train_briefly(world)
+    for _ in range(2):
+        procedures.wait_until_healed(world)
+        for node in generator.sample(world.nodes, generator.randint(1, len(world.nodes) // 2)):
+            injector.inject_fault(injector.draw_fault(node), node, generator.choice(_DURATIONS))
+        injector.wait_for_end()
+        world.run_for(2.0)
+    require_progress(world)
+
+
+def _draw_step_crash(world, max_step_count):
+    generator = world.generator
+    step_index = generator.randrange(2 * max_step_count)
+    fault = generator.choice(_STEP_FAULTS)
+    return StepCrash(world, step_index, fault, is_total=generator.random() < 0.3)
+
+
+def _finish_recovery(world):
+    procedures.resume_after_recovery(world)
+    injector = FaultInjector(world)
+    world.on_step = lambda host, step: None
+    procedures.wait_until_healed(world)
+    world.ledger.min_recovered_version = None
+    procedures.wait_for_next_version(world)
+    for node in injector.fragile_nodes:  # Its snapshot is from the discarded history.
+        injector.inject_fault(node_faults.roll_back_disk, node, 0.5)
+    if world.generator.random() < 0.5:
+        for node in world.nodes:
+            injector.inject_fault(faults.lose_power, node, 0.5)
+    injector.wait_for_end()
+    require_progress(world)
+
+
+def run_recovery(world, create_step_crash=lambda world: _draw_step_crash(world, 40)):
+    """A majority of the disks is lost. The cluster waits, and `recover` keeps what is left."""
+    generator = world.generator
+    allow_lost_attempts(world)
+    train_briefly(world)
+    survivors = generator.sample(world.nodes, max(1, len(world.nodes) // 2))
+    if generator.random() < 0.3 and len(world.nodes) > 1:  # A survivor may lack the last versions.
+        inject_fault(world, faults.crash, survivors[0], 3.0)
+        world.run_for(2.9)
+    for node in world.nodes:
+        inject_fault(
+            world, faults.lose_power if node in survivors else faults.replace_disk, node, 1
+        )
+    world.run_for(generator.uniform(1.5, 5.0))
+    if len(world.nodes) > 1:
+        require(not any(map(world.etcd.find_member, world.nodes)), "P1: a minority of disks serves")
+    world.ledger.min_recovered_version = max(map(procedures.read_disk_version, survivors))
+    node = generator.choice(world.nodes)
+    procedures.stop_replica(world, node)
+    sources = [word for item in survivors for word in ("--from", item.directory.path)]
+    crash = create_step_crash(world)
+    arguments = ("coordinator", "recover", node.directory.path, "--yes", *sources)
+    procedures.repeat_command(world, node, *arguments)
+    _finish_recovery(world)
+    return crash
+
+
+def run_restore(world, create_step_crash=lambda world: _draw_step_crash(world, 50)):
+    """A backup from the middle of a round is restored, and later versions are discarded."""
+    generator, backup_path = world.generator, world.federation.path / "backup"
+    allow_lost_attempts(world)
+    train_briefly(world)
+    world.ledger.min_recovered_version = None
+    version = world.checker.head_version
+    procedures.repeat_command(world, world.operator, "backup", world.federation.path, backup_path)
+    world.run_for(generator.choice([0.0, 3.0]))
+    node = generator.choice(world.nodes)
+    keeps_disks = generator.random() < 0.4
+    for item in world.nodes:
+        item.is_service_enabled = False
+        inject_fault(world, faults.lose_power if keeps_disks else faults.replace_disk, item, 0.5)
+    world.ledger.min_recovered_version = version
+    crash = create_step_crash(world)
+    arguments = ("restore", backup_path, node.directory.path, "--yes", "--accept-disclosure")
+    procedures.repeat_command(world, node, *arguments)
+    _finish_recovery(world)
+    return crash
+
+
+def _replace_replica(world, node):
+    if world.generator.random() < 0.6:
+        node.is_service_enabled = False
+        inject_fault(world, faults.lose_power, node, 0.0)
+        world.run_for(world.generator.choice([0.1, 3.0, 12.0]))
+    return procedures.replace_replica(world, node)
+
+
+def run_credential_changes(world):
+    """Replacements, revocations and renewals take effect, also while other replicas restart."""
+    generator, injector = world.generator, FaultInjector(world)
+    has_faults = generator.random() < 0.7
+    if has_faults:
+        allow_lost_attempts(world)
+    train_briefly(world)
+
+    def restart_replica():
+        fault, node = generator.choice(RESTARTS), generator.choice(world.nodes)
+        if node.is_service_enabled:
+            injector.inject_fault(fault, node, generator.choice(_DURATIONS))
+
+    for _ in range(generator.randint(1, 2)):
+        procedures.wait_until_healed(world)
+        if has_faults:
+            _draw_step_crash(world, 20)
+            for _ in range(generator.randint(0, 2)):
+                world.scheduler.call_later(generator.uniform(0.0, 4.0), restart_replica)
+        draw = generator.random()
+        if draw < 0.25:
+            procedures.renew_certificates(world)
+        elif draw < 0.5:
+            procedures.wait_until_key_is_refused(world, procedures.revoke_aggregator(world))
+        else:
+            serial_number = _replace_replica(world, generator.choice(injector.fragile_nodes))
+            procedures.wait_until_key_is_refused(world, serial_number)
+        world.run_for(4.0)
+        injector.wait_for_end()
+    require_progress(world)
+
+
+KINDS = {
+    "rebuilds": (run_rebuilds, (1, 3, 3, 3, 3, 5, 5)),
+    "rejoins": (run_rejoins, (3, 3, 5)),
+    "recover": (run_recovery, (1, 3, 3, 5)),
+    "restore": (run_restore, (1, 3, 3, 5)),
+    "credentials": (run_credential_changes, (3, 3, 5)),
+}
+
+
+def run_schedule(kind, seed, *, log_level=None, replica_count=None, **options):
+    """Return the finished world, or raise the first violation."""
+    run_faults, replica_counts = KINDS[kind]
+    replica_count = replica_count or random.Random(f"layout {seed}").choice(replica_counts)
+    layout = Layout(replica_count=replica_count)
+    try:
+        with open_supervised_world(f"{kind} {seed}", layout, log_level=log_level) as world:
+            world.log(str(layout))
+            world.result = run_faults(world, **options)
+    except Exception as error:
+        error.add_note(f"replay with: python -m tests.deterministic {kind} {seed}")
+        raise
+    return world

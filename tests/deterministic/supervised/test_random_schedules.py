@@ -1,0 +1,13 @@
+"""A few seeds of each kind. `python -m tests.deterministic KIND 0 --count 500` runs more."""
+
+import pytest
+
+from tests.deterministic.supervised.schedules import KINDS, run_schedule
+
+
+@pytest.mark.parametrize(
+    ("kind", "replica_count"),
+    [(kind, count) for kind, (_, counts) in KINDS.items() for count in sorted(set(counts))],
+)
+def test_schedule_keeps_the_promises(kind, replica_count):
+    run_schedule(kind, replica_count, replica_count=replica_count)
