@@ -31,6 +31,7 @@ def run_calls(path, call_count):
     for version in range(call_count):
         generations.begin_call(version)
         save_state(context, b"%08d" % version)
+        generations.end_call()
     return [generation.number for generation in generations.list_generations()]
 
 
@@ -59,12 +60,40 @@ def test_state_is_that_of_the_last_success_or_restore(seed, has_hard_links, tmp_
                 save_state(context, b"%d" % version)
             if has_failed := step == "failure":
                 generations.undo_call()
-            elif step == "success":
+            else:
+                generations.end_call()
+            if step == "success":
                 accepted_states.add(expected := b"%d" % version)
         assert load_state(context) == expected
         retained_states = {*map(read_generation, generations.list_generations()), expected}
         assert retained_states - {None} == accepted_states
         assert not list(tmp_path.rglob("*.tmp")) and own_path.exists()
+
+
+@pytest.mark.parametrize("call_count", [0, 3])
+def test_next_agent_undoes_each_interrupted_call(call_count, tmp_path):
+    run_calls(tmp_path, call_count)
+    expected = load_state(create_site(tmp_path)[1])
+    for restart_count in range(4):
+        generations, context = create_site(tmp_path)
+        assert generations.begin_call(call_count) == (restart_count > 0)
+        assert load_state(context) == expected
+        save_state(context, b"diverged %d" % restart_count)
+
+    assert len(generations.list_generations()) == call_count
+    copy_context = TrainContext("site", 0, 0.0, tmp_path / "generations" / "interrupted")
+    assert load_state(copy_context) == b"diverged 2"
+
+
+def test_restore_outlasts_an_interrupted_call(tmp_path):
+    run_calls(tmp_path, 3)
+    create_site(tmp_path)[0].begin_call(3)
+    generations, context = create_site(tmp_path)
+    generations.restore_generation(generations.list_generations()[0])
+
+    create_site(tmp_path)[0].begin_call(3)
+
+    assert load_state(context) == b"00000000"
 
 
 def test_failed_and_unchanged_calls_add_no_generation(tmp_path):

@@ -231,6 +231,8 @@ class TrainerClient:
             raise
         if isinstance(packet.message, Failed):
             self._undo_call()
+        elif self._generations is not None:
+            await run_in_thread_to_completion(self._generations.end_call)
         return packet
 
     async def _exchange_packets(

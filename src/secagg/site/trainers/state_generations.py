@@ -4,11 +4,15 @@ A generation is the state from which a call started. It is a directory `data/gen
 with a hard link to each state file, so recording one copies nothing. A failed call is undone by
 linking its generation back, and adds none: however long a site fails, it loses no generation.
 
+An empty file names that generation until the call has returned or is undone. If the agent itself
+ends before then, its successor finds the file and undoes the call.
+
 The site never returns to an older generation by itself. It cannot tell a state that has diverged
 from an outage of the trainer's data, and a wrong guess would be counted as its training.
 """
 
 import contextlib
+import logging
 import os
 import shutil
 from collections.abc import Sequence
@@ -22,6 +26,8 @@ from secagg.site.trainer_state import DIGEST_BYTES, STATE_FILE_NAMES
 from secagg.site.training import TRAINER_DIRECTORY_NAME
 from secagg.storage.files import TEMPORARY_SUFFIX, sync_directory, write_durably
 
+logger = logging.getLogger(__name__)
+
 MAX_GENERATION_COUNT = 64
 MAX_TOTAL_BYTES = 2**30
 MIN_GENERATION_COUNT = 4
@@ -32,6 +38,9 @@ _FORMAT_VERSION = 1
 _RECORD_NAME = "generation.json"
 _STAGING_NAME = "staging"
 _FAILURE_MARKER_NAME = "previous-call-failed"
+_OPEN_CALL_PREFIX = "open-call-"
+"""The number of the call's generation follows, or 0 if the call started without a state."""
+_INTERRUPTED_NAME = "interrupted"
 
 
 class _Record(msgspec.Struct):
@@ -117,27 +126,79 @@ class StateGenerations:
 
     def begin_call(self, base_version: int) -> bool:
         """Record the state from which a call starts. Return whether the previous call failed."""
+        if self._has_call_failed is None:
+            self._undo_interrupted_call()
         marker_path = self._directory / _FAILURE_MARKER_NAME
         has_failed = self._has_call_failed
         if has_failed is None:
             has_failed = marker_path.exists()
         self._call_generation = self._record_generation(base_version)
         self._has_call_failed = False
+        self._mark_open_call()
         with contextlib.suppress(OSError):
             marker_path.unlink()
         return has_failed
 
+    def end_call(self) -> None:
+        """Keep the current state, even if the agent ends now."""
+        if paths := self._list_open_call_markers():
+            for path in paths:
+                path.unlink()
+            sync_directory(self._directory)
+
     def undo_call(self) -> None:
         """Return the state files to what they were in `begin_call`."""
         self._has_call_failed = True
-        self._install_generation(self._call_generation)
+        self._mark_open_call()  # The state may consist of several files.
+        try:
+            self._install_generation(self._call_generation)
+        finally:
+            with contextlib.suppress(OSError):
+                (self._directory / _FAILURE_MARKER_NAME).touch()
+            self.end_call()
+
+    def _list_open_call_markers(self) -> list[Path]:
+        return list(self._directory.glob(f"{_OPEN_CALL_PREFIX}*"))
+
+    def _mark_open_call(self) -> None:
+        """A disk that cannot store an empty file cannot store a new state either."""
+        number = self._call_generation.number if self._call_generation else 0
         with contextlib.suppress(OSError):
             self._directory.mkdir(mode=0o700, exist_ok=True)
-            (self._directory / _FAILURE_MARKER_NAME).touch()
+            (self._directory / f"{_OPEN_CALL_PREFIX}{number}").touch()
+            sync_directory(self._directory)
+
+    def _undo_interrupted_call(self) -> None:
+        """Undo a call that an earlier agent left open.
+
+        The owner may have replaced the files since then, so a copy of them remains.
+        """
+        for marker_path in self._list_open_call_markers():
+            number = int(marker_path.name.removeprefix(_OPEN_CALL_PREFIX))
+            generation = Generation(number, self._directory / str(number))
+            if number and not generation.path.is_dir():
+                continue
+            paths = list_state_files(self.trainer_directory)
+            if paths and not self.is_current(generation):
+                copy_directory = self._directory / _INTERRUPTED_NAME
+                shutil.rmtree(copy_directory, ignore_errors=True)
+                copy_directory.mkdir()
+                for path in paths:
+                    _link_file(path, copy_directory / path.name)
+                logger.warning(
+                    "the site ended during a call, so the trainer's state returns to "
+                    "generation %d; the replaced files are in %s",
+                    number,
+                    copy_directory,
+                )
+            self._call_generation = generation if number else None
+            self._install_generation(self._call_generation)
+            self._has_call_failed = True
 
     def restore_generation(self, generation: Generation | None) -> Generation | None:
         """Return the generation that holds the replaced state. None stands for no state at all."""
         replaced_generation = self._record_generation(None, deletes_others=False)
+        self.end_call()
         self._install_generation(generation)
         return replaced_generation
 
