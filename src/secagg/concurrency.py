@@ -18,6 +18,8 @@ ResultT = TypeVar("ResultT")
 RECANCEL_SECONDS = 5.0
 FIRST_RETRY_WARNING_SECONDS = 5.0
 _SLEEP_STEP_COUNT = 16
+_EARLY_WAKE_SECONDS = 0.002
+"""uvloop rounds times to milliseconds, so a timer may expire just before its time."""
 
 
 def get_core_count() -> int:
@@ -64,6 +66,22 @@ async def wait_for_event(event: asyncio.Event, timeout_seconds: float | None) ->
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(timeout_seconds):
             await event.wait()
+
+
+def get_aligned_delay(interval_seconds: float) -> float:
+    """Return the time until the clock's next multiple of `interval_seconds`.
+
+    A wake-up costs more than most periodic work, and timers that expire together share one.
+    """
+    delay_seconds = -get_monotonic_time() % interval_seconds
+    return (
+        delay_seconds if delay_seconds > _EARLY_WAKE_SECONDS else delay_seconds + interval_seconds
+    )
+
+
+async def sleep_aligned(interval_seconds: float) -> None:
+    """Sleep for up to `interval_seconds`. A loop that calls this repeats at that interval."""
+    await asyncio.sleep(get_aligned_delay(interval_seconds))
 
 
 async def sleep_excluding_stalls(seconds: float) -> None:

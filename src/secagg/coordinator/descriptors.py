@@ -1,12 +1,12 @@
 """How a process divides its file descriptors, and what it reports when none is left."""
 
-import asyncio
 import errno
 import os
 import resource
 from dataclasses import dataclass
 from typing import NoReturn, Self
 
+from secagg.concurrency import sleep_aligned
 from secagg.coordinator.follower import Follower
 
 
@@ -32,4 +32,4 @@ async def report_descriptor_exhaustion_forever(follower: Follower) -> NoReturn:
         except OSError as error:
             if error.errno in (errno.EMFILE, errno.ENFILE):
                 follower.health.report_failure("it has too many open files")
-        await asyncio.sleep(follower.workload.interval_seconds)
+        await sleep_aligned(follower.workload.interval_seconds)

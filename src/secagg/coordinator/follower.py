@@ -10,24 +10,25 @@ import aiohttp
 
 from secagg.concurrency import (
     Notifier,
+    get_aligned_delay,
     get_monotonic_time,
     repeat_forever,
     run_until_first_raises,
     run_until_first_returns,
+    sleep_aligned,
 )
 from secagg.configuration import NodeAddress
 from secagg.coordinator.clock import ClusterClock
 from secagg.coordinator.health_reporter import HealthReporter
+from secagg.coordinator.link_heartbeats import MAX_MISSED_TICKS, get_tick_seconds
 from secagg.coordinator.link_messages import (
     LINK_PATH,
     MAX_LINK_MESSAGE_BYTES,
-    MAX_MISSED_TICKS,
     EventBatch,
     Hello,
     Hints,
     LeaderUpdate,
     SiteEvent,
-    get_tick_seconds,
 )
 from secagg.coordinator.peers import Peers
 from secagg.coordinator.replication import BlobReplicator
@@ -56,6 +57,10 @@ class _Link:
     websocket: aiohttp.ClientWebSocketResponse
     events: list[SiteEvent] = field(default_factory=list)
     should_send: asyncio.Event = field(default_factory=asyncio.Event)
+    is_silent: asyncio.Event = field(default_factory=asyncio.Event)
+    """Set in a worker when its core's link to the same replica has timed out."""
+    interval_seconds: float | None = None
+    """`LeaderUpdate.interval_seconds` of the last update."""
 
 
 def _may_be_pruned(state: ClusterState, newest: ClusterState | None) -> bool:
@@ -83,7 +88,11 @@ class Follower:
         self.changed = Notifier()
         self.on_attached: Callable[[], None] = lambda: None
         """Called when a leader link is new. The leader then knows nothing of this process."""
+        self.config = peers.config
+        self.silent_names: set[str] = set()
+        """The replicas whose links have timed out and not returned. A worker has its core's."""
         self._peers, self._blobs = peers, blobs
+        self._links: set[_Link] = set()
         self._hello = Hello(peers.config.address, is_worker, SOFTWARE_VERSION)
         self._leader_link: _Link | None = None
         self._started_at, self._leader_lost_at = get_monotonic_time(), float("-inf")
@@ -178,9 +187,12 @@ class Follower:
         elif event.processes:
             self._final_departures.pop(event.index, None)
         if (link := self._leader_link) is not None:
-            link.events.append(event)
             if is_urgent:
                 link.should_send.set()
+            elif not link.events:
+                delay_seconds = get_aligned_delay(self.tick_seconds)
+                asyncio.get_running_loop().call_later(delay_seconds, link.should_send.set)
+            link.events.append(event)
 
     def _resend_departures(self, link: _Link) -> None:
         """A new leader awaits each site that it has never seen, for as long as a failover takes.
@@ -198,6 +210,7 @@ class Follower:
         await run_until_first_raises(
             repeat_forever(self._load_next_view, 0.0),
             *([self._report_stale_view()] if self._hello.is_worker else []),
+            self._send_failure_changes(),
             *(self._keep_link(replica) for replica in replicas),
         )
 
@@ -207,11 +220,21 @@ class Follower:
         while True:
             view, workload = self.view, self.workload
             is_stale = view is not None and view.state is not self.state
-            await asyncio.sleep(workload.interval_seconds)
+            await sleep_aligned(workload.interval_seconds)
             is_stale &= view is self.view
             stale_seconds = stale_seconds + workload.interval_seconds if is_stale else 0.0
             if stale_seconds >= workload.stall_seconds:
                 self.health.report_failure("it cannot load the blobs of the cluster state")
+
+    async def _send_failure_changes(self) -> NoReturn:
+        """The rest of the health report waits for the next heartbeat."""
+        sent_failure = ""
+        while True:
+            await sleep_aligned(interval_seconds := self.workload.interval_seconds)
+            if (failure := self.health.refresh_report(interval_seconds).failure) != sent_failure:
+                sent_failure = failure
+                for link in self._links:
+                    link.should_send.set()
 
     async def _load_next_view(self) -> None:
         await self.changed.wait_until(
@@ -262,8 +285,16 @@ class Follower:
             async for frame in link.websocket:
                 if frame.type is not aiohttp.WSMsgType.BINARY:
                     return
-                watchdog.reset()
                 self._apply_update(link, decode(frame.data, LeaderUpdate))
+                watchdog.reset(link.interval_seconds)
+
+        async def watch_heartbeats() -> None:
+            try:
+                await watchdog.run(lambda: self.tick_seconds, lambda: MAX_MISSED_TICKS)
+            except UnavailableError:
+                if not self._hello.is_worker:
+                    self.silent_names.add(link.replica.name)
+                raise
 
         async def send_batches() -> None:
             await link.websocket.send_bytes(encode(self._hello))
@@ -277,13 +308,13 @@ class Follower:
                 sent_report = report
                 await link.websocket.send_bytes(encode(batch))
 
+        self._links.add(link)
         try:
             await run_until_first_returns(
-                receive_updates(),
-                send_batches(),
-                watchdog.run(lambda: self.tick_seconds, lambda: MAX_MISSED_TICKS),
+                receive_updates(), send_batches(), watch_heartbeats(), link.is_silent.wait()
             )
         finally:
+            self._links.remove(link)
             self._followed_epochs.pop(link.replica.name, None)
             self._set_verdicts(link.replica.name, {})
             self._detach(link)
@@ -291,7 +322,12 @@ class Follower:
 
     def _apply_update(self, link: _Link, update: LeaderUpdate) -> None:
         link.should_send.set()
+        link.interval_seconds = update.interval_seconds
         self._peers.unreachable_names.discard(link.replica.name)
+        if not self._hello.is_worker:
+            self.silent_names.discard(link.replica.name)
+        elif update.silent_names is not None:
+            self._drop_silent_links(update.silent_names)
         if link.replica.name != self._peers.config.name:
             self._followed_epochs[link.replica.name] = update.followed_epoch
         if update.verdicts is not None:
@@ -314,6 +350,14 @@ class Follower:
             self.hints, self._peers.linked_nodes = update.hints, update.hints.nodes
         if is_new or update.hints is not None:
             self.changed.notify()
+
+    def _drop_silent_links(self, names: frozenset[str]) -> None:
+        """A link with a heartbeat at every tick has the same timeout as the core's, and stays."""
+        for link in self._links:
+            is_slow = (link.interval_seconds or 0.0) > self.tick_seconds
+            if is_slow and link.replica.name in names - self.silent_names:
+                link.is_silent.set()
+        self.silent_names = set(names)
 
     def _set_verdicts(self, replica_name: str, verdicts: Degradations) -> None:
         self._verdicts_by_replica[replica_name] = verdicts

@@ -1,26 +1,21 @@
 """Messages between a replica's core and every process of every node.
 
 Each process keeps one link to each replica, so a new leader is heard without any discovery.
+`link_heartbeats.py` describes how a silent link is found.
 """
 
 from msgspec import field
+from msgspec.structs import replace
 
 from secagg.configuration import NodeAddress
 from secagg.protocol.health import Degradations, HealthReport
 from secagg.protocol.messages import SiteMessage
 from secagg.protocol.rounds.presence import Departure
 from secagg.protocol.rounds.site_processes import ProcessConflict, SiteProcess
-from secagg.protocol.settings import Settings
 from secagg.protocol.wire import Document
 
 LINK_PATH = "/v1/link"
 MAX_LINK_MESSAGE_BYTES = 2**30
-MAX_MISSED_TICKS = 5
-
-
-def get_tick_seconds(settings: Settings | None) -> float:
-    """The interval of a replica's heartbeat."""
-    return min(settings.liveness_timeout_seconds / 8, 0.5) if settings else 0.5
 
 
 class Hello(Document, frozen=True):
@@ -29,7 +24,7 @@ class Hello(Document, frozen=True):
     software_version: str = ""
 
 
-class Hints(Document, frozen=True, kw_only=True):
+class Hints(Document, frozen=True, kw_only=True, omit_defaults=True):
     """The leader's volatile decisions. None of them affects safety."""
 
     run: bytes = b""
@@ -42,14 +37,22 @@ class Hints(Document, frozen=True, kw_only=True):
     process_conflicts: dict[int, ProcessConflict] = field(default_factory=dict)
     """By roster index."""
 
+    def omit_core_fields(self) -> "Hints":
+        """Return the hints for a worker. The fields that only cores read change most often."""
+        return replace(self, should_flush=False, expected_upload_end=0.0, lease_ends={})
 
-class LeaderUpdate(Document, frozen=True, kw_only=True):
+
+class LeaderUpdate(Document, frozen=True, kw_only=True, omit_defaults=True):
     """`epoch` is 0 from a replica that does not lead. Unchanged parts are omitted."""
 
     epoch: int = 0
     followed_epoch: int = 0
     """The epoch of the leader that the sender hears, or 0."""
     time: float = 0.0
+    interval_seconds: float | None = None
+    """The longest time until the next update."""
+    silent_names: frozenset[str] | None = None
+    """From a core to its own workers: the replicas whose heartbeats it has stopped receiving."""
     state: bytes | None = None
     hints: Hints | None = None
     verdicts: Degradations | None = None
@@ -71,10 +74,10 @@ class SiteEvent(Document, frozen=True, array_like=True):
     """With an arrival, and whenever they change: all that the worker holds, the newest last."""
 
 
-class EventBatch(Document, frozen=True):
+class EventBatch(Document, frozen=True, omit_defaults=True):
     """An empty batch is a heartbeat."""
 
     epoch: int
-    events: list[SiteEvent]
+    events: list[SiteEvent] = field(default_factory=list)
     health: HealthReport | None = None
     """Omitted if unchanged."""

@@ -37,7 +37,6 @@ logger = logging.getLogger(__name__)
 
 _COMMAND_TOKEN_BYTES = 16
 _PLAN_INTERVAL_SECONDS = 0.05
-_SUSPECT_TICK_COUNT = 2
 _MIN_THREADED_SAMPLE_SIZE = 1000
 _MIN_THREADED_TABLE_BYTES = 4 * 2**20
 Change = Callable[[StateView], Proposal | None]
@@ -133,7 +132,7 @@ class Driver:
 
     def _process_link_events(self) -> None:
         hub, presence, now = self._hub, self.leader.presence, self._get_time()
-        max_silent_seconds = _SUSPECT_TICK_COUNT * self._services.follower.tick_seconds
+        tick_seconds = self._services.follower.tick_seconds
         for link in (*hub.closed_links, *hub.links):
             events, link.events = link.events, []
             for event in events:
@@ -151,8 +150,10 @@ class Driver:
                     presence.connect_site(link.name, event.index, now)
                     self.leader.processes.set_processes(link.name, event.index, event.processes)
             is_suspected = link.hello.address.name in hub.suspected_names
-            if is_suspected or now - link.last_received_at > max_silent_seconds:
-                presence.suspend_link(link.name, link.last_received_at)
+            if is_suspected or now > link.heartbeat.expected_at + tick_seconds:
+                presence.suspend_link(
+                    link.name, min(now, link.heartbeat.expected_at - tick_seconds)
+                )
         while hub.closed_links:
             self.leader.disconnect_link(hub.closed_links.pop().name, now)
         has_worker = any(link.hello.is_worker for link in hub.links)

@@ -17,6 +17,7 @@ from secagg.concurrency import (
     repeat_forever,
     run_until_first_raises,
     run_until_first_returns,
+    sleep_aligned,
     wait_until_cancelled,
 )
 from secagg.coordinator.http import MAX_COMMAND_BYTES, create_response, parse_integer, read_body
@@ -30,7 +31,8 @@ from secagg.coordinator.leader.status import build_status
 from secagg.coordinator.ledger.replica import LedgerReplica
 from secagg.coordinator.ledger.tail import SupersededError, Tail, read_tail
 from secagg.coordinator.ledger.writer import LedgerWriter
-from secagg.coordinator.link_messages import LINK_PATH, MAX_MISSED_TICKS
+from secagg.coordinator.link_heartbeats import MAX_MISSED_TICKS
+from secagg.coordinator.link_messages import LINK_PATH
 from secagg.coordinator.services import NodeServices
 from secagg.errors import UnavailableError
 from secagg.protocol.health import Degradations, Judge, NodeSample
@@ -141,7 +143,7 @@ class Leadership:
         """The judge's time counts ticks, so that a stall of this process confirms nothing."""
         follower, hub, judge_time = self._follower, self._hub, 0.0
         while True:
-            await asyncio.sleep(follower.tick_seconds)
+            await sleep_aligned(follower.tick_seconds)
             judge_time += follower.tick_seconds
             # An aggregator that has no link to this replica is known only from the leader.
             absent = {node.name: NodeSample() for node in self._services.peers.linked_nodes}
@@ -169,6 +171,7 @@ class Leadership:
     async def _announce_followed_epoch(self) -> NoReturn:
         while True:
             self._hub.set_followed_epoch(self._follower.epoch if self._follower.has_leader else 0)
+            self._hub.set_silent_names(frozenset(self._follower.silent_names))
             await self._follower.changed.wait()
 
     async def _claim_and_lead(self) -> None:
