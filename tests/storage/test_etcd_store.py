@@ -51,7 +51,7 @@ def commit_to_mock(handle_transaction, get_raft_term):
         application.router.add_post("/v3/kv/txn", handle_txn)
         application.router.add_post("/v3/maintenance/status", handle_status)
         async with MockServer(application, handler_cancellation=True) as server:
-            store = EtcdStore(str(server.make_url("")), ssl.create_default_context())
+            store = EtcdStore(EtcdGateway(str(server.make_url("")), ssl.create_default_context()))
             async with close_on_exit(store):
                 return await store.compare_and_swap("key", 0, b"")
 

@@ -20,9 +20,9 @@ from secagg.transport.listeners import resolve_listen_host, resolve_local_host
 
 logger = logging.getLogger(__name__)
 
-HEARTBEAT_MILLISECONDS = 100
-ELECTION_MILLISECONDS = 600
-"""A follower counts it in heartbeat intervals, so it tolerates a delay of two intervals less."""
+HEARTBEAT_MILLISECONDS = 500
+ELECTION_MILLISECONDS = 5 * HEARTBEAT_MILLISECONDS
+"""The least that etcd accepts. It is only a fallback for `election.py`."""
 QUOTA_BYTES = 8 << 30
 STOP_TIMEOUT_SECONDS = 0.5
 """Enough for a leadership transfer. SIGKILL may follow, because the directory is discarded."""
@@ -90,6 +90,7 @@ def build_etcd_command(
         # The check refuses to add a member while any other is down.
         "--strict-reconfig-check=false",
         f"--quota-backend-bytes={QUOTA_BYTES}",
+        "--backend-batch-interval=5s",  # The default wakes an idle member ten times a second.
         "--snapshot-count=250",
         "--max-snapshots=2",
         "--max-wals=2",

@@ -12,8 +12,9 @@ from typing import NoReturn, assert_never
 
 from secagg.cluster import membership
 from secagg.cluster import peer_messages as messages
+from secagg.cluster.election import ElectingGateway
 from secagg.cluster.etcd_binary import find_version_conflict
-from secagg.cluster.etcd_process import create_local_gateway_context, get_local_gateway_url
+from secagg.cluster.etcd_process import create_local_gateway_context
 from secagg.cluster.participant import Participant
 from secagg.cluster.peers import PeerClient, serve_peers
 from secagg.cluster.processes import ChildGroup, RestartBackoff
@@ -27,7 +28,6 @@ from secagg.concurrency import get_monotonic_time, repeat_forever, run_until_fir
 from secagg.configuration import NodeAddress, NodeDirectory
 from secagg.errors import UnavailableError
 from secagg.identity.tls import create_peer_client_context, create_peer_server_context
-from secagg.storage.etcd_gateway import EtcdGateway
 
 logger = logging.getLogger(__name__)
 
@@ -46,9 +46,7 @@ class ReplicaMember:
         self._status = status
         self._server_context = create_peer_server_context(directory)
         self._peers = PeerClient(config, create_peer_client_context(directory))
-        self._gateway = EtcdGateway(
-            get_local_gateway_url(config), create_local_gateway_context(directory)
-        )
+        self._gateway = ElectingGateway(config, create_local_gateway_context(directory))
         self._disk = disk = ReplicaDisk(directory)
         self._exchange = ReportExchange(config, disk, self._peers, children.collect_degradations)
         self._runtime = ReplicaRuntime(directory, self._gateway, self._exchange, children, status)

@@ -4,12 +4,15 @@ A restarted replica has an empty directory, so it votes under a new member ID. I
 a learner: a majority of the configured replicas runs without it, so the quorum holds in any case.
 """
 
+import asyncio
 from collections.abc import Mapping
 
 import msgspec
 
+from secagg.cluster.election import PROBE_KEY
 from secagg.cluster.etcd_process import get_peer_url
 from secagg.configuration import NodeAddress, NodeConfig
+from secagg.errors import UnavailableError
 from secagg.storage.etcd_gateway import EtcdGateway, Reply
 
 _REQUEST_TIMEOUT_SECONDS = 3.0
@@ -52,6 +55,11 @@ async def replace_member(
     gateway: EtcdGateway, config: NodeConfig, address: NodeAddress
 ) -> dict[str, str]:
     """Give the stopped replica at `address` a new member. Return all peer URLs by member name."""
+    try:  # The stopped member may have been the leader, which a late read replaces.
+        async with asyncio.timeout(_REQUEST_TIMEOUT_SECONDS):
+            await gateway.call_with_resend("kv/range", {"key": PROBE_KEY})
+    except TimeoutError:
+        raise UnavailableError("its etcd has no leader yet") from None
     for member in await list_members(gateway):
         if get_replica_name(member, config) in (address.name, None):
             await remove_member(gateway, member.id)

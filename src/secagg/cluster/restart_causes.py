@@ -15,7 +15,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
-from secagg.cluster.etcd_process import ELECTION_MILLISECONDS
+from secagg.cluster.election import PROBE_KEY
 from secagg.cluster.etcd_revocations import EtcdRevocationList
 from secagg.cluster.heartbeats import HEARTBEAT_SECONDS, HangDetector
 from secagg.cluster.peer_messages import Report
@@ -33,7 +33,8 @@ MIN_LEADERLESS_SECONDS = 15.0
 _MAX_YIELD_SECONDS = 30.0
 """How long a planned restart waits for the peers that restart first, or that cannot run."""
 _POLL_SECONDS = 0.5
-_PROBE_KEY = b"cluster/probe"
+_RESIGNATION_SECONDS = 1.8
+"""The others elect a leader meanwhile, because a join needs one."""
 
 
 @dataclass(frozen=True)
@@ -168,12 +169,11 @@ class RestartCauses:
                 self._name, reports, self._replica_count, isolated_seconds
             )
             if cause and await self._is_leader() and not await self._can_commit():
-                # The others elect a leader first, because a join needs one.
-                return Restart(f"it leads etcd, but {cause}", 3 * ELECTION_MILLISECONDS / 1000)
+                return Restart(f"it leads etcd, but {cause}", _RESIGNATION_SECONDS)
 
     async def _can_commit(self) -> bool:
         """An election would only add to the load that may have caused the verdict."""
-        request = {"key": _PROBE_KEY, "value": bytes(MIN_PROBE_BYTES)}
+        request = {"key": PROBE_KEY, "value": bytes(MIN_PROBE_BYTES)}
         try:
             await self._gateway.call_method("kv/put", request, PROBE_SECONDS)
         except UnavailableError:

@@ -12,6 +12,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import NoReturn
 
+from secagg.cluster.election import PROBE_KEY, ElectingGateway
 from secagg.cluster.etcd_process import EtcdProcess, build_etcd_command, start_etcd
 from secagg.cluster.eviction import EVICTION_POLL_SECONDS, Eviction
 from secagg.cluster.maintenance import COMPACTION_INTERVAL_SECONDS, Compaction
@@ -28,10 +29,10 @@ from secagg.concurrency import (
     run_in_thread_to_completion,
     run_until_first_raises,
     run_until_first_returns,
+    wait_until_cancelled,
 )
 from secagg.configuration import NodeDirectory
 from secagg.errors import UnavailableError
-from secagg.storage.etcd_gateway import EtcdGateway
 from secagg.storage.ledger.core_interface import START_ENTRY_VARIABLE, STORE_DAMAGE_EXIT_CODE
 from secagg.storage.ledger.entry import EntryHeader
 
@@ -59,7 +60,7 @@ class ReplicaRuntime:
     def __init__(
         self,
         directory: NodeDirectory,
-        gateway: EtcdGateway,
+        gateway: ElectingGateway,
         exchange: ReportExchange,
         children: ChildGroup,
         status: StatusWriter,
@@ -171,6 +172,7 @@ class ReplicaRuntime:
                 self._wait_for_other_generation(launch.start),
                 self._restart_causes.wait_for_any(),
                 self._serve_forever(),
+                self._start_first_election(launch),
             )
 
     async def _wait_for_exit(self, process: EtcdProcess) -> Restart:
@@ -195,10 +197,15 @@ class ReplicaRuntime:
                 return Restart("the other replicas have started another generation")
             await self._exchange.wait_for_next_poll(_REPORT_INTERVAL_SECONDS)
 
+    async def _start_first_election(self, launch: Launch) -> NoReturn:
+        if launch.is_new_cluster and self._directory.config.name == min(launch.peer_urls):
+            await self._gateway.start_first_election(launch.peer_urls.keys())
+        await wait_until_cancelled()
+
     async def _serve_forever(self) -> NoReturn:
         await retry_until_available(self._gateway.get_status, _START_POLL_SECONDS)
         await retry_until_available(  # A linearizable read returns once the member has caught up.
-            lambda: self._gateway.call_with_resend("kv/range", {"key": b"cluster/probe"}),
+            lambda: self._gateway.call_with_resend("kv/range", {"key": PROBE_KEY}),
             _START_POLL_SECONDS,
         )
         self._exchange.has_leader = True

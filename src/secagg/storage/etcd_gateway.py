@@ -1,7 +1,7 @@
 """A client of one etcd member's JSON gateway.
 
-A request that a follower forwards to a dead leader hangs for etcd's whole request timeout (6 s),
-although a new leader exists after about 0.7 s. `call_with_resend` therefore sends another copy as
+A request that a follower forwards to a dead leader hangs for etcd's whole request timeout (10 s),
+although a new leader exists within a second. `call_with_resend` therefore sends another copy as
 soon as the member reports a new Raft term. It does not cancel the earlier copies, so a request
 that is merely waiting for a slow fsync still completes.
 """
@@ -56,6 +56,10 @@ class MemberStatus(msgspec.Struct, frozen=True, rename="camel"):
         return self.header["member_id"]
 
     @property
+    def cluster_id(self) -> int:
+        return self.header.get("cluster_id", 0)
+
+    @property
     def revision(self) -> int:
         return self.header["revision"]
 
@@ -84,16 +88,19 @@ class EtcdGateway:
         match = re.match(r"(\d+)\.(\d+)", reply.get("etcdcluster", ""))
         return (int(match[1]), int(match[2])) if match else None
 
-    async def _send_request(self, path: str, body: bytes | None, timeout_seconds: float) -> Reply:
+    def _get_session(self) -> aiohttp.ClientSession:
         if self._session is None:
             connector = LifoConnector(ssl=self._ssl_context, limit=0)
             timeout = aiohttp.ClientTimeout(total=None)  # The default would cap `timeout_seconds`.
             self._session = aiohttp.ClientSession(connector=connector, timeout=timeout)
-        url = f"{self._endpoint_url}/{path}"
+        return self._session
+
+    async def _send_request(self, path: str, body: bytes | None, timeout_seconds: float) -> Reply:
+        url, session = f"{self._endpoint_url}/{path}", self._get_session()
         try:
             async with (
                 asyncio.timeout(timeout_seconds),
-                self._session.request("POST" if body else "GET", url, data=body) as response,
+                session.request("POST" if body else "GET", url, data=body) as response,
             ):
                 reply = msgspec.json.decode(await response.read(), type=Reply)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:

@@ -1,7 +1,6 @@
 """The store of a replicated cluster, on the JSON gateway of the local etcd member."""
 
 import base64
-import ssl
 import zlib
 
 from secagg.storage.etcd_gateway import EtcdGateway
@@ -21,8 +20,8 @@ def _compute_checksum(encoded_key: bytes, value: bytes) -> bytes:
 class EtcdStore:
     """Implements `Store`."""
 
-    def __init__(self, endpoint_url: str, ssl_context: ssl.SSLContext) -> None:
-        self._gateway = EtcdGateway(endpoint_url, ssl_context)
+    def __init__(self, gateway: EtcdGateway) -> None:
+        self._gateway = gateway
 
     async def get(self, key: str) -> Record | None:
         encoded_key = KEY_PREFIX + key.encode()

@@ -64,6 +64,8 @@ _RETRY_SECONDS = 2.0
 _QUORUM_WARNING_SECONDS = 30.0
 _SLOW_MEMBER_SECONDS = 5.0
 """How long the export waits for further members' copies, after the first one."""
+_ELECTION_FLAGS = ("--heartbeat-interval=100", "--election-timeout=600")
+"""Only etcd starts the elections of a migration."""
 _LAGGING_MEMBER_FLAGS = ("--election-timeout=50000", "--initial-election-tick-advance=false")
 _LAGGING_RESTART_SECONDS = 45.0
 """A lagging member restarts before etcd's maximum election timeout, so it never campaigns."""
@@ -193,7 +195,7 @@ class ReplicatedMigration:
                     lambda: shutil.copytree(files.get_etcd_directory(node), path / "etcd")
                 )
                 flags = await EtcdRevocationList(node, path / "revoked.crl").prepare_flags()
-                election_flags = _LAGGING_MEMBER_FLAGS if is_lagging else ()
+                election_flags = _LAGGING_MEMBER_FLAGS if is_lagging else _ELECTION_FLAGS
                 command = build_etcd_command(node, path / "etcd", [*flags, *election_flags])
                 async with start_etcd(command, log_path) as process:
                     timeout_seconds = _LAGGING_RESTART_SECONDS if is_lagging else None
