@@ -27,7 +27,7 @@ from secagg.simulation.nodes.socket_diagnostics import iterate_connections
 SETTLING_SECONDS = 20.0
 STATUS_POLL_SECONDS = 2.0
 PHASE_PERIODS = ("report", "upload")
-UPLOAD_PARAMETER_COUNT = 200_000
+UPLOAD_PARAMETER_COUNT = 600_000
 ROLES = (*PROCESS_ROLES, "supervisor")
 PORT_NAMES = ("core", "peer", "supervisor", "etcd_peer")
 HEADER_BYTES = 66
@@ -37,7 +37,7 @@ TCP_INFO_COUNTS = struct.Struct("=120xQQII")
 
 
 def read_counters(control: ClusterControl) -> Counter[tuple[str, str]]:
-    """Return the totals so far, by quantity and by role or port name."""
+    """Return the totals so far, by quantity and role, and the bytes by connection and port."""
     counters: Counter[tuple[str, str]] = Counter()
     for role in ROLES:
         for name in control.names:
@@ -50,9 +50,9 @@ def read_counters(control: ClusterControl) -> Counter[tuple[str, str]]:
     for port_name in PORT_NAMES:
         nodes = control.cluster.nodes.values()
         ports = [getattr(node.config.listen_ports, port_name) for node in nodes]
-        for _, tcp_info in iterate_connections(ports):
+        for cookie, tcp_info in iterate_connections(ports):
             sent, received, *packet_counts = TCP_INFO_COUNTS.unpack_from(tcp_info)
-            counters["bytes", port_name] += sent + received + HEADER_BYTES * sum(packet_counts)
+            counters[cookie.hex(), port_name] = sent + received + HEADER_BYTES * sum(packet_counts)
     return counters
 
 
@@ -66,6 +66,9 @@ def measure_rates(control: ClusterControl, period: str) -> Iterator[None]:
     before, started_at = read_counters(control), time.monotonic()
     yield
     after, seconds = read_counters(control), time.monotonic() - started_at
+    for (cookie, name), byte_count in list(after.items()):
+        if name in PORT_NAMES and cookie not in ("cpu_seconds", "wake_ups"):
+            after["bytes", name] += byte_count - before[cookie, name]
 
     def get_rates(quantity: str, names: tuple[str, ...], factor: float = 1.0) -> dict[str, float]:
         changes = {name: after[quantity, name] - before[quantity, name] for name in names}

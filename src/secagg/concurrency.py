@@ -18,6 +18,7 @@ ResultT = TypeVar("ResultT")
 RECANCEL_SECONDS = 5.0
 FIRST_RETRY_WARNING_SECONDS = 5.0
 _SLEEP_STEP_COUNT = 16
+_MIN_ALIGNED_SECONDS = 0.5
 _EARLY_WAKE_SECONDS = 0.002
 """uvloop rounds times to milliseconds, so a timer may expire just before its time."""
 
@@ -81,7 +82,7 @@ def get_aligned_delay(interval_seconds: float) -> float:
 
 async def sleep_aligned(interval_seconds: float) -> None:
     """Sleep for up to `interval_seconds`. A loop that calls this repeats at that interval."""
-    await asyncio.sleep(get_aligned_delay(interval_seconds))
+    await asyncio.sleep(interval_seconds and get_aligned_delay(interval_seconds))
 
 
 async def sleep_excluding_stalls(seconds: float) -> None:
@@ -185,7 +186,9 @@ async def retry_until_available(
 async def repeat_forever(
     operation: Callable[[], Awaitable[object]], interval_seconds: float
 ) -> NoReturn:
+    """A long `interval_seconds` ends early, at a time that other loops share."""
+    sleep = sleep_aligned if interval_seconds >= _MIN_ALIGNED_SECONDS else asyncio.sleep
     while True:
         await retry_until_available(operation, interval_seconds)
         _raise_if_cancelling()
-        await asyncio.sleep(interval_seconds)
+        await sleep(interval_seconds)

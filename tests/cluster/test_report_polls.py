@@ -6,11 +6,11 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from secagg.cluster.peer_messages import Report
+from secagg.cluster.peer_messages import Report, ReportRequest
 from secagg.cluster.reports import ReportExchange
 
 
-def count_intervals(monkeypatch, peer_changes, *, has_leader=True, degradations=None):
+def count_intervals(monkeypatch, peer_changes, *, has_leader=True, degradations=None, request=None):
     """`peer_changes` are fields of the report of replica c, or None if it is unreachable."""
     config = SimpleNamespace(name="a", replicas=[SimpleNamespace(name=name) for name in "abc"])
     disk = SimpleNamespace(rejected_ids=frozenset())
@@ -21,12 +21,13 @@ def count_intervals(monkeypatch, peer_changes, *, has_leader=True, degradations=
     if peer_changes is not None:
         exchange.reports["c"] = Report(name="c", **fields | peer_changes)
     monkeypatch.setattr(asyncio, "sleep", sleep := AsyncMock())
+    sleep.side_effect = lambda seconds: request and exchange.answer_request(request)
     asyncio.run(exchange.wait_for_next_poll(0.5))
     return sleep.await_count
 
 
-def test_steady_cluster_is_polled_in_every_third_interval(monkeypatch):
-    assert count_intervals(monkeypatch, {}) == 3
+def test_steady_cluster_is_polled_in_every_sixteenth_interval(monkeypatch):
+    assert count_intervals(monkeypatch, {}, request=ReportRequest(is_steady=True)) == 16
 
 
 @pytest.mark.parametrize(
@@ -40,6 +41,7 @@ def test_steady_cluster_is_polled_in_every_third_interval(monkeypatch):
         pytest.param({"degradations": {"a": "it is slow"}}, {}, id="verdict_of_a_peer"),
         pytest.param({}, {"has_leader": False}, id="leaderless"),
         pytest.param({}, {"degradations": {"a": "it is slow"}}, id="own_verdict"),
+        pytest.param({}, {"request": ReportRequest(is_steady=False)}, id="peer_knows_of_a_fault"),
     ],
 )
 def test_any_fault_restores_the_short_interval(monkeypatch, peer_changes, options):

@@ -15,6 +15,7 @@ from typing import NoReturn
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 
+from secagg.concurrency import sleep_aligned
 from secagg.configuration import NodeDirectory
 from secagg.identity.certificates import create_subject, generate_key
 from secagg.identity.issuance import CA_LIFETIME
@@ -22,6 +23,8 @@ from secagg.identity.revocations import load_revocations
 from secagg.storage.files import write_durably
 
 POLL_SECONDS = 0.5
+_FILE_CHECK_POLL_COUNT = 8
+"""Between checks of a file that this process has no reason to rewrite."""
 
 
 class EtcdRevocationList:
@@ -38,9 +41,14 @@ class EtcdRevocationList:
 
     async def update_file_forever(self) -> NoReturn:
         """Raise `OSError` if the file is out of date and cannot be written."""
+        stored_numbers = self._serial_numbers
         while True:
-            await asyncio.sleep(POLL_SECONDS)
-            await asyncio.to_thread(self._update_file, self._revocations.list_serial_numbers())
+            for _ in range(_FILE_CHECK_POLL_COUNT):
+                await sleep_aligned(POLL_SECONDS)
+                if self._revocations.list_serial_numbers() != stored_numbers:
+                    break
+            stored_numbers = self._revocations.list_serial_numbers()
+            await asyncio.to_thread(self._update_file, stored_numbers)
 
     def _update_file(self, serial_numbers: list[int]) -> None:
         """An unchanged list needs no write, so it does not fail on a full disk."""
@@ -62,7 +70,7 @@ class EtcdRevocationList:
     async def wait_for_change(self) -> set[str]:
         """Return the names of the nodes that have been revoked since `prepare_flags`."""
         while self._revocations.list_serial_numbers() == self._serial_numbers:
-            await asyncio.sleep(POLL_SECONDS)
+            await sleep_aligned(POLL_SECONDS)
         return {
             entry.name
             for entry in self._revocations.entries.values()

@@ -14,18 +14,20 @@ import msgspec
 
 from secagg.concurrency import (
     Notifier,
+    get_aligned_delay,
     get_monotonic_time,
     run_until_first_returns,
-    sleep_excluding_stalls,
+    sleep_aligned,
     wait_until_cancelled,
 )
 from secagg.identity.revocations import RevocationSet
 from secagg.protocol.health import Degradations
 
-HEARTBEAT_SECONDS = 5.0
+HEARTBEAT_SECONDS = 4.0
 MIN_HANG_SECONDS = 30.0
 MIN_START_SECONDS = 120.0
-_REVOCATION_POLL_SECONDS = 0.5
+_REVOCATION_POLL_SECONDS = 2.0
+_TIMEOUT_STEP_COUNT = 15
 _RECOVERY_TIMEOUT_COUNT = 20
 """A process that ran for this many timeouts before it hung was not killed for being slow."""
 _LINE_DECODER: msgspec.json.Decoder[Degradations | bytes] = msgspec.json.Decoder(
@@ -44,7 +46,7 @@ async def send_unstored_revocations_forever(revocations: RevocationSet) -> NoRet
     while True:
         for entry in revocations.unstored_entries:
             _write_line(entry)
-        await asyncio.sleep(_REVOCATION_POLL_SECONDS)
+        await sleep_aligned(_REVOCATION_POLL_SECONDS)
 
 
 async def send_heartbeats_forever(
@@ -52,7 +54,8 @@ async def send_heartbeats_forever(
 ) -> NoReturn:
     while True:
         _write_line(sent := get_degradations())
-        await changed.wait_until(lambda: get_degradations() != sent, HEARTBEAT_SECONDS)
+        delay_seconds = get_aligned_delay(HEARTBEAT_SECONDS)
+        await changed.wait_until(lambda: get_degradations() != sent, delay_seconds)
 
 
 async def read_heartbeat(stream: asyncio.StreamReader | None) -> Degradations | bytes:
@@ -61,6 +64,12 @@ async def read_heartbeat(stream: asyncio.StreamReader | None) -> Degradations | 
         with contextlib.suppress(ValueError, msgspec.DecodeError):  # An overlong or invalid line.
             return _LINE_DECODER.decode(await stream.readline())
     await wait_until_cancelled()
+
+
+async def _count_steps(seconds: float) -> None:
+    """Sleep for at least `seconds`. A stall of this process counts as one step."""
+    for _ in range(_TIMEOUT_STEP_COUNT + 1):
+        await sleep_aligned(seconds / _TIMEOUT_STEP_COUNT)
 
 
 class HangDetector:
@@ -78,7 +87,7 @@ class HangDetector:
             return True
 
         if not await run_until_first_returns(
-            confirm_progress(), sleep_excluding_stalls(self._start_timeout_seconds)
+            confirm_progress(), _count_steps(self._start_timeout_seconds)
         ):
             description = f"did not start within {self._start_timeout_seconds:g} s"
             self._start_timeout_seconds *= 2
@@ -86,7 +95,7 @@ class HangDetector:
         self._start_timeout_seconds = MIN_START_SECONDS
         started_at = get_monotonic_time()
         while await run_until_first_returns(
-            confirm_progress(), sleep_excluding_stalls(self._timeout_seconds)
+            confirm_progress(), _count_steps(self._timeout_seconds)
         ):
             if get_monotonic_time() - started_at > _RECOVERY_TIMEOUT_COUNT * self._timeout_seconds:
                 self._timeout_seconds = MIN_HANG_SECONDS

@@ -129,7 +129,7 @@ class ReplicaMember:
     async def _handle_request(self, request: messages.AnyRequest) -> object:
         match request:
             case messages.ReportRequest():
-                return self._exchange.create_report()
+                return self._exchange.answer_request(request)
             case messages.SummaryRequest():
                 return await self._exchange.create_summary()
             case messages.EntriesRequest():

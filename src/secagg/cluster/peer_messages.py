@@ -16,6 +16,9 @@ class Request(msgspec.Struct, frozen=True, tag=True):
 class ReportRequest(Request, frozen=True):
     """The reply is a `Report`, which needs no disk access."""
 
+    is_steady: bool = False
+    """Whether the sender knows of no fault. Otherwise the receiver looks for one at once."""
+
 
 class Report(msgspec.Struct, frozen=True, kw_only=True):
     name: str

@@ -12,7 +12,12 @@ from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from typing import Any, NoReturn
 
 from secagg.cluster.heartbeats import HangDetector, read_heartbeat
-from secagg.concurrency import Notifier, run_until_first_returns, wait_until_cancelled
+from secagg.concurrency import (
+    Notifier,
+    run_until_first_returns,
+    sleep_aligned,
+    wait_until_cancelled,
+)
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.protocol.health import Degradations
 
@@ -24,6 +29,7 @@ KILL_TIMEOUT_SECONDS = 10.0
 MIN_RESTART_DELAY_SECONDS = 0.05
 MAX_RESTART_DELAY_SECONDS = 5.0
 STABLE_RUN_SECONDS = 10.0
+_RUNNING_POLL_SECONDS = 0.5
 _STOPPED_POLL_SECONDS = 0.25
 _MAX_STOPPED_POLL_COUNT = 3
 _PR_SET_PDEATHSIG = 1
@@ -95,8 +101,7 @@ async def _kill_if_stopped(process: asyncio.subprocess.Process) -> None:
     with contextlib.suppress(ChildProcessError, ProcessLookupError):
         poll_count = 0
         while poll_count <= _MAX_STOPPED_POLL_COUNT:
-            # The polls of all children share one wake-up.
-            await asyncio.sleep(_STOPPED_POLL_SECONDS - time.monotonic() % _STOPPED_POLL_SECONDS)
+            await sleep_aligned(_STOPPED_POLL_SECONDS if poll_count else _RUNNING_POLL_SECONDS)
             stop = os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WNOHANG | os.WNOWAIT)
             poll_count = 0 if stop is None else poll_count + 1
         logger.warning("killing process %d, which a signal has stopped", process.pid)

@@ -6,18 +6,18 @@ from collections.abc import Callable, Collection, Mapping
 from msgspec.structs import replace
 
 from secagg.cluster import rebuild_rules
-from secagg.cluster.peer_messages import Report
-from secagg.cluster.peers import PeerClient
+from secagg.cluster.peer_messages import Report, ReportRequest
+from secagg.cluster.peers import REPORT_TIMEOUT_SECONDS, PeerClient
 from secagg.cluster.rebuild_rules import LedgerSummary
 from secagg.cluster.replica_disk import ReplicaDisk
-from secagg.concurrency import get_monotonic_time
+from secagg.concurrency import get_monotonic_time, sleep_aligned
 from secagg.configuration import NodeConfig
 from secagg.protocol.health import Degradations
 from secagg.storage.ledger.entry import EntryHeader
 
 _STORE_FAILURE_SECONDS = 10.0
 """For this long after a failed write, a rebuild only reads this replica's disk."""
-_STEADY_POLL_FACTOR = 3
+_STEADY_POLL_FACTOR = 16
 """The intervals of the requests to the peers and to etcd are this much longer in a steady state."""
 
 
@@ -37,6 +37,8 @@ class ReportExchange:
         self._peers = peers
         self._get_degradations = get_degradations
         self._store_failure_time = -_STORE_FAILURE_SECONDS
+        self._alert_count = 0
+        """Of the requests from peers that knew of a fault."""
         self._own_summary = LedgerSummary()
         self._peer_summaries: Mapping[str, LedgerSummary] = {}
         """Like `_own_summary`, these are the last ones that were read."""
@@ -63,7 +65,10 @@ class ReportExchange:
 
     async def collect_reports(self, names: Collection[str] | None = None) -> Mapping[str, Report]:
         """Asking only the `names` that have just answered avoids a timeout for a silent replica."""
-        reports = await self._peers.fetch_reports(self._replica_names if names is None else names)
+        names = self._replica_names if names is None else names
+        request = ReportRequest(self.is_steady())
+        replies = await self._peers.request_all(names, request, Report, REPORT_TIMEOUT_SECONDS)
+        reports = {name: report for name, report in replies.items() if report.name == name}
         self.reports = reports | {self._name: self.create_report()}
         return self.reports
 
@@ -94,11 +99,16 @@ class ReportExchange:
         )
 
     async def wait_for_next_poll(self, interval_seconds: float) -> None:
-        """A steady state lengthens the wait, until a child's verdict or another poll ends it."""
+        """A steady state lengthens the wait, until a child, a peer or another poll ends it."""
+        alert_count = self._alert_count
         for _ in range(_STEADY_POLL_FACTOR):
-            await asyncio.sleep(interval_seconds)
-            if not self.is_steady():
+            await sleep_aligned(interval_seconds)
+            if not self.is_steady() or self._alert_count != alert_count:
                 return
+
+    def answer_request(self, request: ReportRequest) -> Report:
+        self._alert_count += not request.is_steady
+        return self.create_report()
 
     def is_ledger_superseded(self) -> bool:
         headers = [item for summary in self._peer_summaries.values() for item in summary.headers]

@@ -17,11 +17,11 @@ from pathlib import Path
 
 from secagg.cluster.election import PROBE_KEY
 from secagg.cluster.etcd_revocations import EtcdRevocationList
-from secagg.cluster.heartbeats import HEARTBEAT_SECONDS, HangDetector
+from secagg.cluster.heartbeats import HangDetector
 from secagg.cluster.peer_messages import Report
 from secagg.cluster.rebuild_rules import get_majority_size
 from secagg.cluster.reports import ReportExchange
-from secagg.concurrency import run_until_first_returns
+from secagg.concurrency import run_until_first_returns, sleep_aligned
 from secagg.configuration import NodeDirectory
 from secagg.errors import UnavailableError
 from secagg.protocol.health import MIN_PROBE_BYTES, PROBE_SECONDS
@@ -33,6 +33,7 @@ MIN_LEADERLESS_SECONDS = 15.0
 _MAX_YIELD_SECONDS = 30.0
 """How long a planned restart waits for the peers that restart first, or that cannot run."""
 _POLL_SECONDS = 0.5
+_HANG_POLL_SECONDS = 8.0
 _RESIGNATION_SECONDS = 1.8
 """The others elect a leader meanwhile, because a join needs one."""
 
@@ -153,7 +154,7 @@ class RestartCauses:
 
     async def _wait_for_status(self) -> None:
         while True:
-            await asyncio.sleep(HEARTBEAT_SECONDS)
+            await sleep_aligned(_HANG_POLL_SECONDS)
             with contextlib.suppress(UnavailableError):
                 await self._gateway.get_status(REQUEST_TIMEOUT_SECONDS)
                 return
@@ -161,7 +162,7 @@ class RestartCauses:
     async def _wait_for_resignation(self) -> Restart:
         isolated_seconds = 0.0
         while True:
-            await asyncio.sleep(_POLL_SECONDS)
+            await sleep_aligned(_POLL_SECONDS)
             reports = self._exchange.reports
             has_quorum = len(reports) >= self._exchange.majority_size
             isolated_seconds = 0.0 if has_quorum else isolated_seconds + _POLL_SECONDS

@@ -29,6 +29,7 @@ from secagg.concurrency import (
     run_in_thread_to_completion,
     run_until_first_raises,
     run_until_first_returns,
+    sleep_aligned,
     wait_until_cancelled,
 )
 from secagg.configuration import NodeDirectory
@@ -40,6 +41,7 @@ logger = logging.getLogger(__name__)
 
 _START_POLL_SECONDS = 0.03
 _REPORT_INTERVAL_SECONDS = 0.5
+_DIRECTORY_POLL_SECONDS = 1.0
 _BOOTSTRAP_STAGGER_SECONDS = 0.1
 """A new etcd member queries its peers before it answers them, with a timeout of 1 s each."""
 _REPEATED_DAMAGE_SECONDS = 60.0
@@ -152,7 +154,7 @@ class ReplicaRuntime:
 
     async def _wait_for_replaced_directory(self, descriptor: int) -> Restart:
         while not await asyncio.to_thread(self._is_directory_replaced, descriptor):
-            await asyncio.sleep(_REPORT_INTERVAL_SECONDS)
+            await sleep_aligned(_DIRECTORY_POLL_SECONDS)
         return Restart("the data directory was changed by another program")
 
     async def _run_etcd_process(self, launch: Launch) -> Restart:

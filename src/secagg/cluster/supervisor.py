@@ -16,7 +16,7 @@ from secagg.cluster.processes import ChildGroup
 from secagg.cluster.receipts import is_single_replica
 from secagg.cluster.single_replica import run_single_replica
 from secagg.cluster.status import StatusWriter, SupervisorState
-from secagg.concurrency import run_until_first_returns
+from secagg.concurrency import run_until_first_returns, sleep_aligned
 from secagg.configuration import NodeConfig, NodeDirectory
 from secagg.errors import ConfigurationError
 from secagg.identity.revocations import RevocationSet, load_revocations
@@ -45,7 +45,7 @@ def _reserve_site_port(config: NodeConfig) -> socket.socket:
 async def _follow_revocations(revocations: RevocationSet) -> NoReturn:
     """Adopt the revocations that the children store. Raises once this node's own is among them."""
     while not (refusal := revocations.describe_own_revocation()):
-        await asyncio.sleep(_REVOCATION_POLL_SECONDS)
+        await sleep_aligned(_REVOCATION_POLL_SECONDS)
         revocations.reload_files()
         await revocations.add_entries(())
     raise ConfigurationError(f"{refusal}; create a new directory with `secagg coordinator replace`")

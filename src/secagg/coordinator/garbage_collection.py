@@ -1,6 +1,5 @@
 """The periodic release of unused memory in each process of a node."""
 
-import asyncio
 import contextlib
 import ctypes
 import gc
@@ -11,9 +10,11 @@ from typing import Any, NoReturn
 import psutil
 from numpy.typing import NDArray
 
+from secagg.concurrency import sleep_aligned
 from secagg.transport.traffic import server_traffic
 
 _TRIM_INTERVAL_SECONDS = 1.0
+_IDLE_INTERVAL_SECONDS = 2.0
 _MIN_TRIM_CPU_SECONDS = 0.05
 """Of work since the last trim. An idle process neither grows nor frees anything."""
 _COLLECTION_TIME_FRACTION = 0.003
@@ -58,12 +59,15 @@ async def collect_garbage_forever() -> NoReturn:
     collected_at, cost_seconds = time.monotonic(), 0.0
     trimmed_cpu_time = 0.0
     size = min_size = process.memory_info().rss
+    interval_seconds = _TRIM_INTERVAL_SECONDS
     while True:
-        byte_count = server_traffic.byte_count
-        await asyncio.sleep(_TRIM_INTERVAL_SECONDS)
+        byte_count, started_at = server_traffic.byte_count, time.monotonic()
+        await sleep_aligned(interval_seconds)
         if time.process_time() - trimmed_cpu_time < _MIN_TRIM_CPU_SECONDS:
+            interval_seconds = _IDLE_INTERVAL_SECONDS
             continue
-        rate = (server_traffic.byte_count - byte_count) / _TRIM_INTERVAL_SECONDS
+        interval_seconds = _TRIM_INTERVAL_SECONDS
+        rate = (server_traffic.byte_count - byte_count) / (time.monotonic() - started_at)
         is_busy = rate > _BUSY_BYTES_PER_SECOND
         with contextlib.suppress(OSError):  # Reading /proc needs a free descriptor.
             size = process.memory_info().rss

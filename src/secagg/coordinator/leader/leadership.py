@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from secagg.concurrency import (
     repeat_forever,
+    retry_until_available,
     run_until_first_raises,
     run_until_first_returns,
     sleep_aligned,
@@ -49,6 +50,7 @@ _AUDIT_PAGE_SIZE = 100
 _FAILED_CLAIM_DELAY_SECONDS = 1.0
 _MAX_SEQUENCE_NUMBER = 2**62
 _CATCH_UP_WAIT_SECONDS = 1.0
+_READS_PER_TIMEOUT = 4
 
 
 class Leadership:
@@ -272,26 +274,36 @@ class Leadership:
 
     async def _watch_quorum(self) -> None:
         """Step down when cut off or superseded, so that sites move to the real leader."""
+        follower = self._follower
         watchdog = Watchdog("the consensus store")
 
         async def read_epoch() -> None:
             epoch = self._driver.leader.view.state.epoch if self._driver else None
             state = StateRecord((await self._read_tail()).entry.state).state
-            watchdog.reset()
+            watchdog.reset(get_interval_seconds())
             if epoch is not None and state.epoch > epoch:
                 raise SupersededError(f"{state.leader} leads in epoch {state.epoch}")
 
-        def get_max_missed_ticks() -> int:
+        def get_timeout_seconds() -> float:
             # A saturated machine or network delays reads by seconds; a long round can wait.
-            state = self._follower.state
-            liveness_timeout_seconds = (
-                state.current_settings.liveness_timeout_seconds if state else 0.0
-            )
-            return max(
-                2 * MAX_MISSED_TICKS, int(liveness_timeout_seconds / self._follower.tick_seconds)
-            )
+            state, min_seconds = follower.state, 2 * MAX_MISSED_TICKS * follower.tick_seconds
+            return max(min_seconds, state.current_settings.liveness_timeout_seconds if state else 0)
+
+        def get_interval_ticks() -> int:
+            return round(get_timeout_seconds() / _READS_PER_TIMEOUT / follower.tick_seconds)
+
+        def get_interval_seconds() -> float:
+            return get_interval_ticks() * follower.tick_seconds
+
+        def get_max_missed_ticks() -> int:
+            return int(get_timeout_seconds() / follower.tick_seconds) - get_interval_ticks() + 1
+
+        async def read_epoch_forever() -> NoReturn:
+            while True:
+                await retry_until_available(read_epoch, 2 * follower.tick_seconds)
+                await sleep_aligned(get_interval_seconds())
 
         await run_until_first_returns(
-            repeat_forever(read_epoch, 2 * self._follower.tick_seconds),
+            read_epoch_forever(),
             watchdog.run(lambda: self._follower.tick_seconds, get_max_missed_ticks),
         )
