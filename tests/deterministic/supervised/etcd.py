@@ -17,6 +17,7 @@ import msgspec
 from aiohttp import web
 from cryptography import x509
 
+from secagg.cluster.election import encode_timeout_now
 from tests.deterministic.checker import require
 
 VERSION = (3, 5, 30)
@@ -72,6 +73,7 @@ class Cluster:
         self._service, self._network = service, service.network
         self._scheduler = service.network.scheduler
         self.token, self.peer_urls, self.names = token, peer_urls, {}
+        self.id = min(peer_urls)
         self.members, self.started_ids, self.records = [], set(), {}
         self.leader, self.term, self.log_index, self.revision = None, 1, 0, 1
         self._election_time = None
@@ -141,6 +143,12 @@ class Cluster:
     def transfer_leadership(self, member):
         if member is self.leader:
             self._elect_leader([item for item in self._list_candidates() if item is not member])
+
+    def start_campaign(self, member, term):
+        """The effect of `MsgTimeoutNow`. A member that cannot win still deposes the leader."""
+        if term >= self.term:
+            self.term = term
+            self._elect_leader([item for item in self._list_candidates() if item is member])
 
     def _replicate_log(self):
         leader = self.leader
@@ -269,7 +277,11 @@ class EtcdService:
 
         member.loop.process.signal_handlers[signal.SIGTERM] = stop_member
         server = web.Server(lambda request: _answer_request(member, request), access_log=None)
-        await self.network.accept_forever(urlsplit(flags["listen-client-urls"]).port, server)
+        peer_server = web.Server(lambda request: _answer_peer(member, request), access_log=None)
+        await asyncio.gather(
+            self.network.accept_forever(urlsplit(flags["listen-client-urls"]).port, server),
+            self.network.accept_forever(urlsplit(flags["listen-peer-urls"]).port, peer_server),
+        )
 
     def _start_member(self, host, flags):
         urls = [item.partition("=")[2] for item in flags["initial-cluster"].split(",")]
@@ -296,6 +308,20 @@ class EtcdService:
         return member
 
 
+async def _answer_peer(member, request):
+    cluster = member.cluster
+    headers = {"X-Etcd-Cluster-ID": f"{cluster.id:x}"}
+    if request.path == "/members":
+        members = [{"id": member.id, "name": member.flags["name"]}]
+        return web.json_response(members, headers=headers)
+    if request.headers["X-Etcd-Cluster-ID"] != headers["X-Etcd-Cluster-ID"]:
+        return web.Response(status=412)
+    term_bytes = (await request.read()).removeprefix(encode_timeout_now(member.id, 0)[:-1])
+    term = sum((byte & 0x7F) << 7 * index for index, byte in enumerate(term_bytes))
+    cluster.start_campaign(member, term)
+    return web.Response(status=204)
+
+
 async def _answer_request(member, request):
     body = await request.read()
     await member.is_ready.wait()
@@ -304,6 +330,7 @@ async def _answer_request(member, request):
     except _RequestError as error:
         return web.json_response({"code": error.args[0], "message": error.args[1]}, status=503)
     header = {"member_id": member.id, "revision": member.cluster.revision, "raft_term": member.term}
+    header["cluster_id"] = member.cluster.id
     header = {key: str(value) for key, value in header.items()} | reply.get("header", {})
     return web.Response(body=msgspec.json.encode(reply | {"header": header}))
 
