@@ -38,7 +38,7 @@ def run_code_block(page_name, heading):
 
 def test_table_grows_and_shrinks_under_one_trainer(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    trainers = [run_code_block("site-guide.md", "A model that changes")["train"]] * 3
+    trainers = [run_code_block("site/trainer.md", "A model that changes")["train"]] * 3
     adapter.save_model(initial := Network(5), path := tmp_path / "model.safetensors")
 
     with run_small_cluster(tmp_path / "federation", path) as federation:
@@ -50,7 +50,7 @@ def test_table_grows_and_shrinks_under_one_trainer(tmp_path, monkeypatch):
             return adapter.load_file("newest.safetensors")
 
         train_version(1)
-        run_code_block("operations.md", "Grow an embedding table")
+        run_code_block("operating/training.md", "Grow an embedding table")
         larger = adapter.load_file("larger.safetensors")
         run_command(
             "model", "replace", federation.path, "larger.safetensors", "--accept-disclosure"
