@@ -1,6 +1,6 @@
 """Train the forecaster through a real cluster, and compare it with plain federated averaging.
 
-Each site is a `secagg site run` process. docs/forecaster.md holds the results.
+Each site is a `secagg site run` process. contributing/forecaster.md holds the results.
 The records are synthetic, and every stocked row is shared, so that the comparison covers it.
 """
 

@@ -1,4 +1,4 @@
-# Prometheus alert rules; see docs/monitoring.md. They expect the scrape job `secagg`, with the
+# Prometheus alert rules; see docs/operating/metrics.md. They expect the scrape job `secagg`, with the
 # nodes of one cluster.
 groups:
   - name: secagg

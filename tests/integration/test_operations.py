@@ -1,4 +1,4 @@
-"""The procedures of docs/operations.md, step by step through the command line."""
+"""The procedures of docs/operating, step by step through the command line."""
 
 import json
 import re

@@ -1,4 +1,4 @@
-"""What an operator does, as docs/operations.md describes it, and what must hold afterwards."""
+"""What an operator does, as docs/operating describes it, and what must hold afterwards."""
 
 import shutil
 

@@ -1,4 +1,4 @@
-"""The JSON report of a simulation. docs/simulation.md defines every field."""
+"""The JSON report of a simulation. contributing/simulation.md defines every field."""
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence

@@ -329,7 +329,7 @@ class SiteCheck:
             raise _CheckFailedError("training", error, remedy) from None
         except SecaggError as error:
             detail = str(error).removeprefix("trainer raised ")
-            remedy = "fix the trainer; docs/site-guide.md states its contract"
+            remedy = "fix the trainer; docs/site/trainer.md states its contract"
             if (
                 isinstance(error, TrainerError)
                 and error.reason is WithdrawalReason.TRAINING_TIMED_OUT
