@@ -148,6 +148,11 @@ def get_job_directory(directory: Path, job: str) -> Path:
     return directory if job == DEFAULT_JOB else directory / "jobs" / job
 
 
+def list_stored_jobs(directory: Path) -> list[str]:
+    """Return the default job, and each other one that has a directory in `directory`."""
+    return [DEFAULT_JOB, *sorted(path.name for path in directory.glob("jobs/*/"))]
+
+
 @dataclass(frozen=True)
 class CredentialDirectory:
     path: Path

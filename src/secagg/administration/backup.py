@@ -1,10 +1,12 @@
 """The files of a backup: an index, the ledger's released chain, and the blobs.
 
+The default job's blobs and the rosters are in `blobs/`, and each other job's in `jobs/NAME/blobs/`.
 The index and each ledger entry have two copies, and each blob has a parity file. A backup of a
 release before the ledger has a file for each manifest instead, and its other records in the index.
 """
 
 import contextlib
+import copy
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -12,9 +14,10 @@ from pathlib import Path
 import msgspec
 
 from secagg.administration.client import EncodedManifest
-from secagg.configuration import Config, encode_config, read_config
+from secagg.configuration import Config, encode_config, get_job_directory, read_config
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.protocol import wire
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.operations import AuditRecord
 from secagg.protocol.settings import Settings
@@ -67,6 +70,12 @@ class BackupIndex(Config, frozen=True, kw_only=True):
     """Whether the run wrote `backup.bin` and parity files. Releases 0.1.0 and 0.2.0 did not."""
     aggregator_names: tuple[str, ...] = ()
     """The expected aggregators of a backup without a ledger."""
+    other_jobs: dict[str, "BackupIndex"] = {}  # noqa: RUF012 - msgspec copies the default
+    """By name, the index of each job but the default one. One write thus replaces them all."""
+
+    @property
+    def job_indexes(self) -> dict[str, "BackupIndex"]:
+        return {DEFAULT_JOB: self, **self.other_jobs}
 
     def list_blobs(self, manifest: Manifest) -> list[BlobRef]:
         is_whole = self.whole_versions is None or manifest.version in self.whole_versions
@@ -88,6 +97,9 @@ class Backup:
         self.read_fallback_blob = read_fallback_blob
         self.fallback_ledgers = fallback_ledgers
         self.path = path
+        self.job = DEFAULT_JOB
+        self.federation = self
+        """The default job's part, whose blobs include the rosters and the renewals."""
         self.index_path = path / "backup.json"
         self.checked_index_path = path / "backup.bin"
         self.ledger = LedgerDirectory(path / "ledger", has_two_copies=True)
@@ -98,6 +110,13 @@ class Backup:
         """The damaged files whose content a read has recovered."""
         self.lost_paths: set[Path] = set()
         self._should_verify_parity = False
+
+    def select_job(self, job: str) -> "Backup":
+        """Return the part that has the blobs of `job`. It shares the ledger and the damage."""
+        other = copy.copy(self)
+        other.job = job
+        other.blobs = BlobStore(get_job_directory(self.path, job) / "blobs")
+        return other
 
     def has_index(self) -> bool:
         return self.checked_index_path.exists() or self.index_path.exists()
@@ -207,7 +226,7 @@ class Backup:
             )
         with lock_path.open("ab") as file:
             acquire_lock(file.fileno(), f"another backup is writing to {self.path}")
-            for pattern in ("blobs/*/", "blobs-parity/"):
+            for pattern in ("blobs/*/", "blobs-parity/", "jobs/*/blobs/*/", "jobs/*/blobs-parity/"):
                 for directory in self.path.glob(pattern):
                     delete_temporary_files(directory)
             self.ledger.delete_temporary_files()

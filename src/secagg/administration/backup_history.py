@@ -2,7 +2,7 @@
 
 import itertools
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 
 from cryptography.hazmat.primitives.serialization import Encoding
 
@@ -22,17 +22,18 @@ from secagg.identity.issuance import get_issue_time_ns
 from secagg.protocol import wire
 from secagg.protocol.chain import verify_link
 from secagg.protocol.credentials import verify_renewals
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.rounds.state import (
     ClusterState,
     get_audit_key,
     get_roster_key,
     get_version_key,
 )
-from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.storage.ledger.chain import Chain, knows_recoveries, select_head, trace_chain
 from secagg.storage.ledger.directory import LedgerUnion
 from secagg.storage.ledger.entry import Entry, EntryHeader, EntryId
 from secagg.storage.ledger.index import RecordIndex, read_records
+from secagg.storage.ledger.job_states import read_job_states
 
 
 @dataclass(frozen=True)
@@ -44,6 +45,15 @@ class History:
     """The newest readable entry. None for a backup without a ledger."""
     losses: tuple[str, ...] = ()
     """One sentence for each part of the chain of which no intact copy was found."""
+    states: dict[str, ClusterState] = field(default_factory=dict)
+    """By job. Empty for a backup without a ledger."""
+
+    def select_job(self, job: str) -> "History":
+        return (
+            self
+            if job == DEFAULT_JOB
+            else replace(self, manifests=list_manifests(self.records, job))
+        )
 
 
 def read_history(backup: Backup, index: BackupIndex) -> History:
@@ -63,15 +73,18 @@ def read_history(backup: Backup, index: BackupIndex) -> History:
     records = derive_lost_records(chain.gaps, read_entry) | dict(
         read_records(locations, read_entry)
     )
-    state = upgrade_state(head.state).state
-    records[get_version_key(state.head_manifest.version)] = state.head
+    states = read_job_states(head, chain.headers, read_entry)
+    for job, state in states.items():
+        records[get_version_key(state.head_manifest.version, job)] = state.head
     losses += (describe_gap(gap, records, read_entry) for gap in reversed(chain.gaps))
-    return History(list_manifests(records), records, head, tuple(losses))
+    return History(list_manifests(records), records, head, tuple(losses), states)
 
 
-def list_manifests(records: Mapping[str, bytes]) -> list[EncodedManifest]:
+def list_manifests(records: Mapping[str, bytes], job: str = DEFAULT_JOB) -> list[EncodedManifest]:
     """Return the consecutive versions from 0 on, with their links verified."""
-    keys = itertools.takewhile(records.__contains__, map(get_version_key, itertools.count()))
+    keys = itertools.takewhile(
+        records.__contains__, (get_version_key(item, job) for item in itertools.count())
+    )
     items = [EncodedManifest(records[key]) for key in keys]
     for version, (previous, item) in enumerate(itertools.pairwise(items)):
         verify_link(version, previous.digest, item.manifest)

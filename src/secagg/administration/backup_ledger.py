@@ -4,9 +4,11 @@ from secagg.administration.backup import Backup
 from secagg.administration.client import ClusterClient
 from secagg.administration.failover import MissingFileError
 from secagg.errors import UnavailableError
+from secagg.protocol.rounds.state import ClusterState
 from secagg.storage.ledger.chain import list_superseded
 from secagg.storage.ledger.entry import Entry, EntryHeader, EntryId
 from secagg.storage.ledger.index import RecordIndex, read_records
+from secagg.storage.ledger.job_states import read_job_states
 
 
 class ChainCopy:
@@ -55,6 +57,9 @@ class ChainCopy:
         locations = RecordIndex(reversed(self._headers)).list_locations()
         locations.sort(key=lambda location: location[1])
         return dict(read_records(locations, self._ledger.read_entry))
+
+    def read_states(self, head: Entry) -> dict[str, ClusterState]:
+        return read_job_states(head, self._headers[::-1], self._ledger.read_entry)
 
     def mark_released(self) -> None:
         """Name the head for `recover --from`, and delete the earlier heads without records."""

@@ -10,10 +10,12 @@ import io
 import itertools
 import time
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from operator import itemgetter
 from pathlib import Path
 from typing import Literal
+
+import msgspec
 
 from secagg.administration.backup import REPAIR_REMEDY, Backup, BackupIndex
 from secagg.administration.backup_history import list_manifests, read_history
@@ -25,12 +27,14 @@ from secagg.cluster.rebuild_rules import is_recovery_entry
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
 from secagg.identity.revocations import load_revocations
 from secagg.protocol import chain, wire
+from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import Roster, verify_policy, verify_roster
 from secagg.protocol.rounds.state import ClusterState, get_roster_key
 from secagg.protocol.signed_base import verify_base
 from secagg.protocol.wire import BlobRef, BytesLike
 from secagg.storage.blobs import BlobStore
+from secagg.storage.files import create_directory
 from secagg.storage.history import (
     is_snapshot,
     read_intact_blob,
@@ -50,6 +54,8 @@ class BackupReport:
     """Whether a leader answered, so that the backup has every command confirmed before the run."""
     incomplete_versions: list[int]
     """Those with a model, base, certificate or roster that both the cluster and the backup lack."""
+    other_jobs: dict[str, "BackupReport"] = field(default_factory=dict)
+    """The fields above describe the default job, and these reports each other one."""
 
 
 async def update_backup(
@@ -62,23 +68,29 @@ async def update_backup(
     """Add what the backup lacks. `is_full` also rereads the stored files and repairs them."""
     backup = Backup(path)
     with backup.lock_for_writing():
-        return await _BackupRun(client, backup, is_full).run(report_progress)
+        previous = None
+        try:
+            previous = backup.read_index() if backup.has_index() else None
+        except ConfigurationError as error:
+            if not is_full:
+                raise ConfigurationError(f"{error}. {REPAIR_REMEDY}") from None
+        return await _BackupRun(client, backup, previous, is_full).run(report_progress)
 
 
 class _BackupRun:
-    """One run of `update_backup`. A file that the cluster has lost does not end it."""
+    """One job in a run of `update_backup`. A file that the cluster has lost does not end it.
 
-    def __init__(self, client: ClusterClient, backup: Backup, is_full: bool) -> None:
+    The default job's object also copies what the jobs share, and writes the index.
+    """
+
+    def __init__(
+        self, client: ClusterClient, backup: Backup, previous: BackupIndex | None, is_full: bool
+    ) -> None:
         self._client = client
         self._backup = backup
         self._is_full = is_full
         self._config = client.directory.config
-        self._previous = None
-        try:
-            self._previous = backup.read_index() if backup.has_index() else None
-        except ConfigurationError as error:
-            if not is_full:
-                raise ConfigurationError(f"{error}. {REPAIR_REMEDY}") from None
+        self._previous = previous
         self._rosters: dict[bytes, tuple[int, BlobRef]] = {}
         """The serial number and the blob of each stored roster, by digest."""
         self._missing_rosters: set[bytes] = set()
@@ -99,21 +111,76 @@ class _BackupRun:
         with contextlib.suppress(UnavailableError):
             leader_name = (await client.get_status()).leader
         stored_entry = self._read_stored_entry()
-        head = await client.get_head(self._read_pinned_manifests())
-        await self._require_stored_head(head, stored_entry)
-        entry, is_from_leader = await self._select_entry(head, leader_name, stored_entry)
-        state = wire.decode(entry.state, ClusterState)
-        verify_policy(config.authority_key, state.signed_policy)
-        signed_renewals = await self._copy_renewals(state.renewals)
+        runs = {job: self._create_job_run(job) for job in (previous.other_jobs if previous else ())}
+        heads = {
+            job: await run._fetch_head(stored_entry)
+            for job, run in {DEFAULT_JOB: self, **runs}.items()
+        }
+        entry, is_from_leader = await self._select_entry(
+            heads[DEFAULT_JOB], leader_name, stored_entry
+        )
+        federation = wire.decode(entry.state, ClusterState)
+        verify_policy(config.authority_key, federation.signed_policy, federation.job)
+        signed_renewals = await self._copy_renewals(federation.renewals)
         chain_copy = ChainCopy(client, self._backup, self._is_full)
         await chain_copy.copy_chain(entry, stored_entry.header.chain_tip if stored_entry else None)
         records = chain_copy.read_records()
-        items = list_manifests(records)
-        if head not in items or items[-1].data != state.head:
-            raise ProtocolError(
-                f"the ledger entry {entry.id} does not continue version {head.manifest.version}"
-            )
-        await self._copy_rosters(records, items, state)
+        is_current = is_from_leader and leader_name == federation.leader
+        indexes: dict[str, BackupIndex] = {}
+        reports: dict[str, BackupReport] = {}
+        for job, state in chain_copy.read_states(entry).items():
+            run = self if job == DEFAULT_JOB else runs.get(job) or self._create_job_run(job)
+            items = list_manifests(records, job)
+            head = heads.pop(job, items[-1])
+            if head not in items or items[-1].data != state.head:
+                raise ProtocolError(
+                    f"the ledger entry {entry.id} does not continue version {head.manifest.version}"
+                )
+            await run._copy_rosters(records, items, state)
+            indexes[job] = await run._copy_job(state, items, entry, started_at, report_progress)
+            reports[job] = run._create_report(indexes[job], is_current)
+        if heads:
+            raise ProtocolError(f"the ledger entry {entry.id} lacks job={next(iter(heads))!r}")
+        # The directory has stored those of every status, even of a cluster that has lost them.
+        revocations = (
+            *(previous.signed_revocations if previous else ()),
+            *load_revocations(client.directory).entries,
+        )
+        index = msgspec.structs.replace(
+            indexes.pop(DEFAULT_JOB),
+            signed_revocations=tuple(dict.fromkeys(revocations)),
+            signed_renewals=signed_renewals,
+            other_jobs=indexes,
+        )
+        self._backup.write_index(index)
+        chain_copy.mark_released()
+        return replace(reports.pop(DEFAULT_JOB), other_jobs=reports)
+
+    def _create_job_run(self, job: str) -> "_BackupRun":
+        previous = self._previous.other_jobs.get(job) if self._previous else None
+        run = _BackupRun(
+            self._client.select_job(job), self._backup.select_job(job), previous, self._is_full
+        )
+        run._missing_rosters = self._missing_rosters  # A request for one takes a whole timeout.
+        return run
+
+    async def _fetch_head(self, stored_entry: Entry | None) -> EncodedManifest:
+        head = await self._client.get_head(self._read_pinned_manifests())
+        await self._require_stored_head(head, stored_entry)
+        return head
+
+    async def _copy_job(
+        self,
+        state: ClusterState,
+        items: list[EncodedManifest],
+        entry: Entry,
+        started_at: float,
+        report_progress: ProgressCallback,
+    ) -> BackupIndex:
+        """Copy the blobs of this job, and return its index."""
+        config = self._config
+        verify_policy(config.authority_key, state.signed_policy, state.job)
+        create_directory(self._backup.blobs.directory)
         await self._copy_missing_evidence(items)
         whole_versions = await self._copy_versions(items, report_progress)
         if base := state.signed_base:
@@ -121,12 +188,7 @@ class _BackupRun:
             has_frozen = await self._copy_frozen_part(len(items), base.frozen)
             if not (await self._copy_blob(len(items), "base", base.model) and has_frozen):
                 self._incomplete_versions.add(len(items))
-        # The directory has stored those of every status, even of a cluster that has lost them.
-        revocations = (
-            *(previous.signed_revocations if previous else ()),
-            *load_revocations(client.directory).entries,
-        )
-        index = BackupIndex(
+        return BackupIndex(
             federation_id=config.federation_id,
             authority_key=config.authority_key,
             created_at=started_at,
@@ -139,18 +201,16 @@ class _BackupRun:
             settings=state.settings,
             whole_versions=whole_versions,
             omitted_deltas=frozenset(self._omitted_deltas),
-            signed_revocations=tuple(dict.fromkeys(revocations)),
-            signed_renewals=signed_renewals,
             unverified_versions=frozenset(self._unverified_versions),
             has_redundancy=True,
         )
-        self._backup.write_index(index)
-        chain_copy.mark_released()
+
+    def _create_report(self, index: BackupIndex, has_current_settings: bool) -> BackupReport:
         return BackupReport(
             index.head_version,
             index.head_digest.hex(),
             self._downloaded_count,
-            is_from_leader and leader_name == state.leader,
+            has_current_settings,
             sorted(self._incomplete_versions | self._unverified_versions),
         )
 
@@ -177,14 +237,14 @@ class _BackupRun:
         previous, pins = self._previous, self._client.watermark.list_pins()
         with contextlib.suppress(ProtocolError):
             if previous and any(version < previous.head_version for version, _ in pins):
-                return read_history(self._backup, previous).manifests
+                return read_history(self._backup, previous).select_job(self._backup.job).manifests
         return []
 
     async def _require_stored_head(self, head: EncodedManifest, entry: Entry | None) -> None:
         """Refuse to continue a backup that has a version which the cluster has lost."""
         if self._previous:
             version, digest = self._previous.head_version, self._previous.head_digest
-        elif entry:
+        elif entry and entry.job_id == self._backup.job:
             state = wire.decode(entry.state, ClusterState)
             version, digest = state.head_manifest.version, state.head_digest
         elif items := self._backup.scan_manifest_files():
@@ -193,7 +253,8 @@ class _BackupRun:
             return
         if not await self._client.has_ancestor(head, version, digest):
             raise ConfigurationError(
-                f"{self._backup.path} holds version {version}, which the cluster at version "
+                f"{self._backup.path} holds version {version}"
+                f"{format_job_suffix(self._backup.job)}, which the cluster at version "
                 f"{head.manifest.version} does not. Keep this backup; after a restore that lost "
                 "versions, back up to a new directory"
             )
@@ -235,13 +296,15 @@ class _BackupRun:
     async def _copy_roster(self, digest: bytes) -> Roster:
         if digest in self._missing_rosters:
             raise MissingFileError(f"no replica has the roster with digest {digest.hex()}")
-        if (data := _read_and_protect(self._backup.blobs, BlobRef(0, digest, 0))) is None:
+        if (
+            data := _read_and_protect(self._backup.federation.blobs, BlobRef(0, digest, 0))
+        ) is None:
             try:
                 data = await self._client.get_signed_roster(digest)
             except MissingFileError:
                 self._missing_rosters.add(digest)
                 raise
-            _write_protected(self._backup.blobs, wire.create_blob_ref(0, data), data)
+            _write_protected(self._backup.federation.blobs, wire.create_blob_ref(0, data), data)
         roster = verify_roster(self._config.authority_key, data)
         self._rosters[digest] = (roster.serial, wire.create_blob_ref(0, data))
         return roster
@@ -273,7 +336,9 @@ class _BackupRun:
             if roster is None:
                 self._unverified_versions.add(item.manifest.version)
             else:
-                chain.verify_evidence(item.manifest, data, roster, self._config.authority_key)
+                chain.verify_evidence(
+                    item.manifest, data, roster, self._config.authority_key, job=self._backup.job
+                )
                 self._unverified_versions.discard(item.manifest.version)
             blob = item.manifest.evidence
             if blob and not self._has_blob(self._backup.blobs, blob):

@@ -1,13 +1,15 @@
 """What a backup can restore, and which of its files are damaged. Nothing is written."""
 
 import itertools
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, replace
 
 from secagg.administration.backup import REPAIR_REMEDY, Backup, BackupIndex
 from secagg.administration.backup_history import History, read_history
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.errors import ProtocolError
 from secagg.protocol import chain
+from secagg.protocol.jobs import DEFAULT_JOB, format_job_option, format_job_suffix
 from secagg.protocol.membership import verify_policy, verify_roster
 from secagg.protocol.signed_base import SignedBase, verify_base
 from secagg.protocol.wire import BlobRef, BytesLike
@@ -36,21 +38,58 @@ def verify_backup(
     version: int,
     report_progress: ProgressCallback = ignore_progress,
 ) -> VerifiedBackup:
-    """Check every digest, link and signature up to `version`, which must itself be restorable."""
+    """Verify all jobs, and return the default one with the damage of all."""
+    jobs = verify_jobs(backup, index, version, report_progress)
+    return replace(jobs[DEFAULT_JOB], damage=list_damage(jobs))
+
+
+def verify_jobs(
+    backup: Backup,
+    index: BackupIndex,
+    version: int,
+    report_progress: ProgressCallback = ignore_progress,
+    job: str = DEFAULT_JOB,
+) -> dict[str, VerifiedBackup]:
+    """Verify `job` up to `version`, and every other job up to its newest. Return each by name."""
     history = read_history(backup, index)
+    return {
+        name: _verify_job(
+            backup.select_job(name),
+            job_index,
+            history.select_job(name),
+            version if name == job else job_index.head_version,
+            report_progress,
+        )
+        for name, job_index in index.job_indexes.items()
+    }
+
+
+def list_damage(verified_jobs: Mapping[str, VerifiedBackup]) -> list[str]:
+    return list(dict.fromkeys(text for item in verified_jobs.values() for text in item.damage))
+
+
+def _verify_job(
+    backup: Backup,
+    index: BackupIndex,
+    history: History,
+    version: int,
+    report_progress: ProgressCallback,
+) -> VerifiedBackup:
+    """Check every digest, link and signature up to `version`, which must itself be restorable."""
     items = history.manifests
     manifests = [item.manifest for item in items[: version + 1]]
     if items and index.signed_policy is not None:
-        policy = verify_policy(index.authority_key, index.signed_policy)
+        policy = verify_policy(index.authority_key, index.signed_policy, backup.job)
         if policy.genesis_digest != items[0].digest:
             raise ProtocolError("version 0 is not the one that the authority signed")
     if len(items) > index.head_version and items[index.head_version].digest != index.head_digest:
         raise ProtocolError(f"version {index.head_version} is not the one that the index names")
     blobs, rosters = [], {}
     for blob in index.rosters:
-        if (data := backup.read_blob(blob)) is not None:
+        if (data := backup.federation.read_blob(blob)) is not None:
             rosters[blob.digest] = verify_roster(index.authority_key, data)
-            blobs.append(blob)
+            if backup.job == DEFAULT_JOB:
+                blobs.append(blob)
     lost_models, lost_certificates, unverified_versions = set[int](), set[int](), set[int]()
     for manifest in manifests:
         contents: dict[BlobRef | None, bytes] = {}
@@ -70,7 +109,7 @@ def verify_backup(
                 lost_models.add(manifest.version)
         evidence = contents.get(manifest.evidence)
         if evidence and (roster := rosters.get(chain.get_roster_digest(evidence))):
-            chain.verify_evidence(manifest, evidence, roster, index.authority_key)
+            chain.verify_evidence(manifest, evidence, roster, index.authority_key, job=backup.job)
         elif evidence:  # The digests in the index and the manifests still cover this version.
             unverified_versions.add(manifest.version)
         elif manifest.version:
@@ -93,9 +132,12 @@ def verify_backup(
     is_restorable = version < len(items) and version not in unusable
     if not is_restorable or (model := backup.read_model(manifests)) is None:
         earlier = set(range(min(version, len(items)))) - unusable
-        alternative = f", or pass --version {max(earlier)}" if earlier else ""
+        alternative = (
+            f", or pass{format_job_option(backup.job)} --version {max(earlier)}" if earlier else ""
+        )
         raise ProtocolError(
-            f"{backup.path} cannot restore version {version}. {' '.join(damage)} "
+            f"{backup.path} cannot restore version {version}{format_job_suffix(backup.job)}. "
+            f"{' '.join(damage)} "
             f"{REPAIR_REMEDY}{alternative}"
         )
     return VerifiedBackup(history, model, list(dict.fromkeys(blobs)), damage, base)
@@ -119,6 +161,7 @@ def _describe_damage(
     ):
         if versions:
             sentences.append(
-                f"The backup lacks the {part} of version(s) {format_versions(versions)}."
+                f"The backup lacks the {part} of version(s) {format_versions(versions)}"
+                f"{format_job_suffix(backup.job)}."
             )
     return sentences

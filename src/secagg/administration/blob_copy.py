@@ -11,11 +11,12 @@ from secagg.cluster.data_replacement import (
     lock_node_directory,
     require_service_user,
 )
-from secagg.configuration import NodeDirectory
+from secagg.configuration import NodeDirectory, get_job_directory, list_stored_jobs
 from secagg.errors import ConfigurationError
 from secagg.protocol.wire import BlobRef
 from secagg.storage.abandoned import list_version_digests
 from secagg.storage.blobs import BlobStore
+from secagg.storage.files import create_directory
 from secagg.storage.history import read_intact_blob
 from secagg.storage.ledger.chain import select_head, trace_chain
 from secagg.storage.ledger.directory import LedgerDirectory, open_node_ledger
@@ -47,11 +48,25 @@ def copy_missing_blobs(
     if has_committed_replacement(node):  # A new `data/blobs` would block its last rename.
         with lock_node_directory(node):
             finish_replacement(node)
-    source = BlobStore(find_data_directory(source_path) / "blobs")
-    target = BlobStore(node.blob_directory)
+    source_directory = find_data_directory(source_path)
     report = CopyReport()
-    node.data_directory.mkdir(mode=0o700, exist_ok=True)
     is_backup = Backup(source_path).has_index()
+    for job in list_stored_jobs(source_directory):
+        create_directory(node.get_job_directory(job))
+        source = BlobStore(get_job_directory(source_directory, job) / "blobs")
+        target = BlobStore(node.get_job_directory(job) / "blobs")
+        _copy_store(source, target, is_backup, report, report_progress)
+    report.copied_count += _copy_missing_entries(source_directory / "ledger", node)
+    return report
+
+
+def _copy_store(
+    source: BlobStore,
+    target: BlobStore,
+    is_backup: bool,
+    report: CopyReport,
+    report_progress: ProgressCallback,
+) -> None:
     blobs: list[BlobRef] = []
     for attempt in source.list_attempts():
         digests = set(source.list_digests(attempt))
@@ -66,8 +81,6 @@ def copy_missing_blobs(
             else:
                 report.corrupt_paths.append(source.get_path(blob.attempt, blob.digest))
         report_progress(count, len(blobs))
-    report.copied_count += _copy_missing_entries(find_data_directory(source_path) / "ledger", node)
-    return report
 
 
 def _copy_missing_entries(source_path: Path, node: NodeDirectory) -> int:
@@ -77,6 +90,7 @@ def _copy_missing_entries(source_path: Path, node: NodeDirectory) -> int:
     pending_ids = [target.read_released()]
     if head := select_head(headers.values()):
         pending_ids += (gap.missing for gap in trace_chain(head, headers).gaps)
+        pending_ids += head.state_entry_ids
     copied_count = 0
     while pending_ids:
         if (entry_id := pending_ids.pop()) is None or entry_id in headers:

@@ -1,6 +1,7 @@
 """The client of the read and operator API. It trusts digests and signatures, not replicas."""
 
 import asyncio
+import copy
 import io
 import itertools
 import os
@@ -30,6 +31,7 @@ from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
 from secagg.identity.renewal import apply_credentials
 from secagg.model_parts import iterate_joined_chunks
 from secagg.protocol import chain, wire
+from secagg.protocol.jobs import DEFAULT_JOB, validate_job_name
 from secagg.protocol.manifest import Evidence, Manifest, get_frozen_path
 from secagg.protocol.membership import Roster, verify_roster
 from secagg.protocol.messages import Credentials, Endpoint
@@ -51,6 +53,7 @@ from secagg.transport.client import (
     Params,
     read_limited,
 )
+from secagg.transport.job_client import create_job_client
 
 MANIFEST_PAGE_SIZE = 1000
 EVIDENCE_PAGE_SIZE = 100
@@ -87,14 +90,23 @@ class Version:
 
 
 class ClusterClient:
-    """An async context manager. `timeout_seconds` bounds the retries of one request."""
+    """An async context manager. `timeout_seconds` bounds the retries of one request.
+
+    Versions, attempts, settings and the policy are those of `job`.
+    """
 
     def __init__(
-        self, directory: Path | str, *, timeout_seconds: float = 15.0, proxy: str | None = None
+        self,
+        directory: Path | str,
+        *,
+        timeout_seconds: float = 15.0,
+        proxy: str | None = None,
+        job: str = DEFAULT_JOB,
     ) -> None:
+        self.job = validate_job_name(job)
         self.directory = find_client_directory(Path(directory))
         self.timeout_seconds = timeout_seconds
-        self.watermark = Watermark(self.directory)
+        self.watermark = Watermark(self.directory, job)
         self._proxy = proxy
         self._endpoints = list(self.directory.config.endpoints)
         self._rosters: dict[bytes, Roster] = {}
@@ -106,11 +118,20 @@ class ClusterClient:
         return set(self._is_waiting_by_endpoint.values()) == {True}
 
     async def __aenter__(self) -> Self:
-        self._client = NodeClient(self.directory, proxy=self._proxy)
+        self._node_client = NodeClient(self.directory, proxy=self._proxy)
+        self._client = create_job_client(self._node_client, self.job)
         return self
 
+    def select_job(self, job: str) -> Self:
+        """Return a client of `job` that uses this one's connections, and needs no closing."""
+        other = copy.copy(self)
+        other.job = validate_job_name(job)
+        other.watermark = Watermark(self.directory, job)
+        other._client = create_job_client(self._node_client, job)
+        return other
+
     async def __aexit__(self, *exception: object) -> None:
-        await self._client.close()
+        await self._node_client.close()
 
     async def _request_first(
         self, send: Callable[[Endpoint], Awaitable[T]], *, retry_missing: bool = True
@@ -253,7 +274,7 @@ class ClusterClient:
             body = await self._get_body(endpoint, "/v1/ledger", {"limit": 1})
             entry = _parse_entries(body, None)[0]
             version = wire.decode(entry.state, ClusterState).head_manifest.version
-            if version < min_version:
+            if entry.job_id == self.job and version < min_version:
                 raise UnavailableError(
                     f"{endpoint.name} has released version {version}, expected {min_version}"
                 )

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from secagg.configuration import NodeConfig
 from secagg.protocol.differencing import require_disclosure_acceptance
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.membership import verify_policy, verify_roster
 from secagg.protocol.operations import AuditRecord
 from secagg.protocol.rounds.state import ClusterState, get_audit_key
@@ -21,6 +22,7 @@ class DiscardVersions:
     newest_version: int | None
     """None if they are in a store of an earlier release, which the command cannot read."""
     accepts_disclosure: bool
+    job: str = DEFAULT_JOB
 
     def require_acceptance(
         self, config: NodeConfig, signed_policy: bytes, signed_roster: bytes
@@ -28,7 +30,7 @@ class DiscardVersions:
         """Raise `ConfigurationError` if the federation's samples may disclose an update."""
         require_disclosure_acceptance(
             f"discarding the versions after version {self.version}",
-            verify_policy(config.authority_key, signed_policy).sample_size,
+            verify_policy(config.authority_key, signed_policy, self.job).sample_size,
             verify_roster(config.authority_key, signed_roster),
             is_accepted=self.accepts_disclosure,
         )
@@ -45,15 +47,16 @@ class DiscardVersions:
                 "version": self.version,
                 "newest_version": self.newest_version,
                 "accepts_disclosure": self.accepts_disclosure,
-            },
+            }
+            | ({} if self.job == DEFAULT_JOB else {"job": self.job}),
         )
         return {get_audit_key(record.sequence_number): encode(record)}
 
 
-def is_version_discarded(encoded_record: bytes, version: int) -> bool:
+def is_version_discarded(encoded_record: bytes, version: int, job: str = DEFAULT_JOB) -> bool:
     """Whether this record of the command log gives up `version`."""
     record = decode(encoded_record, AuditRecord)
-    if record.command != DiscardVersions.__name__:
+    if record.command != DiscardVersions.__name__ or record.values.get("job", DEFAULT_JOB) != job:
         return False
     kept_version, newest_version = record.values["version"], record.values["newest_version"]
     is_known = not isinstance(newest_version, int) or version <= newest_version

@@ -11,8 +11,8 @@ from secagg.administration.progress import ProgressCallback
 from secagg.errors import ProtocolError, SecaggError, UnavailableError
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.wire import BlobRef
-from secagg.transport.client import HttpClient
 from secagg.transport.errors import ErrorCode, RequestError
+from secagg.transport.job_client import JobClient
 
 STALL_TIMEOUT_SECONDS = 5.0
 """A replica that sends nothing for this long is treated as unavailable."""
@@ -28,7 +28,7 @@ def _is_busy(error: SecaggError) -> bool:
 class BlobDownload:
     def __init__(
         self,
-        client: HttpClient,
+        client: JobClient,
         path: str,
         blob: BlobRef,
         file: IO[bytes] | None,

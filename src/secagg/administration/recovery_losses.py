@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable, Mapping
 from datetime import UTC, datetime
 
 from secagg.protocol import wire
+from secagg.protocol.jobs import format_job_suffix
 from secagg.protocol.rounds.state import (
     ClusterState,
     get_attempt_key,
@@ -27,10 +28,12 @@ def derive_lost_records(gaps: Iterable[Gap], read_entry: ReadEntry) -> dict[str,
     """The state after a gap repeats the newest version, roster and attempt record."""
     records: dict[str, bytes] = {}
     for state in filter(None, (_read_state(gap.successor, read_entry) for gap in gaps)):
-        records[get_version_key(state.head_manifest.version)] = state.head
+        records[get_version_key(state.head_manifest.version, state.job)] = state.head
         records[get_roster_key(state.roster.digest)] = wire.encode(state.roster)
         if state.last_attempt:
-            records[get_attempt_key(state.last_attempt.attempt)] = wire.encode(state.last_attempt)
+            records[get_attempt_key(state.last_attempt.attempt, state.job)] = wire.encode(
+                state.last_attempt
+            )
     return records
 
 
@@ -45,15 +48,22 @@ def describe_gap(gap: Gap, records: Mapping[str, bytes], read_entry: ReadEntry) 
     before = _read_state(gap.predecessor, read_entry)
     if (after := _read_state(gap.successor, read_entry)) is None:
         return f"{finding} It held records that a migration or a restore had imported."
-    first_version = before.head_manifest.version if before else 0
+    job, suffix = after.job, format_job_suffix(after.job)
+    first_version = before.head_manifest.version if before and before.job == job else 0
     numbers = range(first_version, after.head_manifest.version + 1)
     losses = []
-    if versions := [number for number in numbers if get_version_key(number) not in records]:
-        losses.append(f"the record of version(s) {format_versions(versions)}")
-    if before and before.first_prunable_attempt == after.first_prunable_attempt:
+    if versions := [number for number in numbers if get_version_key(number, job) not in records]:
+        losses.append(f"the record of version(s) {format_versions(versions)}{suffix}")
+    if (
+        before
+        and before.job == job
+        and before.first_prunable_attempt == after.first_prunable_attempt
+    ):
         numbers = range(before.ended_attempt + 1, after.ended_attempt + 1)
-        if attempts := [number for number in numbers if get_attempt_key(number) not in records]:
-            losses.append(f"the log of attempt(s) {format_versions(attempts)}")
+        if attempts := [
+            number for number in numbers if get_attempt_key(number, job) not in records
+        ]:
+            losses.append(f"the log of attempt(s) {format_versions(attempts)}{suffix}")
     start = f"after {_describe_commit(before)} and " if before else ""
     losses.append(
         f"any other record, such as that of a command, {start}before {_describe_commit(after)}"

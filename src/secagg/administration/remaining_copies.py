@@ -6,6 +6,7 @@ from secagg.administration.client import ClusterClient
 from secagg.administration.failover import RETRY_DELAY_SECONDS, request_all
 from secagg.concurrency import run_until_first_returns
 from secagg.errors import ConfigurationError, SecaggError
+from secagg.protocol.jobs import format_job_suffix
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.storage_status import RepairStatus
 from secagg.storage.history import format_versions
@@ -26,6 +27,15 @@ async def check_remaining_copies(client: ClusterClient, name: str) -> bool:
 
     Return False if no replica answers, as before a restore.
     """
+    job_names: set[str] = set()
+    has_answer = await _check_job_copies(client, name, job_names)
+    for job in sorted(job_names - {client.job}):
+        await _check_job_copies(client.select_job(job), name, job_names)
+    return has_answer
+
+
+async def _check_job_copies(client: ClusterClient, name: str, job_names: set[str]) -> bool:
+    """Check the job of `client`, and add the jobs that the replicas know to `job_names`."""
     endpoints = client.directory.config.endpoints
     if all(endpoint.name != name for endpoint in endpoints):
         return True
@@ -40,7 +50,9 @@ async def check_remaining_copies(client: ClusterClient, name: str) -> bool:
                     head = await client.get_replica_head(endpoint)
                     heads[endpoint.name] = head.manifest.version
                 if endpoint.name != name:
-                    statuses[endpoint.name] = (await client.get_storage_status(endpoint)).repair
+                    storage = await client.get_storage_status(endpoint)
+                    statuses[endpoint.name] = storage.repair
+                    job_names.update(storage.job_names)
             except SecaggError:
                 statuses.pop(endpoint.name, None)
             await asyncio.sleep(RETRY_DELAY_SECONDS)
@@ -63,7 +75,8 @@ async def check_remaining_copies(client: ClusterClient, name: str) -> bool:
                 "discarded it, run the `secagg accept-loss` that it printed instead"
             )
         raise ConfigurationError(
-            f"no replica other than {name} has shown that it holds {', '.join(unconfirmed)}, and "
+            f"no replica other than {name} has shown that it holds {', '.join(unconfirmed)}"
+            f"{format_job_suffix(client.job)}, and "
             f"nothing was changed. Keep the disk of {name}, start the other replicas, and wait "
             f"until `secagg status` has no warning about them; {remedy}"
         )

@@ -48,8 +48,10 @@ async def verify_chain(
     incomplete_versions = set(range(1, len(manifests)))
     async for item, data, roster in client.iterate_evidence_with_rosters(manifests):
         incomplete_versions.discard(item.manifest.version)
-        evidence = chain.verify_evidence(item.manifest, data, roster, config.authority_key)
-        policy = verify_policy(config.authority_key, evidence.signed_policy)
+        evidence = chain.verify_evidence(
+            item.manifest, data, roster, config.authority_key, job=client.job
+        )
+        policy = verify_policy(config.authority_key, evidence.signed_policy, client.job)
         if policy.serial < serials[0] or roster.serial < serials[1]:
             raise ProtocolError(
                 f"version {item.manifest.version} has an older policy or roster than its base"
@@ -62,7 +64,7 @@ async def verify_chain(
     certificate_count = len(policies)
     if not policies:
         status = await client.get_status()
-        policies.append(verify_policy(config.authority_key, status.signed_policy))
+        policies.append(verify_policy(config.authority_key, status.signed_policy, client.job))
     for policy in policies:
         if (policy.federation_id, policy.genesis_digest) != (
             config.federation_id,

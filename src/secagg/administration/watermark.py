@@ -10,9 +10,16 @@ from pathlib import Path
 from secagg.configuration import ClientDirectory
 from secagg.errors import ProtocolError
 from secagg.protocol import wire
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.site.models.model_cache import list_model_files
 from secagg.site.rounds.guard import open_guard, read_guard_state
-from secagg.storage.files import CorruptFileError, read_state_file, sync_directory, write_state_file
+from secagg.storage.files import (
+    CorruptFileError,
+    create_directory,
+    read_state_file,
+    sync_directory,
+    write_state_file,
+)
 
 
 class _Record(wire.Document, frozen=True):
@@ -29,7 +36,9 @@ def _preserve_owner(data_directory: Path) -> Iterator[None]:
         yield
     finally:
         if os.geteuid() == 0:
-            for path in (data_directory, *data_directory.glob("*")):
+            patterns = ("*", "jobs/*", "jobs/*/*")
+            children = (path for pattern in patterns for path in data_directory.glob(pattern))
+            for path in (data_directory, *children):
                 with contextlib.suppress(FileNotFoundError, PermissionError):
                     parent, status = path.parent.stat(), path.lstat()
                     is_hard_link = path.is_file() and status.st_nlink > 1
@@ -40,10 +49,11 @@ def _preserve_owner(data_directory: Path) -> Iterator[None]:
 @dataclass(frozen=True)
 class Watermark:
     directory: ClientDirectory
+    job: str = DEFAULT_JOB
 
     @property
     def path(self) -> Path:
-        return self.directory.data_directory / "reported-version.bin"
+        return self.directory.get_job_directory(self.job) / "reported-version.bin"
 
     def _read_record(self) -> _Record:
         try:
@@ -59,16 +69,16 @@ class Watermark:
     def list_pins(self) -> list[tuple[int, bytes]]:
         """Return versions and manifest digests that every later chain must contain."""
         pins = [pin] if (pin := self._read_record().pin) else []
-        site_state = read_guard_state(self.directory.data_directory)
+        site_state = read_guard_state(self.directory.data_directory, self.job)
         if site_state.version_digest:
             pins.append((site_state.version, site_state.version_digest))
         return pins
 
     @contextlib.contextmanager
     def _lock_record(self) -> Iterator[None]:
-        self.path.parent.mkdir(mode=0o700, exist_ok=True)
+        create_directory(self.path.parent)
         with (
-            _preserve_owner(self.path.parent),
+            _preserve_owner(self.directory.data_directory),
             self.path.with_suffix(".lock").open("a") as lock_file,
         ):
             fcntl.flock(lock_file, fcntl.LOCK_EX)
@@ -89,18 +99,23 @@ class Watermark:
             write_state_file(self.path, wire.encode(_Record(version, (version, digest))))
 
 
-async def accept_lost_versions(directory: ClientDirectory, version: int, digest: bytes) -> int:
+async def accept_lost_versions(
+    directory: ClientDirectory, version: int, digest: bytes, job: str = DEFAULT_JOB
+) -> int:
     """Make a stopped site, or an operator directory, follow the chain through this manifest.
 
     Returns the highest version that it had seen. A site keeps its record of attempts, policies
     and rosters, and its model, which may be the last copy of a lost version. After each step the
     directory is pinned to the old chain or to the new one, so an interrupted call can be repeated.
     """
-    watermark = Watermark(directory)
-    with _preserve_owner(directory.data_directory), open_guard(directory.data_directory) as guard:
+    watermark, job_directory = Watermark(directory, job), directory.get_job_directory(job)
+    with (
+        _preserve_owner(directory.data_directory),
+        open_guard(directory.data_directory, job) as guard,
+    ):
         previous_version = watermark.read_version()
-        kept_directory = directory.data_directory / "lost-versions"
-        for file in list_model_files(directory.data_directory / "model"):
+        kept_directory = job_directory / "lost-versions"
+        for file in list_model_files(job_directory / "model"):
             if file.version > version or guard.state.version_digest != digest:
                 kept_directory.mkdir(exist_ok=True)
                 file.path.rename(kept_directory / file.path.name)

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from secagg.configuration import NodeDirectory
 from secagg.errors import UnavailableError
+from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix
 from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.storage.files import write_durably
 from secagg.storage.ledger.directory import open_node_ledger
@@ -62,18 +63,23 @@ def _has_successor_tag(directory: NodeDirectory) -> bool:
         return True
 
 
-def _read_head_version(directory: NodeDirectory) -> int:
+def _read_head_version(directory: NodeDirectory, job: str) -> int:
     """Return -1 without a ledger. A running core deletes no entry that has published a version."""
     ledger = open_node_ledger(directory)
     entries = filter(None, map(ledger.read_entry, reversed(ledger.list_ids())))
-    state = next((entry.state for entry in entries if entry.state), None)
+    state = next((entry.states[job] for entry in entries if job in entry.states), None)
     return upgrade_state(state).state.head_manifest.version if state else -1
 
 
 class HeadReceipts:
-    def __init__(self, directory: NodeDirectory) -> None:
-        self._directory, self._path = directory, _get_path(directory, "receipt")
-        salt = _read_file(_get_path(directory, "salt"))
+    """Of one job. Those of the default job also check the stored receipts of the others."""
+
+    def __init__(self, directory: NodeDirectory, job: str = DEFAULT_JOB) -> None:
+        self._directory, self._job = directory, job
+        suffix = "" if job == DEFAULT_JOB else f".{job}"
+        self._path = _get_path(directory, f"receipt{suffix}")
+        self._other_jobs: dict[str, HeadReceipts] = {}
+        salt = _read_file(_get_path(directory, "salt")) + suffix.encode()
         self._key = hmac.digest(directory.key_path.read_bytes(), b"head receipt" + salt, "sha256")
         self._stored_version = 0
 
@@ -107,16 +113,26 @@ class HeadReceipts:
                     "the backup, run `secagg restore`. To serve without either, delete "
                     f"{marker_path}"
                 )
-            version = self._decode_version(_read_file(self._path))
-            if version <= self._stored_version:
-                return None
-            if await asyncio.to_thread(_read_head_version, self._directory) < version:
-                return (
-                    f"a site has shown that this replica published version {version}, which its "
-                    "disk lacks. Stop it, and put back the current disk, or accept the loss with "
-                    "`secagg coordinator recover` or `secagg restore`"
-                )
-            self._stored_version = version
+            for path in self._path.parent.glob(f"{self._path.name}.*"):
+                if (job := path.suffix[1:]) not in self._other_jobs:
+                    self._other_jobs[job] = HeadReceipts(self._directory, job)
+            for receipts in (self, *self._other_jobs.values()):
+                if reason := await receipts._find_lost_version():
+                    return reason
+        return None
+
+    async def _find_lost_version(self) -> str | None:
+        version = self._decode_version(_read_file(self._path))
+        if version <= self._stored_version:
+            return None
+        if await asyncio.to_thread(_read_head_version, self._directory, self._job) < version:
+            return (
+                f"a site has shown that this replica published version {version}"
+                f"{format_job_suffix(self._job)}, which its disk lacks. Stop it, and put back the "
+                "current disk, or accept the loss with `secagg coordinator recover` or "
+                "`secagg restore`"
+            )
+        self._stored_version = version
         return None
 
     async def wait_for_rollback(self) -> str:

@@ -93,6 +93,7 @@ async def build_storage_status(services: NodeServices) -> StorageStatus:
             recent, state.settings, estimate_version_capacity(recent, replica_count, usage.free)
         ),
         repair=await _fetch_repair_status(services),
+        job_names=state.job_names,
     )
     return replace(status, problems=tuple(list_storage_problems(services.config.name, status)))
 

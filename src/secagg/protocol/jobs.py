@@ -35,6 +35,11 @@ def format_job_option(job: str) -> str:
     return "" if job == DEFAULT_JOB else f" --job {job}"
 
 
+def format_job_suffix(job: str) -> str:
+    """Return what follows a version or a file in a message, to say that it belongs to `job`."""
+    return "" if job == DEFAULT_JOB else f" of job {job}"
+
+
 def get_job_path(job: str, path: str) -> str:
     """Return the URL path under which `job` has what `path` names for the default job."""
     return path if job == DEFAULT_JOB else f"/v1/jobs/{job}{path.removeprefix('/v1')}"

@@ -26,3 +26,5 @@ class StorageStatus(Document, frozen=True, kw_only=True):
     """At the current pace of training. None if `max_versions` is reached first."""
     repair: RepairStatus
     problems: tuple[Problem, ...] = ()
+    job_names: tuple[str, ...] = ()
+    """All jobs of the federation. The other fields describe the one that was requested."""

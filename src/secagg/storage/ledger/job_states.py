@@ -2,6 +2,8 @@
 
 from collections.abc import Callable, Sequence
 
+from secagg.protocol.rounds.state import ClusterState
+from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.storage.ledger.entry import Entry, EntryHeader, EntryId
 from secagg.storage.ledger.index import MissingEntryError
 
@@ -23,3 +25,15 @@ def salvage_job_states(
             raise MissingEntryError(entry_id)
         states[job] = entry.states[job]
     return states
+
+
+def read_job_states(
+    head: Entry, chain: Sequence[EntryHeader], read_entry: Callable[[EntryId], Entry | None]
+) -> dict[str, ClusterState]:
+    """Decode the result of `salvage_job_states`. The default job comes first."""
+    encoded_states = salvage_job_states(head, chain, read_entry)
+    federation = upgrade_state(head.state).state
+    return {
+        job: upgrade_state(encoded_states[job]).state.adopt_federation(federation)
+        for job in federation.job_names
+    }
