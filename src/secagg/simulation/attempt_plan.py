@@ -1,5 +1,7 @@
 """What the scenario's dropouts, bugs and links imply for one attempt."""
 
+from collections.abc import Collection
+
 import numpy as np
 
 from secagg.protocol.descriptor import RunContext
@@ -34,15 +36,20 @@ class AttemptPlan:
         self._dropouts = population.draw_dropouts(context.descriptor.attempt, context.sample)
         self._bugs = population.draw_bugs(context.descriptor.base_version, context.sample)
         self.base_version = context.descriptor.base_version
+        self.sample, self.run = context.sample, context.digest
+        self.lost_sites: set[int] = set()
+        """The sampled sites that have been lost with their region."""
         self._members = [context.sample[position] for position in context.committee]
 
-    @property
-    def is_feasible(self) -> bool:
-        """Whether enough sites stay, with links that carry full-width transfers in time."""
+    def is_feasible(self, committed_sites: Collection[int] = ()) -> bool:
+        """Whether enough sites stay, with links that carry full-width transfers in time.
+
+        A lost site is a survivor if it is among `committed_sites`.
+        """
         down_bits = 16 if self.base_version else 32
         survivors = np.array(
             [
-                self._is_present(site, "mid_upload")
+                (site in committed_sites or self._is_present(site, "mid_upload"))
                 and site not in self._bugs
                 and self._can_finish(site, down_bits, _FULL_WIDTH_BITS)
                 for site in self._context.sample
@@ -71,6 +78,8 @@ class AttemptPlan:
 
     def _is_present(self, site: int, last_phase: DropoutPhase) -> bool:
         """Whether `site` does not drop out at `last_phase` or earlier."""
+        if site in self.lost_sites:
+            return False
         dropout = self._dropouts.get(site)
         return not dropout or DROPOUT_PHASES.index(dropout.phase) > DROPOUT_PHASES.index(last_phase)
 

@@ -32,6 +32,7 @@ from secagg.simulation.records.channel import (
     Message,
     Permit,
     Progress,
+    SetLostRegions,
 )
 from secagg.simulation.records.history import History
 from secagg.simulation.site_fleet import SiteFleet
@@ -81,8 +82,15 @@ class Director:
         self._fleet = SiteFleet(groups, cluster, self._handle_message)
         self._usage_monitor = UsageMonitor(cluster, self._fleet)
         self._injector = FaultInjector(
-            scenario, cluster, self._tasks, self._record_event, self._find_leader
+            scenario,
+            cluster,
+            self._tasks,
+            self._record_event,
+            self._find_leader,
+            self._set_lost_regions,
         )
+        self._lost_regions: frozenset[str] = frozenset()
+        self._region_lost_at = -math.inf
         self._plans: dict[int, AttemptPlan] = {}
         self._gates: dict[tuple[int, FaultPhase], SiteGate] = {}
         self._publish_faults: dict[int, PendingFaults] = {}
@@ -280,8 +288,11 @@ class Director:
             return
         parameter_count = self._scenario.model.parameters
         plan = AttemptPlan(context, self._population, self._federation.settings, parameter_count)
-        self._record_event(events.AttemptPlanned(attempt, tuple(context.sample), plan.is_feasible))
+        self._record_event(
+            events.AttemptPlanned(attempt, tuple(context.sample), plan.is_feasible())
+        )
         self._plans[attempt] = plan
+        self._record_lost_sites(attempt)
         for phase in {fault.phase for fault in self._scenario.faults if fault.attempt == attempt}:
             faults = PendingFaults(
                 {
@@ -296,6 +307,29 @@ class Director:
                 gate = SiteGate(plan.create_progress(phase), faults)
                 self._gates[attempt, phase] = gate
                 self._tasks.create_task(self._run_gate(attempt, phase, gate))
+
+    def _set_lost_regions(self, names: frozenset[str]) -> None:
+        if names == self._lost_regions:
+            return
+        self._fleet.broadcast_message(SetLostRegions(names))
+        if names - self._lost_regions:
+            self._region_lost_at = time.monotonic()
+        self._lost_regions = names
+        if (attempt := max(self._plans, default=0)) not in self._published_attempts:
+            self._record_lost_sites(attempt)
+
+    def _record_lost_sites(self, attempt: int) -> None:
+        """Lost sites excuse an abort only if the leader drew them before it could notice."""
+        plan = self._plans[attempt]
+        sites = self._population.select_sites(plan.sample, self._lost_regions) - plan.lost_sites
+        plan.lost_sites |= sites
+        for site in sorted(sites):
+            self._record_event(events.SiteDropped(attempt, site))
+        notice_seconds = 2 * self._federation.settings.liveness_timeout_seconds
+        if sites and time.monotonic() < self._region_lost_at + notice_seconds:
+            uploads = self._history.list_events(events.UploadCommitted)
+            is_feasible = plan.is_feasible({item.site for item in uploads if item.run == plan.run})
+            self._record_event(events.AttemptPlanned(attempt, tuple(plan.sample), is_feasible))
 
     async def _run_gate(self, attempt: int, phase: FaultPhase, gate: SiteGate) -> None:
         async def inject(indexes: list[int], progress: float) -> None:

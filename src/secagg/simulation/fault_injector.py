@@ -14,7 +14,7 @@ from secagg.simulation.workload.population import Stream, create_generator
 from secagg.simulation.workload.scenario import Fault, Scenario
 
 _STOPPING_ACTIONS = ("kill", "wipe", "rollback")
-_DISABLING_ACTIONS = (*_STOPPING_ACTIONS, "pause", "partition")
+_DISABLING_ACTIONS = (*_STOPPING_ACTIONS, "pause", "partition", "lose_region")
 _STAGING_POLL_SECONDS = 0.005
 
 
@@ -26,7 +26,9 @@ class FaultInjector:
         tasks: asyncio.TaskGroup,
         record_event: Callable[[events.Event], None],
         find_leader: Callable[[], Awaitable[str]],
+        set_lost_regions: Callable[[frozenset[str]], None],
     ) -> None:
+        self._set_lost_regions = set_lost_regions
         self._scenario, self._cluster, self._tasks = scenario, cluster, tasks
         self._record_event, self._find_leader = record_event, find_leader
         self._lock = asyncio.Lock()
@@ -76,7 +78,7 @@ class FaultInjector:
             for index in indexes:
                 self._active_targets[index] = self._select_targets(index, leader)
             # Simultaneous faults all take effect before any slow disk operation.
-            await asyncio.to_thread(self._apply_active_faults)
+            await self._apply_faults()
             for index in indexes:
                 fault, targets = self._scenario.faults[index], self._active_targets[index]
                 self._record_event(
@@ -105,20 +107,33 @@ class FaultInjector:
         followers = [name for name in self._cluster.nodes if name != leader]
         create_generator(self._scenario.seed, Stream.FAULT_TARGETS, index).shuffle(followers)
         followers.sort(key=self._list_faulty_replicas().__contains__)
-        return {
+        scenario, fault = self._scenario, self._scenario.faults[index]
+        targets = {
             "leader": (leader,),
             "follower": tuple(followers[:1]),
             "majority": (leader, *followers[: self._scenario.majority_size - 1]),
             "all": (leader, *followers),
-        }[self._scenario.faults[index].target]
+        }[fault.target]
+        if fault.action != "lose_region":
+            return targets
+        regions = set(map(scenario.get_region_name, targets))
+        return tuple(
+            name for name in self._cluster.nodes if scenario.get_region_name(name) in regions
+        )
 
-    def _apply_active_faults(self) -> None:
+    async def _apply_faults(self) -> None:
+        await asyncio.to_thread(self._apply_replica_faults)
+        lost_names = self._list_faulty_replicas("lose_region")
+        self._set_lost_regions(frozenset(map(self._scenario.get_region_name, lost_names)))
+
+    def _apply_replica_faults(self) -> None:
         """A replica under several faults recovers from an action when the last such fault ends."""
         cluster, names = self._cluster, set(self._cluster.nodes)
         stopped = self._list_faulty_replicas(*_STOPPING_ACTIONS)
-        paused, isolated = map(self._list_faulty_replicas, ("pause", "partition"))
+        paused = self._list_faulty_replicas("pause", "lose_region")
+        isolated = self._list_faulty_replicas("partition", "lose_region")
         cluster.pause_nodes(*paused, *stopped)
-        if self._scenario.has_action("partition"):
+        if self._scenario.has_action("partition", "lose_region"):
             cluster.partition_nodes(*isolated)
             cluster.heal_nodes(*names - isolated)
         for name in names:
@@ -182,4 +197,4 @@ class FaultInjector:
         async with self._lock:
             del self._active_targets[index]
             self._record_event(events.FaultEnded(index))
-            await asyncio.to_thread(self._apply_active_faults)
+            await self._apply_faults()

@@ -15,6 +15,7 @@ from secagg.simulation.director import Director, Script
 from secagg.simulation.machine_limits import MachineLimits, plan_fleet
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.simulation.nodes.process_groups import ProcessGroups
+from secagg.simulation.nodes.replica_paths import create_replica_paths
 from secagg.simulation.records.checker import Limits, check_history, select_accuracy_floor
 from secagg.simulation.records.history import Event, History, StorageMeasured
 from secagg.simulation.records.report import build_report
@@ -48,7 +49,9 @@ async def run_simulation(
         gate_path = directory / "gate"
         with LocalCluster(
             federation.path,
-            is_partitionable=script is not None or scenario.has_action("partition", "throttle"),
+            is_partitionable=script is not None
+            or scenario.has_action("partition", "throttle", "lose_region"),
+            paths=create_replica_paths(scenario),
             has_fsync_filter=script is not None or scenario.has_action("slow_disk"),
             gate_path=gate_path,
             process_groups=groups,

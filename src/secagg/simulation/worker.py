@@ -35,8 +35,10 @@ _SITE_THREAD_COUNT = 3
 async def _run_proxies(channel: Channel, task: StartProxies) -> None:
     scenario = task.scenario
     relay = Relay(Throttles(Path(task.throttle_path), list(task.node_names.values())))
+    get_distance_seconds = Population(scenario).get_distance_seconds
     proxies = [
-        ShapingProxy(link, scenario.seed, task.node_names, relay) for link in scenario.proxy_links
+        ShapingProxy(link, scenario.seed, task.node_names, relay, get_distance_seconds)
+        for link in scenario.proxy_links
     ]
     channel.send_message(ProxiesStarted(tuple(proxy.port for proxy in proxies)))
     await asyncio.gather(relay.run_forever(), *(proxy.serve_forever() for proxy in proxies))

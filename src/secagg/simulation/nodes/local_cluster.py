@@ -14,7 +14,7 @@ import sys
 import tempfile
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Self
 
@@ -28,6 +28,7 @@ from secagg.errors import SecaggError
 from secagg.simulation.nodes import fsync_delay
 from secagg.simulation.nodes.partition_proxy import PartitionProxy
 from secagg.simulation.nodes.process_groups import ProcessGroups, signal_group
+from secagg.simulation.nodes.replica_paths import ReplicaPath
 from secagg.simulation.nodes.resource_usage import (
     ResourceUsage,
     is_group_stopped,
@@ -46,6 +47,7 @@ class LocalCluster:
 
     `is_partitionable` rewrites the node configurations so that all traffic between nodes passes a
     proxy. It requires a federation that has never run, and binds the federation to this instance.
+    `paths` also needs that proxy, and shapes the traffic from a source node to a sink.
     `has_fsync_filter` starts the nodes under the filter that `set_fsync_delay` needs.
     With `gate_path`, the leader waits at that Unix socket before each step of a publication.
     """
@@ -55,6 +57,7 @@ class LocalCluster:
         federation_directory: Path,
         *,
         is_partitionable: bool = False,
+        paths: Mapping[tuple[str, str], ReplicaPath] | None = None,
         has_fsync_filter: bool = False,
         gate_path: Path | None = None,
         process_groups: ProcessGroups | None = None,
@@ -74,7 +77,7 @@ class LocalCluster:
         self._isolated_names: set[str] = set()
         self._control_directory = Path(tempfile.mkdtemp(dir=self._groups.temporary_directory))
         self.throttles = Throttles(self._control_directory / "throttles", list(self.nodes))
-        self._proxy = self._start_proxy() if is_partitionable else None
+        self._proxy = self._start_proxy(paths or {}) if is_partitionable or paths else None
 
     def __enter__(self) -> Self:
         return self
@@ -316,8 +319,8 @@ class LocalCluster:
     def _get_node_names(self) -> dict[int, str]:
         return {process.pid: name for name, process in self._processes.copy().items()}
 
-    def _start_proxy(self) -> PartitionProxy:
-        proxy = PartitionProxy(self._get_node_names, self.throttles)
+    def _start_proxy(self, paths: Mapping[tuple[str, str], ReplicaPath]) -> PartitionProxy:
+        proxy = PartitionProxy(self._get_node_names, self.throttles, paths)
         addresses = {}
         for name, node in self.nodes.items():
             ports = {"site": node.config.address.ports.site}

@@ -1,4 +1,4 @@
-"""TCP port forwarding between nodes, with throttles, and partitions that behave as a black hole.
+"""TCP port forwarding between nodes, with shaped paths, throttles and silent partitions.
 
 Across a partition no byte, FIN or RST is delivered. Established connections continue after the
 partition heals, as they do when TCP retransmits. The proxy runs on its own thread.
@@ -7,20 +7,25 @@ partition heals, as they do when TCP retransmits. The proxy runs on its own thre
 import asyncio
 import contextlib
 import functools
+import random
 import socket
 import threading
-from collections.abc import Callable, Collection, Coroutine, Mapping
+import time
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Collection, Coroutine, Mapping
 from typing import Any
 
 import uvloop
 
 from secagg.administration.ports import LOOPBACK_HOST
 from secagg.concurrency import Notifier, wait_until_cancelled
+from secagg.simulation.nodes.replica_paths import CongestionWindow, ReplicaPath
 from secagg.simulation.nodes.socket_owner import SocketOwners
 from secagg.simulation.nodes.throttles import ETHERNET_SEGMENT_BYTES, Throttles
 
 _BUFFER_BYTES = 256 * 1024
 _POLL_SECONDS = 0.05
+_MAX_QUEUED_QUANTUM_COUNT = 128
+_TIMER_SECONDS = 0.001
 
 Route = frozenset[str | None]
 """The names of both ends. None is a source that exited before it was identified."""
@@ -28,9 +33,16 @@ Route = frozenset[str | None]
 
 class PartitionProxy:
     def __init__(
-        self, get_node_names: Callable[[], Mapping[int, str]], throttles: Throttles
+        self,
+        get_node_names: Callable[[], Mapping[int, str]],
+        throttles: Throttles,
+        paths: Mapping[tuple[str, str], ReplicaPath] | None = None,
     ) -> None:
-        """`get_node_names` returns the name of each running node by its process group ID."""
+        """`get_node_names` returns the name of each running node by its process group ID.
+
+        `paths` shapes the traffic from a source to a sink.
+        """
+        self._paths = paths or {}
         self._owners, self._throttles = SocketOwners(get_node_names), throttles
         self._isolated_names: frozenset[str] = frozenset()
         self._cut_routes: set[Route] = set()
@@ -96,9 +108,12 @@ class PartitionProxy:
         self, name: str, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
         with contextlib.closing(writer), contextlib.suppress(OSError):
+            accepted_at = time.monotonic()
             addresses = map(writer.get_extra_info, ("peername", "sockname"))
             client_name = await self._owners.find_owner(*addresses)
             route = frozenset((name, client_name))
+            if path := self._paths.get((client_name or "", name)):
+                await _sleep_until(accepted_at + path.round_trip_seconds)  # The TCP handshake.
             early_data = b""
             while not self._is_open(route):
                 with contextlib.suppress(TimeoutError):
@@ -128,27 +143,78 @@ class PartitionProxy:
         reader: asyncio.StreamReader,
         writer: asyncio.StreamWriter,
     ) -> None:
-        route, throttles = frozenset((source, sink)), self._throttles
+        route = frozenset((source, sink))
 
         async def wait_for_route() -> None:
             while not self._is_open(route):
                 await self._changed.wait()
 
+        quanta = self._read_quanta(source, sink, reader)
+        if path := self._paths.get((source or "", sink or "")):
+            quanta = _shape_stream(quanta, path)
         try:
-            while True:
-                data = await reader.read(throttles.limit_quantum(source, sink, _BUFFER_BYTES))
-                is_oversized = len(data) > ETHERNET_SEGMENT_BYTES
-                if is_oversized and source != sink and source in self.black_hole_names:
-                    await wait_until_cancelled()
-                await throttles.pass_bytes(source, sink, len(data))
-                await wait_for_route()
-                if writer.is_closing():
-                    return
-                if not data:
-                    writer.write_eof()
-                    return
-                writer.write(data)
-                await writer.drain()
+            async with contextlib.aclosing(quanta):
+                async for data in quanta:
+                    await wait_for_route()
+                    if writer.is_closing():
+                        return
+                    writer.write(data)
+                    await writer.drain()
+            await wait_for_route()
+            if not writer.is_closing():
+                writer.write_eof()
         except OSError:
             await wait_for_route()
             writer.close()
+
+    async def _read_quanta(
+        self, source: str | None, sink: str | None, reader: asyncio.StreamReader
+    ) -> AsyncGenerator[bytes, None]:
+        throttles = self._throttles
+        while data := await reader.read(throttles.limit_quantum(source, sink, _BUFFER_BYTES)):
+            is_oversized = len(data) > ETHERNET_SEGMENT_BYTES
+            if is_oversized and source != sink and source in self.black_hole_names:
+                await wait_until_cancelled()
+            await throttles.pass_bytes(source, sink, len(data))
+            yield data
+
+
+async def _sleep_until(monotonic_time: float) -> None:
+    if (seconds := monotonic_time - time.monotonic()) > _TIMER_SECONDS:
+        await asyncio.sleep(seconds)
+
+
+async def _shape_stream(
+    chunks: AsyncIterator[bytes], path: ReplicaPath
+) -> AsyncGenerator[bytes, None]:
+    """Yield the bytes of `chunks` as they arrive at the other end of `path`."""
+    window = CongestionWindow(path, random.Random())
+    in_flight: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(_MAX_QUEUED_QUANTUM_COUNT)
+
+    async def send_chunks() -> OSError | None:
+        failure = None
+        try:
+            async for data in chunks:
+                while quantum := data[: window.quantum_bytes]:
+                    data = data[len(quantum) :]
+                    await _sleep_until(window.get_send_time(len(quantum), time.monotonic()))
+                    departure_time, arrival_time = window.send(len(quantum), time.monotonic())
+                    await in_flight.put((arrival_time, quantum))
+                    await _sleep_until(departure_time)
+        except OSError as error:
+            failure = error
+        await in_flight.put((time.monotonic() + path.round_trip_seconds / 2, b""))
+        return failure
+
+    sender = asyncio.create_task(send_chunks())
+    try:
+        while True:
+            arrival_time, data = await in_flight.get()
+            await _sleep_until(arrival_time)
+            if not data:
+                break
+            yield data
+        if error := await sender:
+            raise error
+    finally:
+        sender.cancel()

@@ -81,6 +81,12 @@ class EndAttempt(_Message, frozen=True):
     attempt: int
 
 
+class SetLostRegions(_Message, frozen=True):
+    """The sites of these regions are silent, and those of all others run."""
+
+    names: frozenset[str]
+
+
 class StopSites(_Message, frozen=True):
     pass
 

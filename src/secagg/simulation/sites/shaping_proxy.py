@@ -12,7 +12,7 @@ import re
 import socket
 import struct
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from ipaddress import IPv4Address
 
 from secagg.administration.ports import LOOPBACK_HOST
@@ -78,7 +78,16 @@ class _SiteLink:
 class ShapingProxy:
     """Serves the sites of one link class. It connects only to the ports in `node_names`."""
 
-    def __init__(self, link: Link, seed: int, node_names: Mapping[int, str], relay: Relay) -> None:
+    def __init__(
+        self,
+        link: Link,
+        seed: int,
+        node_names: Mapping[int, str],
+        relay: Relay,
+        get_distance_seconds: Callable[[int, str], float] = lambda site_index, node_name: 0.0,
+    ) -> None:
+        """`get_distance_seconds` returns what a site's region adds to its round trip to a node."""
+        self._get_distance_seconds = get_distance_seconds
         self._link, self._seed = link, seed
         self._node_names, self._relay = node_names, relay
         self._sites: dict[int, _SiteLink] = {}
@@ -140,6 +149,7 @@ class ShapingProxy:
         self, client: socket.socket, server: socket.socket, port: int, site: _SiteLink
     ) -> None:
         loop, rtt_seconds = asyncio.get_running_loop(), self._link.rtt_ms / 1000
+        rtt_seconds += self._get_distance_seconds(site.site_index, self._node_names[port])
         is_closed_cleanly = False
         try:
             await asyncio.sleep(rtt_seconds)  # The TCP handshake.

@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from secagg.administration.directories import FederationDirectory
+from secagg.concurrency import Notifier
 from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.topology import Topology
@@ -24,6 +25,7 @@ from secagg.simulation.records.channel import (
     EndAttempt,
     Permit,
     Progress,
+    SetLostRegions,
     SitesConnected,
     StartSites,
     TrafficCounted,
@@ -67,6 +69,8 @@ class SiteHost:
         self._request_ids = itertools.count(1)
         self._attempt_end = asyncio.Event()
         self.ended_attempt = 0
+        self._lost_sites: set[int] = set()
+        self._lost_sites_changed = Notifier()
         self._downloaded_bytes = self._uploaded_bytes = 0
         # A real site's protocol steps never wait for another site's training.
         self._training_pool = ThreadPoolExecutor(2)
@@ -83,6 +87,8 @@ class SiteHost:
                 self._permits.pop(message.request_id).set()
             elif isinstance(message, EndAttempt):
                 self._end_attempt(message.attempt)
+            elif isinstance(message, SetLostRegions):
+                self._set_lost_regions(message.names)
             elif isinstance(message, DisarmPhase):
                 for plan in self._plans.values():
                     if plan.attempt == message.attempt:
@@ -157,6 +163,12 @@ class SiteHost:
             self._attempt_end.set()
             self._attempt_end = asyncio.Event()
 
+    def _set_lost_regions(self, names: frozenset[str]) -> None:
+        self._lost_sites = self._population.select_sites(self._task.site_indexes, names)
+        for site in self._lost_sites:
+            self._probes[site].lose_region()
+        self._lost_sites_changed.notify()
+
     async def _run_site(self, site: int) -> None:
         await self._start_semaphore.acquire()
         models = SimulatedModelCache(self._shared_models)
@@ -193,12 +205,15 @@ class SiteHost:
         probe.dropped.add_done_callback(lambda _: agent_task.cancel())
         with contextlib.suppress(asyncio.CancelledError):
             await agent_task
-        attempt, dropout = await probe.dropped
+        cause = await probe.dropped
         probe.flush_transfers()
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(RESTART_SECONDS if dropout.mode == "restart" else None):
-                while self.ended_attempt < attempt:
-                    await self._attempt_end.wait()
+        if cause is not None:
+            attempt, dropout = cause
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(RESTART_SECONDS if dropout.mode == "restart" else None):
+                    while self.ended_attempt < attempt:
+                        await self._attempt_end.wait()
+        await self._lost_sites_changed.wait_until(lambda: site not in self._lost_sites)
         probe.sockets.close_duplicates()
 
     async def _produce_update(self, site: int, model: Model, context: TrainContext) -> Update:

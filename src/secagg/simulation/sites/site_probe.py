@@ -87,7 +87,8 @@ class SiteProbe(SiteObserver):
     def __init__(self, host: Host, site: int, link: Link | None) -> None:
         self._host, self._site = host, site
         self.sockets = SiteSockets(link)
-        self.dropped: asyncio.Future[tuple[int, Dropout]] = asyncio.Future()
+        self.dropped: asyncio.Future[tuple[int, Dropout] | None] = asyncio.Future()
+        """The attempt and its dropout, or None if the site was lost with its region."""
         self._plan: RunPlan | None = None
         self._statement: Statement | None = None
         self._upload_state = messages.UploadState.PENDING
@@ -195,6 +196,11 @@ class SiteProbe(SiteObserver):
         self._host.record_event(events.BuggyUpdateProduced(plan.attempt, self._site))
         return BuggyUpdate(update, bug)
 
+    def lose_region(self) -> None:
+        if not self.dropped.done():
+            self.sockets.drop_connections(is_silent=True)
+            self.dropped.set_result(None)
+
     def flush_transfers(self) -> None:
         """Charge the counted bytes to their attempt. Later bytes count towards the next one."""
         if self._charged_attempt is not None:
@@ -248,7 +254,8 @@ class SiteProbe(SiteObserver):
 
     def _drop_out_at(self, phase: DropoutPhase) -> None:
         plan = self._plan
-        dropout = plan.pending_dropouts.get(self._site) if plan else None
+        is_running = not self.dropped.done()
+        dropout = plan.pending_dropouts.get(self._site) if plan and is_running else None
         if plan and dropout and dropout.phase == phase and plan.attempt > self._host.ended_attempt:
             del plan.pending_dropouts[self._site]
             self.sockets.drop_connections(is_silent=dropout.mode == "silent")

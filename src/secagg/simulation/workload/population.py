@@ -1,9 +1,9 @@
-"""Seeded draws: the organization, sample count and link of each site, and each attempt's dropouts.
+"""Seeded draws: each site's organization, sample count, link and region, and the dropouts.
 
 Every process derives the same values from the scenario. A site's index is its roster index.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from enum import IntEnum
 from statistics import fmean
 
@@ -32,6 +32,7 @@ class Stream(IntEnum):
     UPDATE_SCALES = 11
     RATES = 12
     BUGS = 13
+    REGIONS = 14
 
 
 def create_generator(seed: int, stream: Stream, *keys: int) -> np.random.Generator:
@@ -65,6 +66,24 @@ class Population:
         self.link_indexes = _assign_groups(
             create_generator(seed, Stream.LINKS), apportion_total(site_count, fractions)
         )
+        self._region_indexes = _assign_groups(
+            create_generator(seed, Stream.REGIONS),
+            apportion_total(site_count, np.array(scenario.site_fractions or [1.0])),
+        )
+
+    def get_region_name(self, site_index: int) -> str | None:
+        regions = self._scenario.regions
+        return regions[self._region_indexes[site_index]].name if regions else None
+
+    def select_sites(self, sites: Sequence[int], region_names: Collection[str]) -> set[int]:
+        """Return those of `sites` that are in one of the regions."""
+        return {site for site in sites if self.get_region_name(site) in region_names}
+
+    def get_distance_seconds(self, site_index: int, replica_name: str) -> float:
+        """Return the round-trip time from the site's region to that of the replica."""
+        scenario, region_name = self._scenario, self.get_region_name(site_index)
+        match = scenario.find_replica_link(region_name, replica_name) if region_name else None
+        return match[0].rtt_ms / 1000 if match else 0.0
 
     def count_stable_sites(self) -> int:
         """Omit the sites whose links reset: of thousands, some are reconnecting at any instant."""

@@ -109,6 +109,21 @@ class Link(_Table, frozen=True):
     rate_seconds: Positive | None = None
 
 
+class Region(_Table, frozen=True):
+    name: str
+    replicas: Annotated[int, msgspec.Meta(ge=0)] = 1
+    site_fraction: Fraction | None = None
+    """The regions without one share the remaining sites equally."""
+
+
+class ReplicaLink(_Table, frozen=True):
+    between: tuple[str, str] | None = None
+    """Names of replicas or regions. None stands for all pairs that are not in one region."""
+    rtt_ms: Annotated[float, msgspec.Meta(ge=0, le=10_000)] = 0.0
+    mbps: Positive = 1e12
+    loss: Annotated[float, msgspec.Meta(ge=0, le=0.5)] = 0.0
+
+
 class Dropout(_Table, frozen=True):
     phase: DropoutPhase
     fraction: Fraction
@@ -140,6 +155,7 @@ class Fault(_Table, frozen=True):
         "slow_disk",
         "hang",
         "corrupt_upload",
+        "lose_region",
     ]
     target: Literal["leader", "follower", "majority", "all"]
     progress: Fraction = 0.5
@@ -168,6 +184,8 @@ class Scenario(_Table, frozen=True):
     records: RecordsTable = RecordsTable()
     timing: TimingTable = TimingTable()
     links: tuple[Link, ...] = ()
+    regions: tuple[Region, ...] = ()
+    replica_links: tuple[ReplicaLink, ...] = ()
     dropouts: tuple[Dropout, ...] = ()
     bugs: tuple[Bug, ...] = ()
     faults: tuple[Fault, ...] = ()
@@ -182,10 +200,43 @@ class Scenario(_Table, frozen=True):
 
     @property
     def proxy_links(self) -> tuple[Link, ...]:
-        """Empty if sites connect directly. A throttle needs a proxy even for unshaped links."""
-        if not self.links and self.has_action("throttle"):
+        """Empty if sites connect directly. A throttle or a distance always needs a proxy."""
+        if not self.links and (
+            self.has_action("throttle") or (self.regions and self.replica_links)
+        ):
             return (Link(fraction=1.0, down_mbps=1e12, up_mbps=1e12),)
         return self.links
+
+    @property
+    def replica_names(self) -> list[str]:
+        return [f"replica-{number + 1}" for number in range(self.federation.replicas)]
+
+    @property
+    def site_fractions(self) -> list[float]:
+        """By region."""
+        fractions = [region.site_fraction for region in self.regions]
+        remainder = max(0.0, 1 - sum(filter(None, fractions)))
+        return [remainder / fractions.count(None) if item is None else item for item in fractions]
+
+    def get_region_name(self, name: str) -> str:
+        """The replicas fill the regions in order. Any other name is its own region."""
+        region_names = (region.name for region in self.regions for _ in range(region.replicas))
+        return dict(zip(self.replica_names, region_names, strict=False)).get(name, name)
+
+    def find_replica_link(
+        self, source: str, sink: str
+    ) -> tuple[ReplicaLink, tuple[str, str]] | None:
+        """Return the first link between two replicas or regions, and its ends in their order."""
+        regions = (self.get_region_name(source), self.get_region_name(sink))
+        for link in self.replica_links:
+            if link.between is None:
+                if regions[0] != regions[1]:
+                    return link, regions
+                continue
+            for first, second in (link.between, link.between[::-1]):
+                if first in (source, regions[0]) and second in (sink, regions[1]):
+                    return link, (first, second)
+        return None
 
     def has_action(self, *actions: str) -> bool:
         return any(fault.action in actions for fault in self.faults)
@@ -232,6 +283,7 @@ def parse_scenario(text: str) -> Scenario:
         raise ConfigurationError(str(error).replace("`$.", "`")) from None
     _validate_sizes(scenario)
     _validate_links(scenario)
+    _validate_regions(scenario)
     _validate_dropouts(scenario)
     _validate_bugs(scenario)
     _validate_faults(scenario)
@@ -276,6 +328,28 @@ def _validate_links(scenario: Scenario) -> None:
     total = sum(link.fraction for link in scenario.links)
     if scenario.links and abs(total - 1) > 1e-6:
         raise ConfigurationError(f"links.fraction values sum to {total:g}, expected 1")
+
+
+def _validate_regions(scenario: Scenario) -> None:
+    names = [*scenario.replica_names, *(region.name for region in scenario.regions)]
+    if len(set(names)) < len(names):
+        raise ConfigurationError(f"the names of the replicas and regions repeat: {names}")
+    for index, link in enumerate(scenario.replica_links):
+        if not set(link.between or ()) <= set(names):
+            raise ConfigurationError(
+                f"replica_links[{index}].between={link.between}, expected two of {names}"
+            )
+    if not scenario.regions:
+        if scenario.has_action("lose_region"):
+            raise ConfigurationError("faults has action='lose_region', which requires regions")
+        return
+    if (count := sum(item.replicas for item in scenario.regions)) != scenario.federation.replicas:
+        raise ConfigurationError(
+            f"regions.replicas values sum to {count}, "
+            f"expected federation.replicas={scenario.federation.replicas}"
+        )
+    if abs((total := sum(scenario.site_fractions)) - 1) > 1e-6:
+        raise ConfigurationError(f"regions.site_fraction values sum to {total:g}, expected 1")
 
 
 def _validate_dropouts(scenario: Scenario) -> None:
@@ -329,7 +403,9 @@ def _validate_faults(scenario: Scenario) -> None:
         _require_at_most(f"{prefix}.attempt", fault.attempt, "max_attempts", scenario.attempt_limit)
         _validate_action_parameters(prefix, fault)
         if replica_count == 1 and (
-            fault.target == "follower" or fault.action == "partition" or fault.process == "etcd"
+            fault.target == "follower"
+            or fault.action in ("partition", "lose_region")
+            or fault.process == "etcd"
         ):
             raise ConfigurationError(
                 f"{prefix} has action={fault.action!r} and target={fault.target!r}, which needs "
