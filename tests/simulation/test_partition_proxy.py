@@ -6,7 +6,9 @@ import time
 import pytest
 
 from secagg.simulation.nodes.partition_proxy import PartitionProxy
+from secagg.simulation.nodes.replica_paths import ReplicaPath
 from secagg.simulation.nodes.throttles import Throttles
+from secagg.simulation.workload.scenario import ReplicaLink
 
 
 @pytest.fixture
@@ -16,9 +18,14 @@ def throttles(tmp_path):
 
 
 @pytest.fixture
-def network(throttles):
+def paths():
+    return {}
+
+
+@pytest.fixture
+def network(throttles, paths):
     """This process is node "a". Yields the proxy and a function that connects to node "b"."""
-    proxy = PartitionProxy(lambda: {os.getpgid(0): "a"}, throttles)
+    proxy = PartitionProxy(lambda: {os.getpgid(0): "a"}, throttles, paths)
     listener = socket.create_server(("127.0.0.1", 0))
     with socket.create_server(("127.0.0.1", 0)) as server:
         proxy.forward_port("b", listener, server.getsockname()[1])
@@ -45,6 +52,18 @@ def test_partition_holds_data_and_fin_until_it_heals(network, isolated_name):
 
         proxy.set_isolated_nodes([])
         assert (peer.recv(10), client.recv(10)) == (b"request", b"")
+
+
+@pytest.mark.parametrize("paths", [{("a", "b"): ReplicaPath(ReplicaLink(rtt_ms=50, loss=0.01))}])
+def test_shaped_path_delays_bytes_and_keeps_their_order_and_the_fin(network):
+    _, server, connect = network
+    data, started_at = os.urandom(100_000), time.monotonic()
+    with connect() as client, server.accept()[0] as peer, peer.makefile("rb") as stream:
+        client.sendall(data)
+        client.shutdown(socket.SHUT_WR)
+
+        assert stream.read() == data
+    assert time.monotonic() - started_at > 3 * 0.05  # The handshake, and slow start.
 
 
 def test_partition_blocks_new_connections_only_on_its_paths(network):

@@ -77,6 +77,23 @@ def test_shaped_alliance(tmp_path):
     assert len(report["faults"]) == 2
 
 
+def test_lost_region_takes_its_sites_and_costs_no_attempt(tmp_path):
+    extra = (
+        'regions = [{name = "a"}, {name = "b"}, {name = "c"}]\n'
+        "replica_links = [{rtt_ms = 30, mbps = 300, loss = 0.001}]\n"
+        "settings = {min_survivors = 11}"
+    )
+    faults = [{"attempt": 1, "phase": "upload", "action": "lose_region", "target": "leader"}]
+    text = format_scenario(2, 3, faults=faults, extra=extra).replace("sites = 40", "sites = 20")
+    report = simulate(tmp_path, text)
+
+    assert list_field(report, "version") == [1, 2]
+    assert list_field(report, "cut_off_count") == [0, 0]
+    vanished_count = list_field(report, "vanished_count")[1]
+    assert vanished_count in (6, 7)
+    assert list_field(report, "survivor_count")[1] == 20 - vanished_count
+
+
 def test_every_dropout_phase_and_mode(tmp_path):
     modes = ["silent", "close", "restart"]
     dropouts = [
