@@ -89,7 +89,7 @@ async def get_departure(federation, data):
         (REPORT_FRAME + create_close_frame(1000), Departure.MOVED),
         (REPORT_FRAME + create_close_frame(1001), Departure.STOPPED),
         (REPORT_FRAME, Departure.CLOSED),
-        (b"", Departure.LOST),
+        (b"", Departure.ABANDONED),
     ],
     ids=["moved", "stopped", "killed", "abandoned_handshake"],
 )

@@ -43,6 +43,7 @@ def assert_lease_expires_at(presence, expected_time):
         (Phase.KEYS, Departure.CLOSED, 0.1, 0, 3),
         (Phase.KEYS, Departure.MOVED, 0.1, 0, 17),
         (Phase.UPLOAD, Departure.LOST, 8, 0, 6),
+        (Phase.UPLOAD, Departure.RESET, 8, 0, 6),
         (Phase.UPLOAD, Departure.LOST, 500, 3, 15),
         (Phase.UPLOAD, Departure.LOST, 500, 15, 7.5),
         (None, Departure.CLOSED, 8, 0, 15),
@@ -68,7 +69,12 @@ def test_site_of_a_closed_link_gets_the_time_of_a_failover():
 
 @pytest.mark.parametrize(
     ("departure", "expected_time"),
-    [(Departure.LOST, 18.0), (Departure.CLOSED, 2.5), (Departure.STOPPED, 2.0)],
+    [
+        (Departure.LOST, 18.0),
+        (Departure.RESET, 10.5),
+        (Departure.CLOSED, 2.5),
+        (Departure.STOPPED, 2.0),
+    ],
 )
 def test_suspended_link_lengthens_no_wait_for_a_killed_site(departure, expected_time):
     presence = create_presence(Phase.UPLOAD)
@@ -118,6 +124,40 @@ def test_failover_lasts_while_its_sites_keep_arriving(is_takeover):
 
     assert presence.is_awaited(SITE, 103.4)
     assert not presence.is_awaited(SITE, 103.6)
+
+
+@pytest.mark.parametrize("is_takeover", [False, True])
+@pytest.mark.parametrize(
+    ("departure", "expected_time"),
+    [
+        (Departure.RESET, 8.0),
+        (Departure.ABANDONED, 10.5),
+        (Departure.MOVED, 10.5),
+        (Departure.LOST, 17.0),
+    ],
+)
+def test_site_that_has_left_the_failed_node_gets_no_second_failover(
+    is_takeover, departure, expected_time
+):
+    presence = fail_link_with_sites(0)
+    if is_takeover:
+        presence = Presence(create_state(Phase.UPLOAD, attempt_count=1), 0.0)
+    presence.connect_site("other", SITE, 1.0)
+
+    presence.disconnect_site("other", SITE, departure, 2.0)
+
+    assert_lease_expires_at(presence, expected_time)
+
+
+@pytest.mark.parametrize(("is_stall", "expected_time"), [(False, 16.5), (True, 25.0)])
+def test_second_failure_extends_the_lease_of_a_moving_site(is_stall, expected_time):
+    presence = create_presence(Phase.UPLOAD)
+    presence.suspend_link("link", 1.0)
+    presence.disconnect_site("link", SITE, Departure.MOVED, 2.0)
+
+    presence.suspend_all_links(8.0) if is_stall else presence.disconnect_link("other", 8.0)
+
+    assert_lease_expires_at(presence, expected_time)
 
 
 def test_site_that_keeps_moving_extends_a_failover_once():
@@ -192,8 +232,8 @@ def test_site_that_keeps_moving_extends_a_setup_phase_once(phase):
         (Departure.CLOSED, False, 5.0, 11.0),
         (Departure.LOST, False, 5.0, 11.0),
         (Departure.LOST, True, 5.0, 19.0),
-        (Departure.MOVED, False, 5.0, 22.0),
-        (Departure.LOST, False, 20.0, 37.0),
+        (Departure.MOVED, False, 5.0, 13.5),
+        (Departure.LOST, False, 20.0, 28.5),
     ],
 )
 def test_late_report_of_a_completed_move_starts_no_failover(

@@ -49,6 +49,8 @@ logger = logging.getLogger(__name__)
 
 _IDLE_HEARTBEAT_FACTOR = 5
 _MAX_MISSED_HEARTBEATS = 5
+_NOTICE_SECONDS = 1.0
+"""How long the sites of a degraded node have to close their sessions themselves."""
 _READ_DELAY_FRACTION = 1 / 8
 """Of the heartbeat interval, for the sessions whose messages no phase awaits."""
 _MIN_DOWNLOAD_HEARTBEATS = 2
@@ -134,11 +136,12 @@ class _Session:
             self.abort()
 
     def create_departure_event(self) -> SiteEvent:
-        # A site also abandons a handshake, without a close frame, when another node answers first.
-        is_killed = self.transport.has_received_eof and self.report is not None
+        departure = Departure.ABANDONED
+        if self.report is not None:
+            departure = Departure.CLOSED if self.transport.has_received_eof else Departure.RESET
         return SiteEvent(
             self.index,
-            departure=self.departure or (Departure.CLOSED if is_killed else Departure.LOST),
+            departure=self.departure or departure,
             silent_seconds=asyncio.get_running_loop().time() - self.received_at,
         )
 
@@ -296,8 +299,18 @@ class SessionHub:
 
     def _update_read_batching(self, session: _Session) -> None:
         if (view := self._follower.view) is not None:
-            can_wait = session.can_delay_messages(view.run)
+            can_wait = session.can_delay_messages(view.run) and not self._is_degraded
             session.transport.set_read_batcher(self._batcher if can_wait else None)
+
+    @property
+    def _is_degraded(self) -> bool:
+        return self._endpoints.is_sender_degraded
+
+    def _abort_sessions_if_degraded(self) -> None:
+        """On a slow link, the notice may wait behind a session's other messages."""
+        if self._is_degraded:
+            for session in self._iterate_sessions():
+                session.abort()
 
     def _get_read_delay(self) -> float:
         settings = self._follower.get_loaded_state().current_settings
@@ -430,6 +443,8 @@ class SessionHub:
             self._endpoints = endpoints
             self._revision += 1
             if endpoints.is_sender_degraded:
+                loop = asyncio.get_running_loop()
+                loop.call_later(_NOTICE_SECONDS, self._abort_sessions_if_degraded)
                 for session in self._iterate_sessions():
                     session.should_send.set()
 
@@ -465,12 +480,10 @@ class SessionHub:
             view = self._follower.view
             await asyncio.sleep(view.state.current_settings.heartbeat_seconds if view else 0.5)
             self._announce_readiness(self._follower.is_ready)
-            is_degraded = self._follower.degradation is not None
             for session in self._iterate_sessions():
                 factor = 1 if session.is_active else _IDLE_HEARTBEAT_FACTOR
                 try:
                     session.watchdog.tick(_MAX_MISSED_HEARTBEATS * factor)
                 except UnavailableError:
                     session.abort()
-                if is_degraded:
-                    session.abort()
+            self._abort_sessions_if_degraded()

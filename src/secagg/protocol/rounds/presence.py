@@ -31,6 +31,8 @@ _FAILOVER_FACTOR = 2.0
 """Of the liveness timeout: from a node's failure until its sites answer through another node."""
 _MAX_FAILOVER_SECONDS = 17.0
 """A site leaves a silent node within 9 s, and tries another of five replicas every 3 s."""
+_MAX_CONNECT_SECONDS = _MAX_FAILOVER_SECONDS / 2
+"""What remains of a failover for a site that has left the failing node by itself."""
 
 
 class Departure(StrEnum):
@@ -38,12 +40,20 @@ class Departure(StrEnum):
     """The site has discarded its keys, so it gets no lease."""
     CLOSED = "closed"
     """The site's end sent a FIN without a close frame, as when its process is killed."""
+    RESET = "reset"
+    """The site's end reset an established session, so a live site is already reconnecting."""
+    ABANDONED = "abandoned"
+    """The site's end left before its first message, as it does if another node answers first."""
     MOVED = "moved"
     """The site is alive and changes nodes, which suspends its lease."""
     AHEAD = "ahead"
     """The site has seen a version above the node's head. That node may lag, so the first of
     consecutive such departures counts as `MOVED`. The others leave the lease unchanged."""
     LOST = "lost"
+    """The node ended the session or failed, which the site may not have noticed yet."""
+
+
+_BROKEN_DEPARTURES = (Departure.RESET, Departure.ABANDONED, Departure.LOST)
 
 
 @dataclass(eq=False)
@@ -73,6 +83,7 @@ class _EndedReplacement:
     ended_at: float
     suspended_at: float
     """Of the link of that newest connection."""
+    departure: Departure
 
 
 def _get_phase(attempt: Attempt | None) -> Phase | None:
@@ -97,6 +108,8 @@ class Presence:
         """The sites that have changed nodes in the current keys or shares phase."""
         # Every site that a new leader has not seen yet departed when the previous leader failed.
         self._all_suspended_at = now if state.attempt_count else _NEVER
+        self._stalled_at = _NEVER
+        """The time of the last call of `suspend_all_links`."""
         self._failover = _Failover(_NEVER)
         self._unknown_site_lease = _Lease(self._all_suspended_at, _NEVER)
         self._extend_for_failover(self._unknown_site_lease, self._all_suspended_at, now)
@@ -165,19 +178,20 @@ class Presence:
         if not self._links_by_site[index]:
             del self._links_by_site[index]
             if not is_ahead:
-                self._start_lease(index, departure, silent_seconds, now)
+                self._start_lease(link, index, departure, silent_seconds, now)
             elif not was_ahead:
-                self._start_lease(index, Departure.MOVED, silent_seconds, now)
+                self._start_lease(link, index, Departure.MOVED, silent_seconds, now)
         elif link == self._newest_link_by_site[index] and not (
             is_ahead or departure is Departure.MOVED
         ):
             suspended_at = self._suspended_at_by_link.get(link, _NEVER)
-            self._ended_replacements[index] = _EndedReplacement(now, suspended_at)
+            self._ended_replacements[index] = _EndedReplacement(now, suspended_at, departure)
 
     def _start_lease(
-        self, index: int, departure: Departure, silent_seconds: float, now: float
+        self, link: str, index: int, departure: Departure, silent_seconds: float, now: float
     ) -> None:
         suspended_at = self._get_suspended_at(index)
+        link_suspended_at = self._suspended_at_by_link.get(link, _NEVER)
         replacement = self._ended_replacements.pop(index, None)
         if (
             departure is Departure.MOVED
@@ -185,8 +199,11 @@ class Presence:
             and now < replacement.ended_at + self._settings.liveness_timeout_seconds
         ):
             # A slow node reports a move that is already complete, so no failover starts.
-            departure, silent_seconds = Departure.LOST, 0.0
-            suspended_at = max(self._all_suspended_at, replacement.suspended_at)
+            is_broken = replacement.departure in _BROKEN_DEPARTURES
+            departure = replacement.departure if is_broken else Departure.RESET
+            silent_seconds = 0.0
+            link_suspended_at = replacement.suspended_at
+            suspended_at = max(self._all_suspended_at, link_suspended_at)
         expires_at = now + self._get_lease_seconds(departure, silent_seconds, now)
         lease = self._leases[index] = _Lease(now, expires_at)
         if departure is Departure.MOVED:
@@ -195,9 +212,18 @@ class Presence:
                 self._suspended_at_by_site[index] = now
             if _get_phase(self._attempt) in (Phase.KEYS, Phase.SHARES):
                 self._moved_sites.add(index)
-            self._extend_for_failover(lease, now, now)
-        elif departure is Departure.LOST:
+        if departure is Departure.RESET:
+            suspended_at = link_suspended_at  # A failover that the site has completed is no cause.
+        is_failing_over = now < suspended_at + self._failover_seconds
+        if departure is Departure.LOST:
             self._extend_for_failover(lease, suspended_at, now)
+        elif departure is Departure.MOVED and not is_failing_over:
+            self._extend_for_failover(lease, now, now)
+        elif departure not in (Departure.STOPPED, Departure.CLOSED):
+            if is_failing_over:
+                elapsed_seconds = max(0.0, self._failover_seconds - _MAX_CONNECT_SECONDS)
+                self._extend_for_failover(lease, now - elapsed_seconds, now)
+            self._extend_for_failover(lease, self._stalled_at, now)
 
     def _extend_for_failover(self, lease: _Lease, suspended_at: float, now: float) -> None:
         if now < (ends_at := suspended_at + self._failover_seconds):
@@ -214,7 +240,7 @@ class Presence:
         )
         if attempt is None:
             return max_seconds
-        if departure is Departure.LOST:
+        if departure in _BROKEN_DEPARTURES:
             min_seconds = _PACKET_LOSS_SECONDS
             if attempt.run.phase in (Phase.REPORT, Phase.UPLOAD):  # Transfers may congest the link.
                 max_seconds = max(max_seconds, min(min_seconds, self._settings.round_seconds / 8))
@@ -226,6 +252,8 @@ class Presence:
 
     def disconnect_link(self, link: str, now: float) -> None:
         self.suspend_link(link, now)
+        if now < self._failover.ends_at:  # Sites may have arrived on that node unreported.
+            self._failover.ends_at = now + self._failover_seconds / 2
         for index in sorted(self._sites_by_link.get(link, ())):
             self.disconnect_site(link, index, Departure.LOST, now)
         self._sites_by_link.pop(link, None)
@@ -239,7 +267,7 @@ class Presence:
 
     def suspend_all_links(self, now: float) -> None:
         """The leader was stalled, or no node accepts connections."""
-        self._all_suspended_at = now
+        self._all_suspended_at = self._stalled_at = now
         for lease in (self._unknown_site_lease, *self._leases.values()):
             if now < lease.ends_at:
                 self._extend_for_failover(lease, now, now)
