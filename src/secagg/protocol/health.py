@@ -28,6 +28,8 @@ _MIN_BUSY_DISK_RATE = 20e6
 """Bytes a second. Fewer bytes explain no slow fsync, however small that share is."""
 _CONFIRMATION_INTERVALS = 2.5
 """Of the probe interval, so that three consecutive probes must agree."""
+_MAX_CONFIRMATION_FRACTION = 1 / 8
+"""Of `round_seconds`."""
 _MIN_STALL_SECONDS = 5.0
 _HOLD_GROWTH_FACTOR = 4
 _MAX_HOLD_ROUNDS = 8
@@ -105,7 +107,9 @@ class Workload:
 
     @property
     def confirmation_seconds(self) -> float:
-        return _CONFIRMATION_INTERVALS * self.interval_seconds
+        """A round of a few seconds has the time for two probes only."""
+        max_seconds = _MAX_CONFIRMATION_FRACTION * self.round_seconds
+        return min(_CONFIRMATION_INTERVALS * self.interval_seconds, max_seconds)
 
     @classmethod
     def create(
@@ -286,6 +290,8 @@ class PeerComparison:
 class _NodeHistory:
     suspected_since: float | None = None
     is_missing: bool = False
+    was_slow: bool = False
+    """Whether it was slow when its processes were last connected."""
     cause: str = ""
     """Of the last verdict for slowness, which lasts until `held_until`."""
     held_until: float = -math.inf
@@ -312,8 +318,11 @@ class Judge:
         for name, sample in sorted(samples.items()):
             history, missing_process = self._histories[name], sample.find_missing_process()
             cause = missing_process or slow_nodes.get(name)
-            # The probes of a node that has just returned date from its absence.
-            has_returned = history.is_missing and not missing_process
+            # The probes of a node that has just returned date from its absence. But a slow link
+            # also breaks the node's connections, and each return would restart the confirmation.
+            has_returned = history.is_missing and not missing_process and not history.was_slow
+            if not missing_process:
+                history.was_slow = name in slow_nodes
             if not cause or has_returned or self._comparison.shares_overload(name, workload):
                 history.suspected_since = None
             elif history.suspected_since is None:
