@@ -21,10 +21,11 @@ async def iterate_ranges(
     path: str,
     *,
     size: int,
+    offset: int = 0,
     stream_count: int,
     timeout_seconds: float,
 ) -> AsyncGenerator[list[bytes], None]:
-    """Yield the `size` bytes in order. Each batch holds all consecutive ranges that have arrived.
+    """Yield the bytes from `offset` to `size`, in batches of all ranges that are complete.
 
     The caller must close the generator, and verify the bytes.
     """
@@ -46,7 +47,9 @@ async def iterate_ranges(
             )
         return body
 
-    ranges = deque(split_range(size, RANGE_BYTES))
+    ranges = deque(
+        (offset + start, offset + stop) for start, stop in split_range(size - offset, RANGE_BYTES)
+    )
     downloads: deque[asyncio.Task[bytes]] = deque()
     try:
         while ranges or downloads:

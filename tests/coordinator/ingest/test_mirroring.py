@@ -10,6 +10,7 @@ import pytest
 from aiohttp import StreamReader
 
 from secagg.concurrency import Notifier
+from secagg.coordinator.distances import Distances
 from secagg.coordinator.ingest.messages import MirrorBatch, MirrorRange
 from secagg.coordinator.ingest.mirroring import Mirroring, read_batch
 from secagg.coordinator.ingest.staging import StagedRun
@@ -35,6 +36,7 @@ class Node:
         self.state.run.state = SimpleNamespace(digest=RUN)
         self.other_nodes, self.received_size, self.is_reachable = [], 0, True
         self.changed = Notifier()
+        self.distances = Distances()
         services = SimpleNamespace(
             staging=SimpleNamespace(get_run=lambda run: self.files),
             follower=SimpleNamespace(
@@ -42,6 +44,7 @@ class Node:
             ),
             peers=SimpleNamespace(
                 client=self,
+                distances=self.distances,
                 list_other_nodes=lambda: self.other_nodes,
                 get_core_endpoint=lambda node: node,
             ),

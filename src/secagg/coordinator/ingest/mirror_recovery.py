@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import AsyncGenerator
 
 import numpy as np
 from aiohttp import web
@@ -13,10 +14,11 @@ from secagg.coordinator.ingest.messages import MIRRORS_PATH
 from secagg.coordinator.ingest.open_run import wait_for_open_run
 from secagg.coordinator.ingest.staging import StagedRun
 from secagg.coordinator.ingest.state import get_stall_seconds
+from secagg.coordinator.range_download import iterate_ranges
 from secagg.coordinator.services import NodeServices
 from secagg.errors import SecaggError, UnavailableError
 from secagg.protocol.rounds.view import RunView
-from secagg.protocol.wire import decode
+from secagg.protocol.wire import BytesLike, decode
 from secagg.storage.blobs import PIECE_BYTES
 from secagg.transport.client import iterate_batches
 
@@ -59,19 +61,37 @@ class MirrorRecovery:
         for node, size in sorted(sizes.items(), key=lambda item: -item[1]):
             if size <= offset:
                 return
+            batches = self._download_prefix(node, path, offset, size, stall_seconds)
             with contextlib.suppress(SecaggError):
-                async with self._peers.client.open_response(
-                    self._peers.get_worker_endpoint(node),
-                    "GET",
-                    path,
-                    headers={"Range": f"bytes={offset}-"},
-                    timeout_seconds=stall_seconds,
-                ) as response:
-                    async for batch in iterate_batches(
-                        response.content, PIECE_BYTES, stall_seconds
-                    ):
+                async with contextlib.aclosing(batches):
+                    async for batch in batches:
                         await asyncio.to_thread(files.append_bytes, slot, offset, batch)
                         offset += len(batch)
+
+    async def _download_prefix(
+        self, node: NodeAddress, path: str, offset: int, size: int, stall_seconds: float
+    ) -> AsyncGenerator[BytesLike, None]:
+        client, endpoint = self._peers.client, self._peers.get_worker_endpoint(node)
+        if (stream_count := self._peers.distances.get_stream_count(node.name)) == 1:
+            headers = {"Range": f"bytes={offset}-"}
+            async with client.open_response(
+                endpoint, "GET", path, headers=headers, timeout_seconds=stall_seconds
+            ) as response:
+                async for batch in iterate_batches(response.content, PIECE_BYTES, stall_seconds):
+                    yield batch
+            return
+        ranges = iterate_ranges(
+            client,
+            endpoint,
+            path,
+            size=size,
+            offset=offset,
+            stream_count=stream_count,
+            timeout_seconds=stall_seconds,
+        )
+        async with contextlib.aclosing(ranges):
+            async for pieces in ranges:
+                yield b"".join(pieces)
 
     async def _collect_sizes(
         self, run: RunView, path: str, repeat_seconds: float

@@ -1,6 +1,7 @@
 """Copies the prefixes of slow uploads to a second node, so that a lost node does not delay them.
 
-One request carries the pieces of all uploads, on one persistent connection between two cores.
+One request carries the pieces of all uploads, on one persistent connection between two cores. To a
+distant node, the uploads are divided among several connections, because loss limits each one.
 """
 
 import asyncio
@@ -17,6 +18,7 @@ from secagg.concurrency import get_monotonic_time, run_until_first_returns
 from secagg.configuration import NodeAddress
 from secagg.coordinator.ingest.messages import MIRRORS_PATH, MirrorBatch, MirrorRange
 from secagg.coordinator.ingest.state import IngestState
+from secagg.coordinator.range_download import RANGE_BYTES
 from secagg.coordinator.services import NodeServices
 from secagg.errors import ProtocolError, SecaggError, UnavailableError
 from secagg.protocol.wire import decode, encode
@@ -97,9 +99,25 @@ class Mirroring:
         )
 
     async def _send_ranges(self, target: NodeAddress, ranges: list[MirrorRange]) -> None:
+        count = self._services.peers.distances.get_stream_count(target.name)
+        # A distant path may need longer than the timeout for a large batch in the send buffer.
+        batch_size = _MAX_BATCH_BYTES if count == 1 else 4 * RANGE_BYTES
+        outcomes = await asyncio.gather(
+            *(
+                self._send_batches(target, ranges[index::count], batch_size)
+                for index in range(min(count, len(ranges)))
+            ),
+            return_exceptions=True,
+        )
+        if error := next(filter(None, outcomes), None):
+            raise error
+
+    async def _send_batches(
+        self, target: NodeAddress, ranges: list[MirrorRange], batch_size: int
+    ) -> None:
         peers, run = self._services.peers, self._state.run
         while ranges:
-            batch, ranges = _split_batch(ranges)
+            batch, ranges = _split_batch(ranges, batch_size)
             answer = await peers.client.request(
                 peers.get_core_endpoint(target),
                 "POST",
@@ -153,9 +171,10 @@ class Mirroring:
         return sizes
 
 
-def _split_batch(ranges: list[MirrorRange]) -> tuple[list[MirrorRange], list[MirrorRange]]:
-    """Return the first `_MAX_BATCH_BYTES` of `ranges`, and the rest."""
-    free_size = _MAX_BATCH_BYTES
+def _split_batch(
+    ranges: list[MirrorRange], free_size: int
+) -> tuple[list[MirrorRange], list[MirrorRange]]:
+    """Return the first `free_size` bytes of `ranges`, and the rest."""
     for index, item in enumerate(ranges):
         if (split := item.start + free_size) < item.stop:
             return (
