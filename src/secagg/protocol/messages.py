@@ -71,6 +71,8 @@ class Status(Message, frozen=True, kw_only=True):
     signed_base: SignedBase | None = None
     round_seconds: Seconds
     heartbeat_seconds: Seconds
+    quiet_seconds: Seconds = 0.0
+    """If longer, the interval of the site's reports. Its timeouts follow `heartbeat_seconds`."""
     run: Digest | None = None
     """The current run, if this site is in its sample."""
     ended_attempt: Count = 0
@@ -90,6 +92,13 @@ class Status(Message, frozen=True, kw_only=True):
     """False while the node reaches no leader. The site then moves to the first node that does."""
     head_receipt: HeadReceipt = b""
     """A single replica's proof, for itself, that it has published `head_version`."""
+
+
+class HeadDocuments(Message, frozen=True):
+    """Of a version that was published during the session. They save the site two requests."""
+
+    manifest: bytes
+    evidence: bytes
 
 
 class UnknownJob(Message, frozen=True):
@@ -330,7 +339,7 @@ PhaseAnswer = (
 )
 """Each of these belongs to one phase."""
 Answer = PhaseAnswer | Withdrawal
-NodeMessage = Status | UnknownJob | Endpoints | Credentials | Request
+NodeMessage = Status | HeadDocuments | UnknownJob | Endpoints | Credentials | Request
 SiteMessage = Report | Answer
 
 

@@ -9,6 +9,8 @@ import functools
 import select
 from collections.abc import Callable
 
+from secagg.concurrency import get_aligned_delay
+
 
 class ReadBatcher:
     """Like the event loop's readers, but a callback runs up to `get_delay_seconds()` later."""
@@ -34,7 +36,7 @@ class ReadBatcher:
     def _schedule_batch(self) -> None:
         loop = asyncio.get_running_loop()
         loop.remove_reader(self._epoll)
-        loop.call_later(self.get_delay_seconds(), self._read_batch)
+        loop.call_later(get_aligned_delay(self.get_delay_seconds()), self._read_batch)
 
     def _read_batch(self) -> None:
         """Steady traffic costs one wake-up for each batch, and silence none."""

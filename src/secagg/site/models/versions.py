@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+from collections import deque
 from concurrent.futures import Executor
 from pathlib import Path
 
@@ -48,6 +49,8 @@ class VersionTracker:
         self._guard, self._cache, self._observer = guard, cache, observer
         self._rosters: dict[bytes, Roster] = {}
         self._recent: tuple[bytes, list[Manifest]] = (b"", [])
+        self._encoded_manifests: deque[bytes] = deque(maxlen=_RECENT_VERSION_COUNT)
+        """The last ones that were read. The next version's chain begins with them."""
         self._version_lock, self._roster_lock = asyncio.Lock(), asyncio.Lock()
 
     async def _fetch_body(self, path: str, **params: int) -> bytes:
@@ -118,7 +121,7 @@ class VersionTracker:
         last_digest = None
         while next_version <= version:
             limit = min(_PAGE_SIZE, version + 1 - next_version)
-            page = decode(
+            page = self._list_held_manifests(digest, version + 1 - next_version) or decode(
                 await self._fetch_body("/v1/versions", start=next_version, limit=limit), list[bytes]
             )
             if not page:
@@ -128,6 +131,7 @@ class VersionTracker:
                 if last_digest is not None:
                     verify_link(next_version - 1, last_digest, manifest)
                 last_digest = compute_digest(encoded)
+                self._encoded_manifests.append(encoded)
                 is_known = next_version == known.version and known.version_digest is not None
                 if manifest.version != next_version or (
                     is_known and last_digest != known.version_digest
@@ -146,8 +150,27 @@ class VersionTracker:
             )
         return manifests
 
+    def _list_held_manifests(self, last_digest: bytes, count: int) -> list[bytes]:
+        """Return the `count` manifests up to `last_digest`, or none unless all are in memory."""
+        pushed = (item.manifest for item in self._connection.head_documents)
+        by_digest = {compute_digest(item): item for item in (*self._encoded_manifests, *pushed)}
+        page: list[bytes] = []
+        digest: bytes | None = last_digest
+        while len(page) < count:
+            if digest is None or (encoded := by_digest.get(digest)) is None:
+                return []
+            page.insert(0, encoded)
+            digest = decode(encoded, Manifest).previous_digest
+        return page
+
+    async def _load_evidence(self, manifest: Manifest) -> bytes:
+        for item in reversed(self._connection.head_documents):
+            if manifest.evidence and compute_digest(item.evidence) == manifest.evidence.digest:
+                return item.evidence
+        return await self._fetch_body(f"/v1/versions/{manifest.version}/evidence")
+
     async def _verify_certificate(self, manifest: Manifest) -> None:
-        evidence = await self._fetch_body(f"/v1/versions/{manifest.version}/evidence")
+        evidence = await self._load_evidence(manifest)
         roster = await self.get_roster(get_roster_digest(evidence))
         if roster.federation_id != self._config.federation_id:
             raise ProtocolError(f"version {manifest.version} belongs to another federation")

@@ -26,6 +26,7 @@ from secagg.protocol.messages import (
     Credentials,
     Endpoint,
     Endpoints,
+    HeadDocuments,
     NodeFrame,
     Report,
     Status,
@@ -122,6 +123,11 @@ class Connection:
     @property
     def heartbeat_seconds(self) -> float:
         intervals = (job.heartbeat_seconds for job in self._jobs.values() if job.status)
+        return min(intervals, default=DEFAULT_HEARTBEAT_SECONDS)
+
+    @property
+    def _report_seconds(self) -> float:
+        intervals = (job.report_seconds for job in self._jobs.values() if job.status)
         return min(intervals, default=DEFAULT_HEARTBEAT_SECONDS)
 
     @property
@@ -340,18 +346,18 @@ class Connection:
 
     async def _send_heartbeats(self) -> NoReturn:
         def is_interval_shorter() -> bool:
-            return self.heartbeat_seconds < interval_seconds
+            return self._report_seconds < interval_seconds
 
         reported_at = dict.fromkeys(self._jobs.values(), -math.inf)
         while True:
             self._is_reply_due = True
             for job in self._jobs.values():
                 # A job with a longer interval uses the last heartbeat before that interval ends.
-                next_heartbeat_at = get_monotonic_time() + self.heartbeat_seconds
-                if next_heartbeat_at >= reported_at[job] + job.heartbeat_seconds:
+                next_heartbeat_at = get_monotonic_time() + self._report_seconds
+                if next_heartbeat_at >= reported_at[job] + job.report_seconds:
                     reported_at[job] = get_monotonic_time()
                     await job.send_report()
-            interval_seconds, reply_seconds = self.heartbeat_seconds, self._reply_seconds
+            interval_seconds, reply_seconds = self._report_seconds, self._reply_seconds
             if await self.changed.wait_until(is_interval_shorter, reply_seconds):
                 continue
             if self._is_reply_due:
@@ -377,6 +383,8 @@ class Connection:
             job.observer.on_received(message)
             if isinstance(message, Status):
                 self._apply_status(job, message)
+            elif isinstance(message, HeadDocuments):
+                job.head_documents.append(message)
             elif isinstance(message, UnknownJob):
                 job.record_unknown_job()
                 self._set_suspicion(self._stall_cause)

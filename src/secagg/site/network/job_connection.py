@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import Any, Protocol, TypeVar
 
@@ -12,6 +13,7 @@ from secagg.errors import UnavailableError
 from secagg.protocol.jobs import format_job_option
 from secagg.protocol.messages import (
     Endpoint,
+    HeadDocuments,
     KeysRequest,
     Report,
     Request,
@@ -30,6 +32,7 @@ logger = logging.getLogger(__name__)
 ResultT = TypeVar("ResultT")
 
 _MAX_QUEUED_REQUESTS = 64
+_MAX_HEAD_DOCUMENT_COUNT = 4
 DEFAULT_HEARTBEAT_SECONDS = 1.0
 """Until a node has stated the job's interval."""
 
@@ -73,6 +76,8 @@ class JobConnection:
         self.requests: asyncio.Queue[Request] = asyncio.Queue(_MAX_QUEUED_REQUESTS)
         self.latest_descriptor = b""
         """Of the last `KeysRequest` that arrived, which may still be in `requests`."""
+        self.head_documents: deque[HeadDocuments] = deque(maxlen=_MAX_HEAD_DOCUMENT_COUNT)
+        """Unverified, the newest last."""
         self.is_unknown = False
         """Whether the node's last answer was that the federation has no such job."""
         self._connection = connection
@@ -84,6 +89,10 @@ class JobConnection:
         return (
             max(0.05, self.status.heartbeat_seconds) if self.status else DEFAULT_HEARTBEAT_SECONDS
         )
+
+    @property
+    def report_seconds(self) -> float:
+        return max(self.heartbeat_seconds, self.status.quiet_seconds if self.status else 0.0)
 
     async def send(self, message: SiteMessage) -> None:
         """A message that cannot be sent is dropped: the next connection repeats the request."""
