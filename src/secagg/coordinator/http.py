@@ -137,6 +137,15 @@ def parse_digest(request: web.Request, name: str) -> bytes:
     return digest
 
 
+def parse_range(request: web.Request, size: int) -> tuple[int, int]:
+    """Return the start and the end of the requested part of `size` bytes."""
+    try:
+        start, stop, _ = request.http_range.indices(size)
+    except ValueError as error:
+        raise RequestError(ErrorCode.BAD_REQUEST, f"invalid Range header: {error}") from None
+    return start, stop
+
+
 def get_content_length(request: web.Request, max_bytes: int) -> int:
     length = request.content_length if request.body_exists else 0
     if length is None or length > max_bytes:
@@ -185,10 +194,7 @@ async def send_pieces(
 
     `read_piece` returns at least one byte from the given offset.
     """
-    try:
-        start, stop, _ = request.http_range.indices(size)
-    except ValueError as error:
-        raise RequestError(ErrorCode.BAD_REQUEST, f"invalid Range header: {error}") from None
+    start, stop = parse_range(request, size)
     response = web.StreamResponse()
     if "Range" in request.headers:
         if start >= stop:

@@ -26,6 +26,7 @@ from secagg.site.network.link import Link, LinkState
 from secagg.site.observer import SiteObserver
 from secagg.site.rounds.guard import Guard
 from secagg.site.rounds.runs import RunHandler
+from secagg.site.trainers.training_time import TrainingTime
 from secagg.site.trainers.update_source import UpdateSource
 from secagg.site.training import TRAINER_DIRECTORY_NAME, UpdateProducer
 from secagg.storage.files import delete_temporary_files
@@ -85,8 +86,14 @@ class JobAgent:
             shared.executor,
         )
         self._link = Link(connection, observer, shared.link_state)
+        training_time = TrainingTime(job_directory)
         self._downloader = Downloader(
-            connection, self._link, models, observer, lambda: self._runs.is_model_needed
+            connection,
+            self._link,
+            models,
+            observer,
+            lambda: self._runs.is_model_needed,
+            lambda: training_time.milliseconds,
         )
         self._frozen = FrozenDownloader(
             connection, frozen_cache, observer, self._downloader.restart_refresh
@@ -101,7 +108,7 @@ class JobAgent:
             connection,
             self._downloader,
             models,
-            job.produce_update,
+            training_time.measure_calls(job.produce_update),
             self._link,
             self._frozen,
         )

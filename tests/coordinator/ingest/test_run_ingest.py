@@ -79,6 +79,8 @@ class Node:
             self.services, self.rounds.run, BandwidthBudget(), self.owner._corruptions
         )
         await self.ingest.load_files()
+        self.owner._ingest = self.ingest
+        self.owner._ingest_changed.notify()
         async with asyncio.TaskGroup() as group:
             task = group.create_task(self.ingest.run())
             yield

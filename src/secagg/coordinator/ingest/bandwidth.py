@@ -75,6 +75,12 @@ class BandwidthBudget:
     def rate(self) -> float:
         return self._max_transfer_demand * self._max_fast_count
 
+    @property
+    def is_idle(self) -> bool:
+        """Whether `adjust_rate` would change nothing."""
+        is_reset = self._max_transfer_demand <= _FAST_RATE and not self._peak_throughput
+        return is_reset and not (self._transfers or self._has_refused)
+
     def _list_counted_transfers(self) -> list[_Transfer]:
         return [item for item in self._transfers.values() if not item.is_exempt]
 

@@ -60,13 +60,19 @@ class IngestClient:
 
     @contextlib.asynccontextmanager
     async def reserve_download(
-        self, size: int, rate: int, *, is_background: bool = False
+        self,
+        size: int,
+        rate: int,
+        *,
+        is_background: bool = False,
+        model: messages.ModelDownload | None = None,
     ) -> AsyncIterator[Transfer]:
         """Versions are served without a core too."""
         number = next(self._numbers)
         if self._outbox is not None:
             with contextlib.suppress(UnavailableError):
-                await self._call_core(messages.ReserveDownload(number, size, rate, is_background))
+                call = messages.ReserveDownload(number, size, rate, is_background, model)
+                await self._call_core(call)
         with self.track_transfer(number, 0) as transfer:
             yield transfer
 

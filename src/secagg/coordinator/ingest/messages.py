@@ -30,10 +30,26 @@ class CompleteUpload(_Call, frozen=True):
     upload: UploadId
 
 
+class ModelDownload(Document, frozen=True, kw_only=True):
+    """What a site states about one blob on its way to a version."""
+
+    site_index: int
+    size: int
+    bytes_left: int
+    """Until the site holds the version, this blob included."""
+    is_sampled: bool
+    """Whether the site trains on that version in the open attempt."""
+    is_resumed: bool = False
+    training_seconds: float = 0.0
+    """Of its latest call of the trainer; 0 if unknown."""
+    upload_rate: int = 0
+
+
 class ReserveDownload(_Call, frozen=True):
     size: int
     rate: int
     is_background: bool = False
+    model: ModelDownload | None = None
 
 
 class CancelCall(Document, frozen=True, tag=True):

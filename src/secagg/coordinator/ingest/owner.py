@@ -15,12 +15,14 @@ from secagg.concurrency import (
     get_monotonic_time,
     run_until_first_raises,
     run_until_first_returns,
+    wait_for_event,
 )
 from secagg.coordinator.http import create_response
 from secagg.coordinator.ingest import messages
 from secagg.coordinator.ingest.bandwidth import ADJUSTMENT_SECONDS, SAMPLE_SECONDS, BandwidthBudget
 from secagg.coordinator.ingest.corruption import CorruptionHistory
 from secagg.coordinator.ingest.cpu_meter import CpuMeter, get_available_fraction
+from secagg.coordinator.ingest.download_pacer import DownloadPacer
 from secagg.coordinator.ingest.messages import Reply, UploadId
 from secagg.coordinator.ingest.mirroring import read_batch
 from secagg.coordinator.ingest.run_ingest import RunIngest
@@ -43,6 +45,10 @@ class IngestOwner:
         self._upload_budget = BandwidthBudget()
         self._download_budget = BandwidthBudget()
         self._download_queue = TransferQueue(self._download_budget)
+        self._download_pacer = DownloadPacer()
+        self._paced_downloads: dict[Hashable, asyncio.Event] = {}
+        """The event is set when the pacer lets the download start."""
+        self._transfers_changed = Notifier()
         self._corruptions = CorruptionHistory()
         self._link_numbers = itertools.count()
         self._worker_cpu_loads: dict[int, float] = {}
@@ -59,13 +65,48 @@ class IngestOwner:
 
     async def run(self) -> NoReturn:
         await run_until_first_raises(
-            self._follow_runs(), self._adjust_budgets(), self._report_corruption()
+            self._follow_runs(),
+            self._adjust_budgets(),
+            self._pace_downloads(),
+            self._report_corruption(),
         )
 
-    async def _report_corruption(self) -> NoReturn:
+    async def _pace_downloads(self) -> NoReturn:
         while True:
+            await self._transfers_changed.wait_until(lambda: self._paced_downloads)
             await asyncio.sleep(SAMPLE_SECONDS)
-            if self._corruptions.is_node_faulty(self._follower.clock.get_time()):
+            if (view := self._follower.view) is not None:
+                now = self._follower.clock.get_time()
+                for key in self._download_pacer.select_downloads(view, now):
+                    self._paced_downloads[key].set()
+
+    async def _wait_for_pacer(
+        self, key: Hashable, call: messages.ReserveDownload, timeout_seconds: float
+    ) -> None:
+        """Raise RequestError with the code BUSY if the site must ask again."""
+        if call.model is None or (view := self._follower.view) is None:
+            return
+        pacer = self._download_pacer
+        if not pacer.add_request(key, call.model, call.rate, view, self._follower.clock.get_time()):
+            return
+        may_start = self._paced_downloads[key] = asyncio.Event()
+        self._transfers_changed.notify()
+        try:
+            await wait_for_event(may_start, timeout_seconds)
+        finally:
+            del self._paced_downloads[key]
+            pacer.remove_request(key)
+        if not may_start.is_set():
+            raise RequestError(ErrorCode.BUSY, "downloads with less slack are ahead; try again")
+
+    async def _report_corruption(self) -> NoReturn:
+        def is_faulty() -> bool:
+            return self._corruptions.is_node_faulty(self._follower.clock.get_time())
+
+        while True:
+            await self._ingest_changed.wait_until(lambda: self._ingest or is_faulty())
+            await asyncio.sleep(SAMPLE_SECONDS)
+            if is_faulty():
                 self._services.health.report_failure("it corrupts the uploads that it stages")
 
     def _report_uploads(self) -> None:
@@ -109,9 +150,15 @@ class IngestOwner:
             ingest.close()
         await ingest.delete_files()
 
+    def _has_transfers(self) -> bool:
+        return not (self._upload_budget.is_idle and self._download_budget.is_idle)
+
     async def _adjust_budgets(self) -> NoReturn:
         meter = CpuMeter()
         while True:
+            if not self._has_transfers():
+                await self._transfers_changed.wait_until(self._has_transfers)
+                meter = CpuMeter()
             await asyncio.sleep(ADJUSTMENT_SECONDS)
             report = self._services.health.report
             cpu_load = report.cpu_load + sum(self._worker_cpu_loads.values())
@@ -152,6 +199,7 @@ class IngestOwner:
             with contextlib.suppress(ConnectionError):
                 await websocket.send_bytes(encode(reply))
             del tasks[call.number]
+            self._transfers_changed.notify()
 
         self._count_workers(1)
         try:
@@ -196,7 +244,8 @@ class IngestOwner:
 
     async def _reserve_download(self, key: Hashable, call: messages.ReserveDownload) -> None:
         state = self._follower.get_loaded_state()
-        settings = state.current_settings
+        settings, requested_at = state.current_settings, get_monotonic_time()
+        await self._wait_for_pacer(key, call, settings.liveness_timeout_seconds)
         age_seconds = (
             self._follower.clock.get_time() - state.attempt.opened_at if state.attempt else 0
         )
@@ -207,7 +256,8 @@ class IngestOwner:
             seconds_left=settings.upload_window_seconds - age_seconds,
             is_background=call.is_background,
         )
-        await self._download_queue.acquire_transfer_slot(request, settings.liveness_timeout_seconds)
+        timeout_seconds = requested_at + settings.liveness_timeout_seconds - get_monotonic_time()
+        await self._download_queue.acquire_transfer_slot(request, timeout_seconds)
 
     def _record_progress(
         self, link_number: int, transfers: list[messages.TransferProgress]
@@ -221,9 +271,14 @@ class IngestOwner:
                 if (ingest := self._find_ingest(item.transfer.run)) is not None:
                     slot = item.transfer.slot
                     ingest.state.record_progress(slot, item.offset, item.byte_count, cluster_time)
+            elif item.byte_count or item.has_ended:
+                self._download_pacer.record_progress(
+                    key, item.offset, cluster_time, has_ended=item.has_ended
+                )
             budget.record_progress(key, item.byte_count, now)
             if item.has_ended:
                 budget.end_transfer(key)
+        self._transfers_changed.notify()
         self._download_queue.start_transfers()
         if self._ingest is not None:
             self._ingest.queue.start_transfers()

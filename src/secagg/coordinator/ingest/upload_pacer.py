@@ -1,29 +1,20 @@
 """Spreads a node's fast uploads over the time that the slowest link needs anyway.
 
 All sites ask at once, but only the slowest links are on the critical path. The others start at the
-constant rate that ends them well before the slowest upload. The schedule uses the rates that sites
-state, so a stalled transfer delays no other. All times are cluster times.
+constant rate that ends them well before the slowest upload. All times are cluster times.
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass
 
+from secagg.coordinator.ingest.rate_reservations import RateReservations
 from secagg.protocol.rounds.pacing import RATE_VARIATION, SLOW_FRACTION
 
 _TARGET_FRACTION = 0.65
 """Of the slowest upload's duration. The rest is for checkpoints and for a failover."""
 _MIN_PHASE_FRACTION = SLOW_FRACTION / 2
 """Of the upload window. A shorter estimate may come from probes that measured only latency."""
-_MAX_RATE_FRACTION = 0.25
-"""Of the node's rate. A faster upload counts at this rate, and for a longer time."""
 _ARRIVAL_SECONDS = 2.0
 """The required rate is unknown until the sites' requests have arrived."""
-
-
-@dataclass(frozen=True)
-class _Reservation:
-    rate: float
-    ends_at: float
 
 
 class UploadPacer:
@@ -40,7 +31,7 @@ class UploadPacer:
         self._min_phase_seconds = _MIN_PHASE_FRACTION * window_seconds
         self.expected_end = deadline
         """The leader's estimate of the slowest upload's end. At the deadline, nothing is paced."""
-        self._reservations: list[_Reservation] = []
+        self._reservations = RateReservations()
 
     def _get_target_time(self) -> float:
         """Return the time by which the paced uploads should end."""
@@ -51,11 +42,8 @@ class UploadPacer:
 
     def _get_required_rate(self, waiting_size: int, now: float) -> float:
         """Return the rate that ends all uploads at the target time, which must be after `now`."""
-        self._reservations = [item for item in self._reservations if item.ends_at > now]
         target_time = self._get_target_time()
-        running_size = sum(
-            item.rate * (min(item.ends_at, target_time) - now) for item in self._reservations
-        )
+        running_size = self._reservations.get_size(now, target_time)
         return (waiting_size + running_size) / (target_time - now)
 
     def can_start(self, size: int, rate: int, waiting_size: int) -> bool:
@@ -68,13 +56,11 @@ class UploadPacer:
         if now < self._started_at + _ARRIVAL_SECONDS:
             return False
         required_rate = self._get_required_rate(waiting_size, now)
-        return sum(item.rate for item in self._reservations) < required_rate
+        return self._reservations.get_rate(now) < required_rate
 
     def record_start(self, size: int, rate: int, waiting_size: int) -> None:
         """The arguments are those of `can_start`."""
         now = self._get_time()
         if not rate or now >= self._get_target_time():
             return
-        max_rate = _MAX_RATE_FRACTION * self._get_required_rate(waiting_size, now)
-        reserved_rate = min(rate, max_rate)
-        self._reservations.append(_Reservation(reserved_rate, now + size / reserved_rate))
+        self._reservations.add_transfer(size, rate, self._get_required_rate(waiting_size, now), now)

@@ -13,16 +13,18 @@ from secagg.coordinator.http import (
     create_response,
     parse_digest,
     parse_integer,
+    parse_range,
     read_body,
     send_blob,
     send_bytes,
 )
 from secagg.coordinator.ingest.client import IngestClient
+from secagg.coordinator.ingest.messages import ModelDownload
 from secagg.coordinator.ledger.messages import LEDGER_PATH
 from secagg.coordinator.models import ModelReader
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.storage_status import build_storage_status
-from secagg.coordinator.worker.admission import get_connection
+from secagg.coordinator.worker.admission import find_site_index, get_connection
 from secagg.coordinator.worker.catch_ups import CatchUpCache
 from secagg.errors import UnavailableError
 from secagg.protocol.manifest import Manifest
@@ -175,10 +177,26 @@ class QueryHandlers:
             return await send_bytes(request, reader)
         if "rate" not in request.query:  # Only a client that states its rate is prepared to wait.
             return await send_blob(request, reader)
-        rate = parse_integer(request, "rate")
+        rate, model = parse_integer(request, "rate"), self._parse_download(request, reader.size)
         # The size of the model also stands for the upload that follows a small delta.
-        async with self._ingest.reserve_download(manifest.model.size, rate) as transfer:
-            return await send_blob(request, reader, transfer.add_bytes)
+        async with self._ingest.reserve_download(manifest.model.size, rate, model=model) as item:
+            return await send_blob(request, reader, item.add_bytes)
+
+    def _parse_download(self, request: web.Request, blob_size: int) -> ModelDownload | None:
+        view = self._services.follower.view
+        index = find_site_index(view.roster, get_connection(request).identity) if view else None
+        start, stop = parse_range(request, blob_size)
+        if index is None or start >= stop:
+            return None
+        return ModelDownload(
+            site_index=index,
+            size=stop - start,
+            bytes_left=max(parse_integer(request, "left", default=0), stop - start),
+            is_sampled="training_ms" in request.query,
+            is_resumed=start > 0,
+            training_seconds=parse_integer(request, "training_ms", default=0) / 1000,
+            upload_rate=parse_integer(request, "upload_rate", default=0),
+        )
 
     async def send_evidence_page(self, request: web.Request) -> web.Response:
         page = await self._list_manifests(request, MAX_EVIDENCE_PAGE_SIZE)

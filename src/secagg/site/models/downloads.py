@@ -46,7 +46,9 @@ class Downloader:
         models: ModelCache,
         observer: SiteObserver,
         is_model_needed: Callable[[], bool],
+        get_training_milliseconds: Callable[[], int] = lambda: 0,
     ) -> None:
+        self._get_training_milliseconds = get_training_milliseconds
         self.target_version: int | None = None
         self.bytes_left = 0
         self.held_digest: bytes | None = None
@@ -240,7 +242,7 @@ class Downloader:
             endpoint,
             "GET",
             step.path,
-            params={"rate": downlink.rate} if size - offset >= MIN_QUEUED_BYTES else None,
+            params=self._describe_download() if size - offset >= MIN_QUEUED_BYTES else None,
             headers={"Range": f"bytes={offset}-{size - 1}"},
             timeout_seconds=max(10.0, 10 * self._connection.heartbeat_seconds),
         ) as response:
@@ -249,6 +251,18 @@ class Downloader:
             await downlink.run_transfer(
                 endpoint, size - offset, self._store_body(step.blob, response.content)
             )
+
+    def _describe_download(self) -> dict[str, int]:
+        """From these values the node decides when the download starts."""
+        link = self._link
+        params = {
+            "rate": link.download.rate,
+            "upload_rate": link.upload.rate,
+            "left": self.bytes_left,
+        }
+        if self._is_model_needed():
+            params["training_ms"] = self._get_training_milliseconds()
+        return params
 
     async def _store_body(self, blob: BlobRef, body: aiohttp.StreamReader) -> None:
         async for chunk in body.iter_any():

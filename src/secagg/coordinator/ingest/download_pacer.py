@@ -1,0 +1,182 @@
+"""Spreads a node's fast downloads over the time that the slowest link needs anyway.
+
+An attempt waits for the report of a site that first downloads on a slow link, and then trains. A
+faster site's download may wait as long as its own training still ends before that. Without a slow
+download, nothing waits. No I/O; the caller passes the cluster time.
+
+Sites state how long they last trained. A site that has never trained is assumed to need as long
+as the longest of those. journal/download-pacing.md has the alternatives.
+"""
+
+import math
+from collections.abc import Hashable
+from dataclasses import dataclass, field
+
+from secagg.coordinator.ingest.messages import ModelDownload
+from secagg.coordinator.ingest.rate_reservations import RateReservations
+from secagg.protocol.rounds.pacing import RATE_VARIATION, SLOW_FRACTION, get_transfer_seconds
+from secagg.protocol.rounds.view import StateView
+
+_MIN_SLOW_FRACTION = SLOW_FRACTION / 3
+"""Of the upload window. Only a download that takes this long lets others wait."""
+_TRAINING_MARGIN = 1.25
+"""Of a waiting site's stated training time."""
+_MIN_STATED_COUNT = 8
+"""Fewer training times say too little about a site that states none."""
+_MIN_RATE = 40e6
+"""In bytes a second. A lower peak would relieve no node's link."""
+_SOCKET_BUFFER_BYTES = 4 * 2**20
+"""A worker counts bytes as sent while they are still in its socket."""
+
+
+@dataclass(eq=False)
+class _SlowDownload:
+    request: ModelDownload
+    rate: int
+    ends_at: float
+    updated_at: float
+    """The time of the last byte, or infinity once the blob is complete."""
+
+
+@dataclass(frozen=True)
+class _WaitingDownload:
+    request: ModelDownload
+    rate: int
+
+    @property
+    def duration_seconds(self) -> float:
+        return get_transfer_seconds((self.request.bytes_left, self.rate))
+
+    def get_latest_start(self, report_time: float, assumed_training_seconds: float) -> float:
+        seconds = _TRAINING_MARGIN * self.request.training_seconds or assumed_training_seconds
+        return report_time - seconds - RATE_VARIATION * self.duration_seconds
+
+
+@dataclass
+class _AttemptState:
+    number: int = 0
+    training_seconds: dict[int, float] = field(default_factory=dict)
+    """By roster index, of the sampled sites that have stated theirs to this node."""
+    reservations: RateReservations = field(default_factory=RateReservations)
+
+
+class DownloadPacer:
+    def __init__(self) -> None:
+        self._attempt = _AttemptState()
+        self._waiting: dict[Hashable, _WaitingDownload] = {}
+        self._slow_downloads: dict[Hashable, _SlowDownload] = {}
+        """They include prefetches, because their sites may be sampled before they end."""
+
+    def add_request(
+        self, key: Hashable, request: ModelDownload, rate: int, view: StateView, now: float
+    ) -> bool:
+        """Return whether the download must wait until `select_downloads` returns its key."""
+        if (attempt := view.state.attempt) is not None and attempt.number != self._attempt.number:
+            self._attempt = _AttemptState(attempt.number)
+        if request.is_sampled and request.training_seconds:
+            self._attempt.training_seconds[request.site_index] = request.training_seconds
+        settings, download = view.state.current_settings, _WaitingDownload(request, rate)
+        self._slow_downloads = {
+            item_key: item
+            for item_key, item in self._slow_downloads.items()
+            if item.request.site_index != request.site_index
+            and now < item.ends_at + settings.round_seconds
+        }
+        if download.duration_seconds >= _MIN_SLOW_FRACTION * settings.upload_window_seconds:
+            ends_at = now + download.duration_seconds
+            self._slow_downloads[key] = _SlowDownload(request, rate, ends_at, now)
+            return False
+        if attempt is None or not (request.is_sampled and rate) or request.is_resumed:
+            return False
+        if download.get_latest_start(attempt.report_deadline, 0.0) <= now:
+            return False
+        if not self._awaits_requests(view, now) and self._estimate_last_report(view, now) <= now:
+            return False
+        self._waiting[key] = download
+        return True
+
+    def remove_request(self, key: Hashable) -> None:
+        self._waiting.pop(key, None)
+
+    def record_progress(
+        self, key: Hashable, sent_size: int, now: float, *, has_ended: bool
+    ) -> None:
+        """Call this when `sent_size` has grown. A download is never expected to end later."""
+        if (download := self._slow_downloads.get(key)) is None:
+            return
+        request = download.request
+        if has_ended and sent_size < request.size:
+            del self._slow_downloads[key]
+            return
+        missing_size = request.bytes_left - sent_size + _SOCKET_BUFFER_BYTES
+        download.ends_at = min(download.ends_at, now + missing_size / download.rate)
+        download.updated_at = math.inf if has_ended else now
+
+    def _awaits_requests(self, view: StateView, now: float) -> bool:
+        """Slow links ask last. They are expected only if one has downloaded recently."""
+        if (attempt := view.state.attempt) is None or not self._slow_downloads:
+            return False
+        return now < attempt.opened_at + attempt.settings.liveness_timeout_seconds / 3
+
+    def _estimate_last_report(self, view: StateView, now: float) -> float:
+        """Return when the last of the slow sites that the attempt can count ends its training.
+
+        Of `count` sites without a training time, the longest is expected at the quantile
+        `count / (count + 1)` of the stated times.
+        """
+        if view.run is None:
+            return now
+        attempt, positions = view.run.attempt, view.run.context.position_by_index
+        stated_seconds = sorted(self._attempt.training_seconds.values()) or [0.0]
+        stall_seconds = 2 * attempt.settings.liveness_timeout_seconds
+        last_report_time, unstated_count = now, 0
+        for download in sorted(self._slow_downloads.values(), key=lambda item: -item.ends_at):
+            request = download.request
+            if (
+                request.site_index not in positions
+                or download.ends_at < attempt.opened_at
+                or download.updated_at < now - stall_seconds
+            ):
+                continue
+            count = 1 + unstated_count
+            report_time = download.ends_at + (
+                request.training_seconds
+                or stated_seconds[(len(stated_seconds) - 1) * count // (count + 1)]
+            )
+            upload = (view.expected_pacing.narrow_upload_size, request.upload_rate)
+            deadline = attempt.upload_deadline - get_transfer_seconds(upload)
+            if report_time <= min(attempt.report_deadline, deadline):
+                last_report_time = max(last_report_time, report_time)
+                unstated_count += not request.training_seconds
+        return last_report_time
+
+    def select_downloads(self, view: StateView, now: float) -> list[Hashable]:
+        """Return the keys of the waiting downloads that start now."""
+        last_report_time = self._estimate_last_report(view, now)
+        stated_seconds = self._attempt.training_seconds.values()
+        assumed_seconds = (
+            max(stated_seconds) if len(stated_seconds) >= _MIN_STATED_COUNT else math.inf
+        )
+
+        def get_latest_start(download: _WaitingDownload) -> float:
+            return download.get_latest_start(last_report_time, assumed_seconds)
+
+        waiting = sorted(self._waiting.items(), key=lambda item: get_latest_start(item[1]))
+        reservations, node_rate, due_count = self._attempt.reservations, _MIN_RATE, 0
+        if not self._awaits_requests(view, now):
+            # The lowest constant rate at which each download starts by its latest start.
+            due_count = sum(get_latest_start(download) <= now for _, download in waiting)
+            size = reservations.get_size(now, math.inf)
+            for index, (_, download) in enumerate(waiting):
+                size += download.request.size
+                if index >= due_count:
+                    end_time = get_latest_start(download) + download.duration_seconds
+                    node_rate = max(node_rate, size / (end_time - now))
+        keys: list[Hashable] = []
+        for key, download in waiting:
+            if len(keys) >= due_count and reservations.get_rate(now) >= node_rate:
+                break
+            reservations.add_transfer(download.request.size, download.rate, node_rate, now)
+            del self._waiting[key]
+            keys.append(key)
+        return keys
