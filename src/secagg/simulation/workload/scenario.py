@@ -1,4 +1,4 @@
-"""The schema, defaults and validation of a scenario file. contributing/simulation.md lists the keys."""
+"""The schema and validation of a scenario file. contributing/simulation.md lists the keys."""
 
 import math
 import tomllib
