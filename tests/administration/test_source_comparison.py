@@ -136,6 +136,15 @@ def test_recover_ignores_entries_of_a_branch_that_the_backup_has_left(node, back
     assert read_stored_state(node).settings.round_seconds != 45.0
 
 
+def test_recover_reads_a_backup_that_was_killed_after_its_index(node, backup):
+    roll_back_ledger(node)
+    backup.ledger.write_released(read_head(node).id)
+
+    run_recover(node, None, [backup.path])
+
+    assert read_version(node) == HEAD_VERSION
+
+
 def test_repeated_recover_keeps_the_versions_that_a_killed_one_has_copied(node, backup):
     roll_back_ledger(node)
     run_recover(node)
@@ -146,9 +155,22 @@ def test_repeated_recover_keeps_the_versions_that_a_killed_one_has_copied(node, 
     assert read_version(node) == HEAD_VERSION
 
 
-def test_two_unused_recoveries_restore_no_discarded_version(node, backup):
+def test_offered_versions_override_a_used_recovery_that_never_saw_them(node, backup):
+    roll_back_ledger(node)
+    run_recover(node)
+    write_records(node, {})
+
+    assert not run_recover(node, None, [backup.path])
+
+    assert read_version(node) == HEAD_VERSION
+
+
+@pytest.mark.parametrize("is_used", [False, True])
+def test_later_recovery_restores_no_discarded_version(node, backup, is_used):
     run_recover(node, EARLIER_VERSION, accepts_disclosure=True)
     run_recover(node)
+    if is_used:
+        write_records(node, {})
 
     assert f"up to version {HEAD_VERSION} " in run_recover(node, None, [backup.path])
 

@@ -12,7 +12,7 @@ from secagg.configuration import Genesis
 from secagg.protocol.rounds.state import ClusterState, get_roster_key, get_version_key
 from secagg.protocol.wire import create_blob_ref, decode, encode
 from tests.integration.base_case import ALL_SITES
-from tests.support.commands import read_error_output, read_json_output, run_command
+from tests.support.commands import read_json_output, run_command
 from tests.support.directories import hash_files
 from tests.support.killed_programs import kill_at_each_step
 from tests.support.ledger_files import read_stored_state, write_records
@@ -106,8 +106,9 @@ def test_backup_from_before_the_return_discards_no_version(extract_federation, t
     shutil.rmtree(node.ledger_directory)
     restore_archived_store(node)
     train_one_version(deployment)
+    expected_head = read_stored_state(node).head
 
-    output = read_error_output("coordinator", "recover", node.path, "--from", backup_path, "--yes")
+    run_command("coordinator", "recover", node.path, "--from", backup_path, "--yes")
 
-    assert "does not continue this disk's history" in " ".join(output.split())
+    assert read_stored_state(node).head == expected_head
     assert read_stored_state(node).head_manifest.version == HEAD_VERSION + 1

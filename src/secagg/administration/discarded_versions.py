@@ -11,7 +11,7 @@ from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.membership import verify_policy, verify_roster
 from secagg.protocol.operations import AuditRecord
 from secagg.protocol.rounds.state import ClusterState, get_audit_key
-from secagg.protocol.wire import decode, encode
+from secagg.protocol.wire import encode
 
 
 @dataclass(frozen=True)
@@ -53,9 +53,8 @@ class DiscardVersions:
         return {get_audit_key(record.sequence_number): encode(record)}
 
 
-def is_version_discarded(encoded_record: bytes, version: int, job: str = DEFAULT_JOB) -> bool:
+def is_version_discarded(record: AuditRecord, version: int, job: str = DEFAULT_JOB) -> bool:
     """Whether this record of the command log gives up `version`."""
-    record = decode(encoded_record, AuditRecord)
     if record.command != DiscardVersions.__name__ or record.values.get("job", DEFAULT_JOB) != job:
         return False
     kept_version, newest_version = record.values["version"], record.values["newest_version"]

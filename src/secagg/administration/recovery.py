@@ -134,14 +134,15 @@ async def recover_from_disk(
         migrate_stopped_replica(node)
         node.data_directory.mkdir(mode=0o700, exist_ok=True)
         survey = await survey_replicas(node)
-        summaries = dict(survey.peer_summaries)
+        summaries = {}
         for path, ledger in zip(source_paths, offered, strict=True):
             summaries[str(path)] = summarize_source(path, ledger)
             _check_federation(node, path, ledger, summaries[str(path)])
         file_ids = [key for item in (open_node_ledger(node), *offered) for key in item.list_ids()]
         async with open_entry_pool(node, offered, survey) as pool:
-            choice = await choose_history(node, pool, survey.own_summary, summaries, file_ids)
+            choice = await choose_history(node, pool, survey, summaries, file_ids)
             source, losses = choice.history, choice.losses
+            other_summaries = [*survey.peer_summaries.values(), *summaries.values()]
             for path in source_paths:
                 with contextlib.suppress(ConfigurationError):  # It may hold only entries.
                     copy_missing_blobs(path, node)
@@ -156,7 +157,7 @@ async def recover_from_disk(
                 discard.require_acceptance(node.config, state.signed_policy, roster)
             confirm(Findings(final_version, newest_version, losses, survey.unreachable_names))
             return await _commit_recovery(
-                node, source, continuation, survey, summaries.values(), discard
+                node, source, continuation, survey, other_summaries, discard
             )
 
 

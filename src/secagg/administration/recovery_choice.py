@@ -6,8 +6,7 @@ nobody has used outranks every source that it never saw. So the highest entry is
 candidate, and the sources' heads are then compared by their versions and commands.
 """
 
-import itertools
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -18,7 +17,7 @@ from secagg.administration.recovery_losses import (
     describe_gap,
     describe_lost_successor,
 )
-from secagg.administration.recovery_sources import EntryPool
+from secagg.administration.recovery_sources import EntryPool, Survey
 from secagg.cluster.rebuild_rules import (
     LedgerSummary,
     is_recovery_entry,
@@ -65,11 +64,14 @@ class SourceHistory:
         return self.state.head_manifest.version
 
     @cached_property
-    def commands(self) -> frozenset[tuple[int, float]]:
-        """The sequence number and the time of each command, which no change of format alters."""
+    def commands(self) -> dict[tuple[int, float], AuditRecord]:
+        """By sequence number and time, which no change of the format alters."""
         values = (item for key, item in self.records.items() if key.startswith(AUDIT_PREFIX))
         records = (wire.decode(value, AuditRecord) for value in values)
-        return frozenset((record.sequence_number, record.time) for record in records)
+        return {(record.sequence_number, record.time): record for record in records}
+
+    def list_commands_beyond(self, other: "SourceHistory") -> list[AuditRecord]:
+        return [record for key, record in self.commands.items() if key not in other.commands]
 
     def has_versions_of(self, state: ClusterState) -> bool:
         """A manifest that a gap has lost counts as equal, because the gap is reported anyway."""
@@ -77,10 +79,14 @@ class SourceHistory:
         manifest = self.records.get(get_version_key(version), state.head)
         return version <= self.version and manifest == state.head
 
-    def is_extension_of(self, other: "SourceHistory") -> bool:
-        """Whether this has the versions of `other`, and further versions or further commands."""
-        has_more = self.version > other.version or self.commands > other.commands
-        return has_more and self.has_versions_of(other.state)
+    def can_replace(self, other: "SourceHistory") -> bool:
+        """Whether this extends `other` by commands, or by versions that it has not discarded."""
+        if not self.has_versions_of(other.state):
+            return False
+        if self.version == other.version:
+            return self.commands.keys() > other.commands.keys()
+        commands = other.list_commands_beyond(self)
+        return not any(is_version_discarded(record, self.version) for record in commands)
 
 
 @dataclass(frozen=True)
@@ -114,18 +120,19 @@ def read_source_history(
 async def choose_history(
     node: NodeDirectory,
     pool: EntryPool,
-    own_summary: LedgerSummary,
-    other_summaries: Mapping[str, LedgerSummary],
+    survey: Survey,
+    offered_summaries: Mapping[str, LedgerSummary],
     file_ids: Sequence[EntryId],
 ) -> Choice:
-    """The keys of `other_summaries` name the sources. `file_ids` are those of their entry files."""
+    """The keys of `offered_summaries` are paths. `file_ids` are those of all entry files."""
 
     async def load_history(header: EntryHeader) -> SourceHistory:
         head = await pool.load_entry(header.id)
         return read_source_history(node, head, await pool.load_chain(header), pool.read_entry)
 
-    summaries = {_OWN_NAME: own_summary, **other_summaries}
-    plan = plan_recovery(own_summary, other_summaries.values())
+    other_summaries = {**survey.peer_summaries, **offered_summaries}
+    summaries = {_OWN_NAME: survey.own_summary, **other_summaries}
+    plan = plan_recovery(survey.own_summary, other_summaries.values())
     if plan.head is None:
         raise ConfigurationError(
             f"{node.data_directory} holds no cluster state; choose another replica, offer a disk "
@@ -139,9 +146,11 @@ async def choose_history(
         head = select_head(set(list_head_candidates(summary)) - rejected)
         if head == plan.head:
             histories[name] = highest
-        elif head and (head.chain_tip not in ancestor_ids or is_recovery_entry(plan.head)):
+        elif head and (
+            head.chain_tip not in ancestor_ids or head.recovery_ids != plan.head.recovery_ids
+        ):
             histories[name] = await load_history(head)
-    chosen = _select_longest(highest, list(histories.values()))
+    chosen = _select_longest(highest, histories, offered_summaries.keys())
     _require_own_history(node, chosen)
 
     losses = [describe_gap(gap, chosen.records, pool.read_entry) for gap in chosen.chain.gaps[::-1]]
@@ -161,28 +170,26 @@ async def choose_history(
     return Choice(chosen, losses, tuple(revocations))
 
 
-def _select_longest(highest: SourceHistory, histories: Sequence[SourceHistory]) -> SourceHistory:
-    """A recovery that has taken effect is final, so only heads with the same recoveries compete."""
-    regular = [item for item in histories if not is_recovery_entry(item.head.header)]
-    is_unused_recovery = is_recovery_entry(highest.head.header)
+def _select_longest(
+    highest: SourceHistory, histories: Mapping[str, SourceHistory], offered_names: Collection[str]
+) -> SourceHistory:
+    """Return `highest`, or a history that has all of its versions and more.
+
+    A recovery that has taken effect is final for the replicas that missed it. Only later versions
+    that the operator offers override it.
+    """
+    regular = {
+        key: item for key, item in histories.items() if not is_recovery_entry(item.head.header)
+    }
     longest = highest
-    if is_unused_recovery:
-        longest = max(regular, key=lambda item: item.head.header.position, default=highest)
-    for item in regular:
-        if item.head.recovery_ids == longest.head.recovery_ids and item.is_extension_of(longest):
+    if is_recovery_entry(highest.head.header):
+        longest = max(regular.values(), key=lambda item: item.head.header.position, default=highest)
+    for name, item in regular.items():
+        is_same_recovery = item.head.recovery_ids == longest.head.recovery_ids
+        is_offered_version = name in offered_names and item.version > longest.version
+        if (is_same_recovery or is_offered_version) and item.can_replace(longest):
             longest = item
-    if is_unused_recovery and (
-        not longest.is_extension_of(highest) or _has_discarded(highest, longest.version)
-    ):
-        return highest
-    return longest
-
-
-def _has_discarded(history: SourceHistory, version: int) -> bool:
-    """Whether one of the unused recoveries at the end of `history` was told to drop `version`."""
-    headers = itertools.takewhile(is_recovery_entry, reversed(history.chain.headers))
-    keys = (key for item in headers for key in item.record_keys if key.startswith(AUDIT_PREFIX))
-    return any(is_version_discarded(history.records[key], version) for key in keys)
+    return longest if longest.can_replace(highest) else highest
 
 
 def _describe_surplus(name: str, other: SourceHistory, chosen: SourceHistory) -> str | None:
@@ -192,7 +199,7 @@ def _describe_surplus(name: str, other: SourceHistory, chosen: SourceHistory) ->
             f"{subject} has versions up to version {other.version} of a branch that this recovery "
             "does not continue. `secagg restore` with a backup of that branch returns to them."
         )
-    if command_count := len(other.commands - chosen.commands):
+    if command_count := len(other.list_commands_beyond(chosen)):
         return (
             f"{subject} has {command_count} command(s) of a branch that this recovery does not "
             "continue. Check `secagg settings show` afterwards, and repeat them."

@@ -120,11 +120,11 @@ def open_offered_ledger(path: Path) -> LedgerDirectory:
 
 
 def summarize_source(path: Path, ledger: LedgerDirectory) -> LedgerSummary:
-    """A backup ends with its released entry. Higher ones are of another branch, or incomplete."""
+    """A backup ends with the head of its index. Higher entries are foreign or incomplete."""
     headers = ledger.read_headers()
-    released_id = ledger.read_released()
-    if Backup(path).has_index() and released_id in headers:
-        return summarize_ledger(ledger, [headers[released_id]])
+    with contextlib.suppress(ConfigurationError):  # It is no backup, or has lost its index.
+        if (head_id := Backup(path).read_index().head_entry) and head_id in headers:
+            return LedgerSummary(headers=(headers[head_id],), has_ledger=True)
     return summarize_ledger(ledger, headers.values())
 
 
