@@ -21,6 +21,7 @@ from secagg.cluster.migration.export import DamagedStoreError
 from secagg.cluster.migration.files import get_etcd_directory, get_guard_path, has_released_store
 from secagg.cluster.migration.guards import Guard, select_current_guards, verify_progress
 from secagg.cluster.migration.log_position import read_log_position
+from secagg.cluster.migration.peer_ledgers import require_ledger_version
 from secagg.cluster.status import read_supervisor_status
 from secagg.errors import UnavailableError
 from secagg.protocol.rounds.state import get_version_key
@@ -222,6 +223,49 @@ def test_last_write_survives_a_rolled_back_disk_beside_a_lagging_one(
         wait_until(lambda: not has_released_store(nodes[0]), "replica-1 has migrated")
 
     assert read_all_records(nodes[0]).get("secagg/last-write") == b"confirmed"
+
+
+@pytest.mark.parametrize("has_served", [False, True], ids=["interrupted", "returned"])
+def test_ledger_of_an_earlier_upgrade_does_not_replace_later_stores(extract_federation, has_served):
+    """replica-1 keeps its ledger, while the previous release commits a write on the others."""
+    deployment = extract_federation(3, 3)
+    outdated, *others = deployment.cluster.nodes.values()
+    if has_served:
+        deployment.cluster.start_all_nodes()
+        assert_whole_history(deployment)
+    else:
+        deployment.cluster.start_nodes("replica-2", "replica-3")
+        command = [sys.executable, "-c", KILL_PREAMBLE + MIGRATION_PROGRAM, "-1", outdated.path]
+        subprocess.run(command, check=True, timeout=180)
+    deployment.cluster.kill_nodes(*deployment.cluster.nodes)
+    for node in others:
+        restore_released_files(node)
+    asyncio.run(commit_released_record(others, "secagg/last-write", b"confirmed"))
+
+    with deployment:
+        assert_whole_history(deployment)
+        for node in (outdated, *others):
+            wait_until(
+                lambda node=node: (
+                    not has_released_store(node)
+                    and read_all_records(node).get("secagg/last-write") == b"confirmed"
+                ),
+                f"{node.config.name} has the write",
+            )
+
+
+def test_export_never_discards_a_version_of_another_ledger(extract_federation):
+    deployment = extract_federation(3, 3)
+    with deployment:
+        assert_whole_history(deployment)
+    node = deployment.cluster.nodes["replica-1"]
+    ledger, records = open_node_ledger(node), read_all_records(node)
+    head = ledger.read_entry(ledger.read_released())
+
+    require_ledger_version(records, head, ["replica-1"])
+    del records[get_version_key(HEAD_VERSION)]
+    with pytest.raises(UnavailableError, match=f"lacks version {HEAD_VERSION} of the ledger on"):
+        require_ledger_version(records, head, ["replica-1"])
 
 
 def test_most_recent_log_on_which_etcd_exits_does_not_block_the_migration(extract_federation):

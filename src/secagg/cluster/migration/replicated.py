@@ -7,7 +7,8 @@ A rolled-back disk would vote for a log that lacks the last writes, so only the 
 campaign.
 
 The first of them by name exports the records and commits its ledger. Each of the others copies that
-ledger, so only one export ever becomes visible, however often a replica is killed.
+ledger, so only one export ever becomes visible, however often a replica is killed. If the previous
+release has served since that export, the remaining stores are exported again.
 """
 
 import asyncio
@@ -44,9 +45,15 @@ from secagg.cluster.migration.guards import (
     verify_progress,
 )
 from secagg.cluster.migration.log_position import read_log_position
+from secagg.cluster.migration.peer_ledgers import (
+    StorePosition,
+    complete_export,
+    is_current_export,
+    require_ledger_version,
+)
 from secagg.cluster.peer_messages import Request
 from secagg.cluster.peers import SUMMARY_TIMEOUT_SECONDS, PeerClient, serve_peers
-from secagg.cluster.rebuild_rules import LedgerSummary
+from secagg.cluster.rebuild_rules import LedgerSummary, get_majority_size, is_recovery_entry
 from secagg.cluster.status import StatusWriter, SupervisorState
 from secagg.concurrency import run_in_thread_to_completion, run_until_first_returns
 from secagg.configuration import NodeDirectory
@@ -80,6 +87,16 @@ class MigrationReport(msgspec.Struct, frozen=True):
     has_log: bool
     log_position: tuple[int, int]
     """The term and the index of the last entry. The highest log has every committed entry."""
+    store_position: StorePosition
+    """Unlike `log_position`, it stays if etcd exits on the store."""
+
+
+def _select_ledgers(summaries: Mapping[str, LedgerSummary]) -> dict[str, LedgerSummary]:
+    return {name: summary for name, summary in summaries.items() if summary.has_ledger}
+
+
+def _get_positions(reports: Mapping[str, MigrationReport]) -> dict[str, StorePosition]:
+    return {name: report.store_position for name, report in reports.items()}
 
 
 class ReplicatedMigration:
@@ -93,7 +110,11 @@ class ReplicatedMigration:
         # On a directory without a log, etcd would start a new, empty cluster.
         has_log = any(files.get_etcd_directory(node).glob("member/wal/*.wal"))
         log_position = read_log_position(files.get_etcd_directory(node))
-        self._report = MigrationReport(read_guard(node), has_log, log_position)
+        guard = read_guard(node)
+        position = (
+            StorePosition() if guard.is_new else StorePosition(guard.generation, log_position)
+        )
+        self._report = MigrationReport(guard, has_log, log_position, position)
         self._peers = PeerClient(node.config, create_peer_client_context(node))
 
     async def run(self) -> None:
@@ -134,9 +155,16 @@ class ReplicatedMigration:
     async def _obtain_entries(self) -> list[Entry]:
         while True:
             reports, summaries = await self._survey_peers()
-            if ledgers := {name: item for name, item in summaries.items() if item.has_ledger}:
-                return await self._copy_chain(ledgers)
-            if absent_names := sorted(set(self._replica_names) - reports.keys() - summaries.keys()):
+            ledgers = _select_ledgers(summaries)
+            head = await self._fetch_head(ledgers)
+            absent_names = sorted(set(self._replica_names) - reports.keys() - summaries.keys())
+            if head is not None and (
+                len(ledgers) >= get_majority_size(len(self._replica_names))
+                or is_recovery_entry(head.header)
+                or (not absent_names and is_current_export(head, _get_positions(reports)))
+            ):
+                return await self._copy_chain(head, ledgers)
+            if absent_names:
                 self._status.set_status(
                     SupervisorState.WAITING,
                     "the store of the previous release is converted once every replica runs this "
@@ -144,37 +172,42 @@ class ReplicatedMigration:
                     "good, start its successor from `secagg coordinator replace`",
                 )
                 await asyncio.sleep(_POLL_SECONDS)
-            elif entries := await self._run_released_cluster(reports, summaries.keys()):
-                return entries
+            elif entries := await self._run_released_cluster(reports, summaries):
+                return complete_export(entries, _get_positions(reports), ledgers.values())
 
-    async def _copy_chain(self, summaries: Mapping[str, LedgerSummary]) -> list[Entry]:
+    async def _fetch_head(self, ledgers: Mapping[str, LedgerSummary]) -> Entry | None:
+        head = select_head(header for item in ledgers.values() for header in item.headers)
+        return (await self._peers.fetch_chain_page(ledgers, head.id))[0] if head else None
+
+    async def _copy_chain(self, head: Entry, source_names: Collection[str]) -> list[Entry]:
         """Return a peer's export. A cluster that has moved on is joined with an empty ledger."""
-        head = select_head(header for item in summaries.values() for header in item.headers)
         entries: list[Entry] = []
-        entry_id: EntryId | None = head.id if head and head.id.generation == 0 else None
+        entry_id: EntryId | None = head.id if head.generation == 0 else None
         while entry_id is not None:
-            entries += await self._peers.fetch_chain_page(summaries, entry_id)
+            entries += await self._peers.fetch_chain_page(source_names, entry_id)
             entry_id = entries[-1].previous
         return entries[::-1]
 
     async def _run_released_cluster(
-        self, reports: Mapping[str, MigrationReport], empty_names: Collection[str]
+        self, reports: Mapping[str, MigrationReport], summaries: Mapping[str, LedgerSummary]
     ) -> list[Entry] | None:
         """Return the export, or None once a replica has left the migration or has entered it."""
-        if not empty_names and all(report.guard.is_new for report in reports.values()):
+        if not summaries and all(report.guard.is_new for report in reports.values()):
             return create_initial_entries(self._node)
+        ledgers = _select_ledgers(summaries)
         guards = {name: report.guard for name, report in reports.items()}
         current = select_current_guards(guards, len(self._replica_names))
         member_names = [name for name in sorted(current) if reports[name].has_log]
         is_lagging = any(
             reports[name].log_position > self._report.log_position for name in member_names
         )
+        is_exporter = self._name == min(reports)
 
         async def wait_for_change() -> None:
             while True:
                 await asyncio.sleep(_POLL_SECONDS)
-                new_reports, summaries = await self._survey_peers()
-                if new_reports != reports or any(item.has_ledger for item in summaries.values()):
+                new_reports, new_summaries = await self._survey_peers()
+                if new_reports != reports or _select_ledgers(new_summaries) != ledgers:
                     return
 
         self._status.set_status(
@@ -183,7 +216,7 @@ class ReplicatedMigration:
         return await run_until_first_returns(
             wait_for_change(),
             *([self._run_etcd(is_lagging)] if self._name in member_names else []),
-            *([self._export_entries(member_names, guards)] if self._name == min(reports) else []),
+            *([self._export_entries(member_names, guards, ledgers)] if is_exporter else []),
         )
 
     async def _run_etcd(self, is_lagging: bool) -> NoReturn:
@@ -210,7 +243,10 @@ class ReplicatedMigration:
             await asyncio.sleep(_RETRY_SECONDS)
 
     async def _export_entries(
-        self, member_names: Collection[str], guards: Mapping[str, Guard]
+        self,
+        member_names: Collection[str],
+        guards: Mapping[str, Guard],
+        outdated_ledgers: Mapping[str, LedgerSummary],
     ) -> list[Entry]:
         """Try again after damage, because a member that answers later may have intact records."""
         while True:
@@ -218,10 +254,12 @@ class ReplicatedMigration:
                 revision, copies = await self._read_members(member_names)
                 records = merge_copies(copies)
                 verify_progress(guards, len(self._replica_names), revision, count_versions(records))
+                if records and (head := await self._fetch_head(outdated_ledgers)):
+                    require_ledger_version(records, head, outdated_ledgers)
                 if not records and files.has_only_initial_blobs(self._node):
                     return create_initial_entries(self._node)
                 return await asyncio.to_thread(create_entries, records, self._replica_names)
-            except DamagedStoreError as error:
+            except (DamagedStoreError, UnavailableError) as error:
                 self._report_wait(str(error))
                 await asyncio.sleep(_RETRY_SECONDS)
 

@@ -1,0 +1,78 @@
+"""Whether a peer's ledger replaces the released stores. Nothing here does I/O.
+
+A ledger may be left over from an earlier upgrade, after which the previous release has served
+again. So one replica's ledger alone is never a reason to give up a store.
+"""
+
+from collections.abc import Collection, Mapping, Sequence
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from secagg.cluster.rebuild_rules import (
+    RANDOM_ID_BYTES,
+    LedgerSummary,
+    create_recovery_id,
+    merge_recovery_ids,
+)
+from secagg.errors import UnavailableError
+from secagg.protocol.rounds.state import get_version_key
+from secagg.protocol.rounds.upgrade import upgrade_state
+from secagg.storage.ledger.entry import Entry
+
+
+class StorePosition(NamedTuple):
+    """How far one replica's released store has got. The defaults stand for an empty disk."""
+
+    generation: int = 0
+    log_position: tuple[int, int] = (0, 0)
+
+    def has_advanced_from(self, earlier: "StorePosition") -> bool:
+        """A store that has only lost data has not. A lost `guard.json` reads as generation 0."""
+        is_other_cluster = self.generation not in (earlier.generation, 0)
+        return is_other_cluster or self.log_position > earlier.log_position
+
+
+def is_current_export(head: Entry, positions: Mapping[str, StorePosition]) -> bool:
+    """`positions` must include every replica that still has a released store."""
+    if head.generation != 0:
+        return False
+    exported = msgspec.msgpack.decode(head.nonce or b"\x80", type=dict[str, StorePosition])
+    return not any(
+        position.has_advanced_from(exported.get(name, StorePosition()))
+        for name, position in positions.items()
+    )
+
+
+def complete_export(
+    entries: Sequence[Entry],
+    positions: Mapping[str, StorePosition],
+    outdated_summaries: Collection[LedgerSummary],
+) -> list[Entry]:
+    """Record `positions` in the head, and let it outrank outdated ledgers as a recovery does."""
+    used_positions = {name: item for name, item in positions.items() if item != StorePosition()}
+    if not used_positions:  # Each replica of a cluster that never ran creates the same genesis.
+        return list(entries)
+    head = replace(entries[-1], nonce=msgspec.msgpack.encode(used_positions, order="sorted"))
+    if outdated_summaries and len(entries) > 1:  # A genesis would read as an unused recovery.
+        known_ids = merge_recovery_ids(item for s in outdated_summaries for item in s.headers)
+        new_id = create_recovery_id(0, head.id.digest[:RANDOM_ID_BYTES])
+        head = replace(head, recovery_ids=tuple(sorted({*known_ids, new_id})))
+    return [*entries[:-1], head]
+
+
+def require_ledger_version(
+    records: Mapping[str, bytes], head: Entry, holder_names: Collection[str]
+) -> None:
+    """Only the operator knows whether a return to the previous release gave up that version."""
+    state = upgrade_state(head.state).state
+    version = state.head_manifest.version
+    if records.get(get_version_key(version)) != state.head:
+        names = ", ".join(sorted(holder_names))
+        raise UnavailableError(
+            f"the store of the previous release lacks version {version} of the ledger on {names}, "
+            "and nothing was changed. If that ledger is outdated, stop its replica, move "
+            "data/ledger out of the node's directory, and start it. To keep that ledger instead, "
+            "stop its replica, and run `secagg coordinator recover` there"
+        )
