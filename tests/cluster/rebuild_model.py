@@ -9,11 +9,11 @@ Every decision comes from `secagg.cluster.rebuild_rules`. The model supplies the
 - Each step is one replica's durable write or one message, and any step may be omitted for ever,
   which is a crash before it. A restart is part of that replica's next step.
 - A minority of the disks is faulty. Such a disk returns its `disk` mask and any other entries. Once
-  it has caught up, any other disk may take its place.
+  it has caught up, it is intact, and any disk may take its place, then or later.
 - One participant of a rebuild may have run again since it was read. It then contributes any
   entries and never confirms.
-- One participant may be unable to store, and only confirms. It then counts as faulty, unless the
-  head is released, is the newest entry, and no replica runs that could commit another.
+- One participant may be unable to store, and only confirms. Its disk stays intact.
+- The supervisor of each intact disk has verified it, which only permits more rebuilds.
 - `recover` first copies a chain and then writes its entry, and may crash in between or before it
   creates its token. The token may also never be used, as after a reboot.
 - A disk that missed a recovery counts as faulty until it has caught up. Alternatively it is intact,
@@ -49,6 +49,7 @@ class Safeguard(enum.Enum):
     STORE_CHAIN = "A replica stores the chain before it acknowledges an entry."
     FENCE_GENERATION = "A replica acknowledges only entries of the generation in which it runs."
     COUNT_VOTERS = "Only members of both an entry and its predecessor count."
+    REMOVE_IN_TWO_STEPS = "A replica stops voting one entry before it stops being a member."
     FIX_QUORUM_ONCE = "The token of a recovery names one majority, and never another."
 
 
@@ -60,6 +61,8 @@ class Bounds(NamedTuple):
     has_stale_offers: bool = True
     has_full_disks: bool = True
     removed: Safeguard | None = None
+    has_all_members: bool = True
+    """Otherwise the initial entry omits one replica, whose disk is intact."""
 
 
 class Entry(NamedTuple):
@@ -81,6 +84,8 @@ class Replica(NamedTuple):
     member_of: int
     voter_of: int
     """The entries that count its acknowledgement, and the start entries that need it."""
+    listed_voter_of: int
+    """The entries that name it as a voter. Unlike `voter_of`, it keeps the complete ones."""
     acknowledged: int = 0
     """Only of entries that are not yet complete."""
     offers: int = 0
@@ -155,32 +160,40 @@ def create_initial_state(bounds):
     genesis = Entry(1, 1, (rules.create_recovery_id(0, b"\0"),), True, 0, 1, 0)
     faulty_count = replica_count // 2
     replicas = [
-        Replica(index < faulty_count, int(index >= faulty_count), 0, 1, 1)
+        Replica(index < faulty_count, int(index >= faulty_count), 0, 1, 1, 1)
         for index in range(replica_count)
     ]
+    if not bounds.has_all_members:
+        replicas[-1] = replicas[-1]._replace(member_of=0, voter_of=0, listed_voter_of=0)
     return normalize_state(
         State((genesis,), tuple(replicas), requires_all=bounds.removed is not Safeguard.CONFIRM_ALL)
     )
 
 
 @functools.lru_cache(1 << 16)
-def create_headers(entries, memberships):
+def create_headers(entries, memberships, votes):
+    def list_names(masks, index):
+        return tuple(NAMES[i] for i, mask in enumerate(masks) if mask >> index & 1)
+
     return tuple(
         EntryHeader(
             EntryId(entry.generation, entry.offset, bytes([index])),
             entry.recovery_ids,
-            tuple(NAMES[i] for i, mask in enumerate(memberships) if mask >> index & 1),
+            list_names(memberships, index),
             None,
             True,
             (),
             (),
+            voters=list_names(votes, index),
         )
         for index, entry in enumerate(entries)
     )
 
 
 def get_headers(state):
-    return create_headers(state.entries, tuple(item.member_of for item in state.replicas))
+    memberships = tuple(item.member_of for item in state.replicas)
+    votes = tuple(item.listed_voter_of for item in state.replicas)
+    return create_headers(state.entries, memberships, votes)
 
 
 def get_index(header):
@@ -199,9 +212,11 @@ def append_entry(state, parent_index, members, voters, **fields):
         chain=parent.chain | parent.has_records << parent_index,
         **fields,
     )
+    listed_voters = voters if entry.start != index else members
     replicas = tuple(
         item._replace(
             member_of=item.member_of | (i in members) << index,
+            listed_voter_of=item.listed_voter_of | (i in listed_voters) << index,
             voter_of=item.voter_of | (i in voters) << index,
         )
         for i, item in enumerate(state.replicas)
@@ -252,14 +267,16 @@ class Model:
             if not state.complete >> tail & 1:
                 continue
             current = {i for i in self._indexes if state.replicas[i].member_of >> tail & 1}
-            changes = [current ^ {i} for i in self._indexes]
-            for members in [current, *(m for m in changes if len(m) >= self._majority_size)]:
-                voters = members & current if self._has(Safeguard.COUNT_VOTERS) else self._indexes
+            voting = {i for i in current if state.replicas[i].listed_voter_of >> tail & 1}
+            changes = [current ^ {i} for i in self._indexes] if voting == current else [voting]
+            for target in [current, *(m for m in changes if len(m) >= self._majority_size)]:
+                members = target | voting if self._has(Safeguard.REMOVE_IN_TWO_STEPS) else target
+                voters = target & current if self._has(Safeguard.COUNT_VOTERS) else self._indexes
                 offset = state.entries[tail].offset + 1
                 successor = append_entry(
-                    state, tail, members, voters, offset=offset, has_records=members == current
+                    state, tail, members, voters, offset=offset, has_records=target == current
                 )
-                yield f"commit {len(state.entries)} with members {sorted(members)}", successor
+                yield f"commit {len(state.entries)} toward the members {sorted(target)}", successor
 
     def _write_entries(self, state, index, mask, *, is_partial=False):
         replica = state.replicas[index]
@@ -333,6 +350,8 @@ class Model:
             return state
         if entry.offset == 0 and index < released.start:
             return state  # A delayed launch. A majority has left it, so it releases nothing.
+        if released.history >> index & 1:
+            return state  # An absent member's late acknowledgement of an entry that a rebuild kept
         if (recovery := self._find_adopted_recovery(state, index, f"entry {index}")) is not None:
             return self._adopt_recovery(state, index, recovery)
         return state._replace(released=index) if entry.offset else state
@@ -428,6 +447,9 @@ class Model:
 
     def _move_fault(self, state):
         """A faulty replica that runs has copied the released tail and its peers' rejections."""
+        has_spare_fault = sum(item.is_faulty for item in state.replicas) < len(self._names) // 2
+        if has_spare_fault and not list_recoveries(state):
+            yield from self._break_disks(state)
         start = state.entries[state.released].start
         if state.is_damaged or not state.complete >> start & 1:
             return
@@ -440,19 +462,21 @@ class Model:
         if any(r.is_wiped or (adopted & ~r.disk and not r.is_faulty) for r in state.replicas):
             return
         rejections = functools.reduce(int.__or__, (item.rejections for item in state.replicas))
-        repaired_states = []
-        if sum(item.is_faulty for item in state.replicas) < len(self._names) // 2:
-            repaired_states.append(state)
+        if has_spare_fault:
+            yield from self._break_disks(state)
         for i, replica in enumerate(state.replicas):
             if replica.is_faulty and replica.running == start:
                 disk = replica.disk | get_stored_mask(state, state.released)
                 changes = {"disk": disk, "rejections": rejections, "is_wiped": False}
-                repaired_states.append(update_replica(state, i, is_faulty=False, **changes))
-        for repaired in repaired_states:
-            for i, replica in enumerate(state.replicas):
-                if not (replica.is_faulty or self._holds_unused_recovery(state, replica)):
-                    broken = update_replica(repaired, i, is_faulty=True, disk=0, rejections=0)
-                    yield f"replica {i} becomes faulty instead of a repaired one", broken
+                repaired = update_replica(state, i, is_faulty=False, **changes)
+                yield f"replica {i} is repaired", repaired
+                yield from self._break_disks(repaired)
+
+    def _break_disks(self, state):
+        for i, replica in enumerate(state.replicas):
+            if not (replica.is_faulty or self._holds_unused_recovery(state, replica)):
+                broken = update_replica(state, i, is_faulty=True, disk=0, rejections=0)
+                yield f"replica {i} becomes faulty, and any repaired one is intact", broken
 
     def _holds_unused_recovery(self, state, replica):
         """Losing that entry undoes the command, which the search covers by omitting it."""
@@ -469,6 +493,7 @@ class Model:
             extra_masks = [0, *self._generator.sample(extra_masks, 2)]
         rejected_ids = frozenset(headers[index].recovery_ids[-1] for index in list_bits(rejections))
         fields = {"rejected_ids": rejected_ids, "recovery_quorum": quorum, "can_store": can_store}
+        fields["is_verified"] = not (is_uncertain or is_wiped)
         summaries = (
             self._create_summary(
                 headers, disk | mask, has_ledger=bool(disk | mask) and not is_wiped, **fields
@@ -591,13 +616,6 @@ class Model:
                     )
                 for plan in self._get_plans(headers, offers):
                     if plan == "wait":
-                        continue
-                    newest = max(i for i, entry in enumerate(state.entries) if entry.offset)
-                    is_intact = full is not None and not state.replicas[full].is_faulty
-                    may_commit = any(item.running != STOPPED for item in base.replicas)
-                    if is_intact and (
-                        may_commit or not get_index(plan.head) == newest == state.released
-                    ):
                         continue
                     successor = append_entry(
                         base,

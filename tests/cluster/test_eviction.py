@@ -103,17 +103,17 @@ def suspend_revocation_restart(path, replicas):
     marker_path.unlink()
 
 
-def test_revocation_restart_during_which_a_peer_fails_completes_once_its_successor_runs(tmp_path):
+def test_revocation_restart_completes_although_a_peer_fails_during_it(tmp_path):
     with create_replicas(tmp_path) as replicas:
         restarted, _, failed = replicas
         with suspend_revocation_restart(tmp_path, replicas):
             failed.kill()
 
-        restarted.wait_for_reason("replica-2 is unreachable")
-        failed.wipe_disk()
-        failed.start()
         restarted.write_value("later", b"1")
         assert restarted.read_value("key") == b"acknowledged"
+        failed.wipe_disk()
+        failed.start()
+        assert_all_are_voters(replicas, {"key": b"acknowledged", "later": b"1"})
 
 
 def test_revocation_restart_on_a_truncated_ledger_waits_for_the_failed_peer(tmp_path):

@@ -9,6 +9,7 @@ import time
 import pytest
 
 from secagg.cluster.etcd_binary import require_etcd
+from secagg.cluster.replica_disk import ReplicaDisk
 from secagg.storage.etcd_store import KEY_PREFIX
 from secagg.storage.ledger.chain import trace_chain
 from secagg.storage.ledger.core_interface import TAIL_KEY
@@ -112,6 +113,43 @@ def test_staged_loss_keeps_the_acknowledged_write(replicas, loss):
 
     assert_waits_for_holder(holder, [target, lagging])
     assert_all_are_voters(replicas, {"key": b"acknowledged"})
+
+
+@pytest.mark.parametrize("evidence", ["file_copy", "recorded_acknowledgements"])
+def test_two_rolled_back_disks_wait_for_the_operator(replicas, evidence):
+    """Only they held the last write, so a rebuild from the third would lose it silently."""
+    *restored, lagging = replicas
+    start_replicas(*replicas)
+    restored[0].write_value("earlier", b"1")
+    if evidence == "file_copy":
+        lagging.kill()
+    for replica in restored:
+        replica.copy_disk()
+    if evidence == "recorded_acknowledgements":
+        restored[0].write_value("seen", b"1")
+        seen_id = restored[0].read_head().id
+
+        def has_recorded():
+            entry_ids = ReplicaDisk(lagging.directory).create_summary().acknowledgements.entry_ids
+            restored[0].write_values({})
+            return sum(entry_id >= seen_id for _, entry_id in entry_ids) == len(replicas)
+
+        wait_until(has_recorded, "the third replica has recorded the acknowledgements")
+        lagging.kill()
+    restored[0].write_value("key", b"acknowledged")
+    kill_replicas(*restored)
+    for replica in restored:
+        replica.restore_disk(is_file_copy=evidence == "file_copy")
+
+    for replica in replicas:
+        replica.start()
+
+    lagging.wait_for_reason("replica-0 has an older or a copied disk; replica-1 has an older")
+    assert_no_member_starts(*replicas)
+    lagging.kill()
+    lagging.override_cluster()
+    start_replicas(lagging)
+    assert_all_are_voters(replicas, {"earlier": b"1"})
 
 
 def test_staged_loss_loses_the_write_after_a_recovery(replicas):

@@ -39,17 +39,20 @@ def test_rules_also_hold_after_failed_rebuilds(monkeypatch):
 
 def find_counterexample(bounds, first_seed):
     """`first_seed` is that of a known counterexample. It only shortens the search."""
-    return search_randomly(bounds, 50_000, first_seed)[1]
+    trace = search_randomly(bounds, 50_000, first_seed)[1]
+    print(*trace[:1], *trace[-1:])
+    return trace
 
 
 @pytest.mark.parametrize(
     ("safeguard", "bounds", "first_seed"),
     [
         (Safeguard.CONFIRM_NONCE, Bounds(3, 4, **PLAIN), 226),
-        (Safeguard.CONFIRM_ALL, Bounds(3, 4), 7251),
-        (Safeguard.STORE_CHAIN, Bounds(3, 4, **PLAIN), 2234),
-        (Safeguard.FENCE_GENERATION, Bounds(3, 4, **PLAIN), 13),
-        (Safeguard.COUNT_VOTERS, Bounds(3, 4, **PLAIN), 15),
+        (Safeguard.CONFIRM_ALL, Bounds(3, 4), 7581),
+        (Safeguard.STORE_CHAIN, Bounds(3, 4, **PLAIN), 2320),
+        (Safeguard.FENCE_GENERATION, Bounds(3, 4, **PLAIN), 36),
+        (Safeguard.COUNT_VOTERS, Bounds(3, 4, **PLAIN), 1619),
+        (Safeguard.REMOVE_IN_TWO_STEPS, Bounds(3, 4, **PLAIN), 45),
         (Safeguard.FIX_QUORUM_ONCE, Bounds(3, 5, 1, **PLAIN), 8458),
     ],
     ids=lambda value: getattr(value, "name", ""),
@@ -66,23 +69,29 @@ def select_fewest_ids(headers):
     return min((header.recovery_ids for header in headers), default=())
 
 
+def accept_one_more_unverified_member(group, names, verified_names, majority_size):
+    return group.issubset(names) or len(group.difference(verified_names)) <= majority_size
+
+
 MUTATIONS = [
-    ("list_required_groups", lambda *_: [], Bounds(3, 4, **PLAIN), 18),
-    ("list_required_groups", lambda *_: [], Bounds(5, 4, **PLAIN), 35),
-    ("list_later_start_members", lambda *_: [], Bounds(3, 5, **PLAIN), 851),
-    ("list_head_candidates", lambda summary: list(summary.headers), Bounds(3, 4), 163),
+    ("is_group_covered", lambda *_: True, Bounds(3, 4, **PLAIN), 37),
+    ("is_group_covered", lambda *_: True, Bounds(5, 4, **PLAIN), 35),
+    ("list_later_start_members", lambda *_: [], Bounds(3, 5, **PLAIN), 26022),
+    ("list_head_candidates", lambda summary: list(summary.headers), Bounds(3, 4), 341),
     (
         "is_visible_to_groups",
         lambda names, _, size: len(names) >= size,
         Bounds(3, 3, 0, False),
-        6859,
+        7227,
     ),
-    ("compute_next_generation", lambda _: 2, Bounds(3, 5, **PLAIN), 819),
-    ("find_running_generation", select_oldest_start, Bounds(3, 4, **PLAIN), 362),
-    ("list_empty_names", lambda _: [], Bounds(3, 3, 1, **PLAIN), 2244),
+    ("list_verified_names", lambda _, summaries: set(summaries), Bounds(3, 4, **PLAIN), 65),
+    ("is_group_covered", accept_one_more_unverified_member, Bounds(5, 4, **PLAIN), 131),
+    ("compute_next_generation", lambda _: 2, Bounds(3, 5, **PLAIN), 13219),
+    ("find_running_generation", select_oldest_start, Bounds(3, 4, **PLAIN), 548),
+    ("list_empty_names", lambda _: [], Bounds(3, 3, 1, **PLAIN), 3293),
     ("list_recoveries_to_reject", lambda *_: frozenset(), Bounds(3, 3, 1, **PLAIN), 21),
-    ("has_enough_ledgers", lambda *_: True, Bounds(3, 4, 1, **PLAIN), 4490),
-    ("list_forked_entries", lambda *_: [], Bounds(3, 5, 2, **PLAIN), 5),
+    ("has_enough_ledgers", lambda *_: True, Bounds(3, 4, 1, **PLAIN, has_all_members=False), 3298),
+    ("list_forked_entries", lambda *_: [], Bounds(3, 5, 2, **PLAIN), 13),
     ("merge_recovery_ids", select_fewest_ids, Bounds(3, 5, 2, **PLAIN), 115),
 ]
 
@@ -104,4 +113,4 @@ def test_search_fails_unless_a_recovery_outranks_later_generations(monkeypatch):
     position = property(lambda header: Position(0, header.id.generation, header.id.offset))
     monkeypatch.setattr(EntryHeader, "position", position)
 
-    assert find_counterexample(Bounds(3, 5, 1, **PLAIN), 25)
+    assert find_counterexample(Bounds(3, 5, 1, **PLAIN), 492)

@@ -176,7 +176,6 @@ def test_one_of_five_restarts_while_two_are_down(tmp_path):
         replicas[4].kill()
         wait_until_removed(replicas[4], *replicas[:4])
         replicas[3].kill()
-        wait_until_removed(replicas[3], *replicas[:3])
         for replica in replicas[:3]:
             replica.write_value(replica.path.name, b"1")
             replica.kill()

@@ -189,7 +189,7 @@ class ProcessLoop(asyncio.BaseEventLoop):
         self._job_done_at = self.scheduler.now
         try:
             outcome = (future.set_result, function(*arguments))
-        except Exception as error:
+        except (Exception, asyncio.CancelledError) as error:  # The latter ends a killed job.
             outcome = (future.set_exception, error)
         done_at, self._job_done_at = self._job_done_at, None
         self._schedule_job_step(done_at, self._finish_job, future, *outcome)

@@ -163,10 +163,12 @@ def test_recovery_outranks_a_longer_branch_which_becomes_a_fork():
 
 
 def test_only_members_of_both_entries_vote():
-    removal = create_successor(create_first_entry(), b"state", members="ab")
+    demotion = create_successor(create_first_entry(), b"state", members="ab")
+    removal = create_successor(demotion, b"state", members="ab")
     addition = create_successor(removal, b"state", members="abc")
 
-    assert (removal.voters, addition.voters) == (("a", "b"), ("a", "b"))
+    assert (demotion.members, removal.members, addition.members) == (NAMES, ("a", "b"), NAMES)
+    assert demotion.voters == removal.voters == addition.voters == ("a", "b")
     assert create_successor(addition, b"state").voters == NAMES
 
 

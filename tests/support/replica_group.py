@@ -41,6 +41,8 @@ OBSERVATION_SECONDS = 2
 CHILD_PATH = str(Path(__file__).with_name("ledger_child.py"))
 
 SUPERVISOR_PROGRAM = f"""
+import ctypes, signal
+ctypes.CDLL(None).prctl(1, signal.SIGKILL)  # PR_SET_PDEATHSIG, in case pytest is killed
 import asyncio, logging, pathlib, sys, uvloop
 from secagg.cluster import heartbeats
 from secagg.cluster.supervisor import run_supervisor
@@ -80,6 +82,7 @@ class Replica:
         return NodeDirectory(self.path)
 
     def start(self, *, preamble="", command_prefix=(), environment=None):
+        assert self.process is None or self.process.poll() is not None, "it would outlive the test"
         with self.log_path.open("ab") as log_file:
             self._log_offset = log_file.tell()
             self.process = subprocess.Popen(
@@ -179,10 +182,17 @@ class Replica:
         if self.process is not None and should_resume:
             self.send_signal(signal.SIGCONT)
 
-    def restore_disk(self):
-        """Nothing reads inodes or times, so a file copy equals a block-level snapshot."""
-        self.wipe_disk()
-        subprocess.run(["cp", "-a", self._copy_path, self.directory.data_directory], check=True)
+    def restore_disk(self, *, is_file_copy=False):
+        """A block-level snapshot keeps the inode of `anchor`, the only one that a replica reads."""
+        directory = self.directory.data_directory
+        directory.mkdir(exist_ok=True)
+        keeps_anchor = not is_file_copy and (directory / "anchor").exists()
+
+        def list_paths(path):
+            return [item for item in path.iterdir() if item.name != "anchor" or not keeps_anchor]
+
+        subprocess.run(["rm", "-rf", *list_paths(directory)], check=True)
+        subprocess.run(["cp", "-a", *list_paths(self._copy_path), directory], check=True)
 
     def create_gateway(self):
         directory = self.directory
@@ -342,7 +352,7 @@ def create_replicas(path, replica_count=3):
         replica.ledger.write_entries([genesis])
         replica.ledger.write_released(genesis.id)
     try:
-        yield replicas
+        yield list(replicas)  # A test may remove items.
     finally:
         for replica in replicas:
             replica.kill()

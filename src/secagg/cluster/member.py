@@ -49,7 +49,9 @@ class ReplicaMember:
         self._gateway = ElectingGateway(config, create_local_gateway_context(directory))
         self._disk = disk = ReplicaDisk(directory)
         self._exchange = ReportExchange(config, disk, self._peers, children.collect_degradations)
-        self._runtime = ReplicaRuntime(directory, self._gateway, self._exchange, children, status)
+        self._runtime = ReplicaRuntime(
+            directory, self._gateway, self._exchange, disk.evidence, children, status
+        )
         self._participant = Participant(config, disk, self._peers, self._exchange, self._runtime)
         self._coordinator = RebuildCoordinator(
             config, disk, self._peers, self._exchange, self._handle_request
@@ -65,7 +67,7 @@ class ReplicaMember:
             await run_until_first_raises(
                 self._runtime.run_forever(),
                 self._restart_etcd_forever(),
-                repeat_forever(self._update_recovery_records, _RECORD_POLL_SECONDS),
+                repeat_forever(self._update_disk_records, _RECORD_POLL_SECONDS),
             )
 
     async def _restart_etcd_forever(self) -> NoReturn:
@@ -117,7 +119,7 @@ class ReplicaMember:
             return f"its disk fails: {error or 'it does not answer'}"
         return None
 
-    async def _update_recovery_records(self) -> None:
+    async def _update_disk_records(self) -> None:
         """A replica that has lost its disk gets the rejected recoveries back from its peers."""
         if self._exchange.has_leader:
             reports = self._exchange.reports.values()
@@ -125,6 +127,7 @@ class ReplicaMember:
             if not rejected_ids <= self._disk.rejected_ids:
                 await asyncio.to_thread(self._disk.add_rejections, rejected_ids)
             await asyncio.to_thread(self._disk.delete_used_token)
+            await self._exchange.record_acknowledgements()
 
     async def _handle_request(self, request: messages.AnyRequest) -> object:
         match request:

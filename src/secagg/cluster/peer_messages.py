@@ -31,6 +31,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     is_restart_planned: bool = False
     """It will restart its etcd once no replica with a lower name plans the same."""
     rejected_ids: frozenset[bytes] = frozenset()
+    acknowledged_id: EntryId | None = None
+    """The highest entry that its core has stored. Peers record it, to notice a rollback later."""
     degradations: Degradations = {}
     """Why each node counts as lost, according to this replica's children."""
 

@@ -123,7 +123,7 @@ class PeerClient:
             with contextlib.suppress(UnavailableError):
                 replies[name] = await self.send_request(name, request, reply_type, timeout)
 
-        requests = [asyncio.create_task(request_one(name)) for name in self._peers.keys() & names]
+        requests = [asyncio.create_task(request_one(name)) for name in self._peers if name in names]
         for task in requests:
             self._requests.add(task)
             task.add_done_callback(self._requests.discard)

@@ -172,8 +172,10 @@ class ChildGroup:
         on_revocation: Callable[[bytes], None],
         descriptors: Sequence[int] = (),
     ) -> None:
+        self.descriptors = list(descriptors)
+        """Each child inherits these at its start."""
         self._children = [
-            Child(name, command, on_revocation, self._count_exit, descriptors)
+            Child(name, command, on_revocation, self._count_exit, self.descriptors)
             for name, command in commands.items()
         ]
         self._exit_counts: Counter[int] = Counter()

@@ -73,7 +73,8 @@ class RebuildCoordinator:
                 raise UnavailableError("another replica rebuilds the cluster")
             if exchange.start is None and (is_forced or not exchange.find_running_generation()):
                 request = OfferRequest(self._config.address, is_forced)
-                steps = self._run_steps(request, names, (*names, *(summaries.keys() - names)))
+                source_names = (*sorted(names), *sorted(summaries.keys() - names))
+                steps = self._run_steps(request, names, source_names)
                 await run_until_first_returns(steps, self._watch_replicas(names))
         finally:
             exchange.is_coordinating = False
@@ -99,9 +100,12 @@ class RebuildCoordinator:
         self, request: OfferRequest, names: set[str], source_names: tuple[str, ...]
     ) -> None:
         """`names` participate, and any of `source_names` may supply an entry."""
+        other_names = sorted(names - {self._config.name})
         offers = await _gather_replies(
-            {name: self._send_request(name, request, Offer) for name in sorted(names)}
+            {name: self._send_request(name, request, Offer) for name in other_names}
         )
+        if self._config.name in names:  # Its core keeps running if a peer in a quorum refuses.
+            offers[self._config.name] = await self._send_request(self._config.name, request, Offer)
         plan = rebuild_rules.plan_rebuild(
             self._replica_names,
             {name: offer.summary for name, offer in offers.items()},
@@ -123,7 +127,6 @@ class RebuildCoordinator:
                 "copy it from a "
                 f"backup with `secagg coordinator copy-files`. If no copy exists: {LOSS_REMEDY}"
             ) from None
-        other_names = names - {self._config.name}
         await _gather_replies({name: request_confirmation(name) for name in other_names})
         logger.info(
             "starting generation %d on %s from the entry %s",

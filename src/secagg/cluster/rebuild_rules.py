@@ -3,6 +3,7 @@
 Invariant: while a minority of the disks is faulty, every generation that starts continues from an
 entry whose history includes every released entry. A faulty disk may return any subset of the
 entries that have ever existed. Only `recover` and `restore` may discard released entries.
+A disk that cannot store is not faulty, and neither is one that its supervisor has verified.
 `docs/consensus.md` gives the argument, and `tests/cluster/rebuild_model.py` searches the schedules.
 """
 
@@ -31,6 +32,13 @@ _FORK_REMEDY = (
 )
 
 
+class Acknowledgements(msgspec.Struct, frozen=True):
+    """The highest entry that each replica has reported as stored, in one history."""
+
+    recovery_ids: tuple[bytes, ...] = ()
+    entry_ids: tuple[tuple[str, EntryId], ...] = ()
+
+
 class LedgerSummary(msgspec.Struct, frozen=True, kw_only=True):
     """What the decisions need to know about one replica's disk."""
 
@@ -48,6 +56,13 @@ class LedgerSummary(msgspec.Struct, frozen=True, kw_only=True):
     """False if the disk is full or fails. A rebuild then only reads it."""
     is_readable: bool = True
     """False after an I/O error. A rebuild counts the disk as empty, but `recover` does not."""
+    is_verified: bool = False
+    """Its supervisor remembers all that this replica has confirmed, and the disk still has that."""
+    is_copy: bool = False
+    """The files have been copied, as from a backup, since the replica last caught up."""
+    highest_id: EntryId | None = None
+    """The highest entry of which the disk has a trace, intact or not."""
+    acknowledgements: Acknowledgements = Acknowledgements()
 
 
 @dataclass(frozen=True)
@@ -154,6 +169,35 @@ def list_required_groups(
     return [get_head_members(head, summaries), *list_later_start_members(head, summaries)]
 
 
+def list_verified_names(head: EntryHeader, summaries: Mapping[str, LedgerSummary]) -> set[str]:
+    """A supervisor remembers only the history in which it has run."""
+    return {
+        name
+        for name, summary in summaries.items()
+        if summary.is_verified
+        and (own_head := select_head(summary.headers))
+        and own_head.recovery_ids == head.recovery_ids
+        and not is_recovery_entry(head)
+    }
+
+
+def is_group_covered(
+    group: frozenset[str],
+    participant_names: Collection[str],
+    verified_names: Collection[str],
+    majority_size: int,
+) -> bool:
+    """Whether every majority within `group` includes a participant with an intact disk."""
+    return (
+        group.issubset(participant_names) or len(group.difference(verified_names)) < majority_size
+    )
+
+
+def get_head_voters(head: EntryHeader, summaries: Collection[LedgerSummary]) -> frozenset[str]:
+    """They are members of the predecessor and of any successor, which a disk may show later."""
+    return get_head_members(head, summaries).intersection(head.voters or head.members)
+
+
 def is_visible_to_groups(
     members: Collection[str], groups: Iterable[frozenset[str]], majority_size: int
 ) -> bool:
@@ -163,6 +207,24 @@ def is_visible_to_groups(
 
 def list_empty_names(summaries: Mapping[str, LedgerSummary]) -> list[str]:
     return sorted(name for name, summary in summaries.items() if not summary.has_ledger)
+
+
+def list_rolled_back_names(head: EntryHeader, summaries: Mapping[str, LedgerSummary]) -> list[str]:
+    """Return the disks against which there is evidence. The invariant does not rest on it."""
+    records = (summary.acknowledgements for summary in summaries.values())
+    lagging_names = {
+        name
+        for record in records
+        for name, entry_id in record.entry_ids
+        if record.recovery_ids == head.recovery_ids
+        and name in summaries
+        and (summaries[name].highest_id or entry_id) < entry_id
+    }
+    return sorted(
+        name
+        for name, summary in summaries.items()
+        if summary.has_ledger and (summary.is_copy or name in lagging_names)
+    )
 
 
 def has_enough_ledgers(summaries: Mapping[str, LedgerSummary], replica_count: int) -> bool:
@@ -204,14 +266,17 @@ def plan_rebuild(
     candidates = set[EntryHeader]().union(*ledgers) - list_outvoted_entries(ledgers, majority_size)
     head = max(candidates, key=lambda header: (header.position, header.id), default=None)
     is_recovered = head is not None and is_recovery_entry(head)
-    if head is None or (len(empty_names) >= majority_size and not is_recovered):
+    rolled_back_names = list_rolled_back_names(head, summaries) if head else []
+    if head is None or (len(empty_names + rolled_back_names) >= majority_size and not is_recovered):
+        findings += [f"{name} has an older or a copied disk" for name in rolled_back_names]
         return describe_wait("a majority of the disks is lost", LOSS_REMEDY)
     if forked := list_forked_entries(head, candidates):
         names = sorted(name for name, item in summaries.items() if set(item.headers) & {*forked})
         return describe_wait(f"{', '.join(names)} and the others hold two histories", _FORK_REMEDY)
 
     groups = list_required_groups(head, values)
-    if not all(group <= summaries.keys() for group in groups):
+    verified_names = list_verified_names(head, summaries)
+    if not all(is_group_covered(item, summaries, verified_names, majority_size) for item in groups):
         return describe_wait("an absent member may hold later entries", ABSENCE_REMEDY)
     if not (is_recovered or has_enough_ledgers(summaries, len(replica_names))):
         return describe_wait("an absent replica may hold a later history", ABSENCE_REMEDY)
@@ -225,12 +290,14 @@ def plan_rebuild(
     # The others join afterwards, so that no rebuild waits for them or for their copy of the chain.
     has_failed = generation - head.id.generation > _MAX_FAILED_GENERATION_COUNT
     needed_names = [name for name in writable_names if has_failed or name in set().union(*groups)]
+    voter_groups = [get_head_voters(head, values), *list_later_start_members(head, values)]
     for members in ([name for name in needed_names if name not in empty_names], needed_names):
-        if is_visible_to_groups(members, groups, majority_size):
+        if is_visible_to_groups(members, voter_groups, majority_size):
             # With the IDs of the ignored entries, the new generation outranks them for good.
             ids = merge_recovery_ids(item for s in values for item in list_head_candidates(s))
             return RebuildPlan(head, generation, ids, tuple(members))
-    unwritable_names = ", ".join(sorted(summaries.keys() - writable_names))
+    if not (unwritable_names := ", ".join(sorted(summaries.keys() - writable_names))):
+        return describe_wait("an absent member must store the next entry", ABSENCE_REMEDY)
     return describe_wait(f"{unwritable_names} cannot write", "Free some space, or repair the disk")
 
 
@@ -238,7 +305,8 @@ def select_participants(
     replica_names: Collection[str], summaries: Mapping[str, LedgerSummary], plan: RebuildPlan
 ) -> set[str]:
     """Leave out the replicas without which `plan` is the same, because any of them may fail."""
-    names = set(plan.members).union(*list_required_groups(plan.head, summaries.values()))
+    groups = list_required_groups(plan.head, summaries.values())
+    names = set(plan.members).union(*groups).intersection(summaries)
     is_same = plan_rebuild(replica_names, {name: summaries[name] for name in names}) == plan
     return names if is_same else set(summaries)
 

@@ -6,6 +6,9 @@ import logging
 import threading
 from collections.abc import Collection, Sequence
 
+from msgspec.structs import replace
+
+from secagg.cluster.disk_evidence import DiskEvidence
 from secagg.cluster.rebuild_rules import (
     LedgerSummary,
     list_forked_entries,
@@ -44,6 +47,7 @@ class ReplicaDisk:
     def __init__(self, directory: NodeDirectory) -> None:
         self.ledger = open_node_ledger(directory)
         self.token = RecoveryToken(directory.config)
+        self.evidence = DiskEvidence(directory)
         self.rejected_ids: frozenset[bytes] = frozenset()
         """The durable ones, as of the last summary or write."""
         self._rejections_path = directory.data_directory / "rejected-recoveries"
@@ -54,9 +58,15 @@ class ReplicaDisk:
     def create_summary(self, *, rereads_entries: bool = False) -> LedgerSummary:
         """Without `rereads_entries`, only new files are verified, so the result is a forecast."""
         with self._lock:
+            confirmations = self.evidence.get_confirmations()  # A core may store more meanwhile.
             try:
                 self._update_headers({} if rereads_entries else self._headers)
                 summary = summarize_ledger(self.ledger, self._headers.values())
+                known_ids = filter(
+                    None, [*self.ledger.list_ids()[-1:], self.ledger.read_released()]
+                )
+                summary = self.evidence.add_findings(summary, confirmations)
+                summary = replace(summary, highest_id=max(known_ids, default=None))
                 self.rejected_ids = self._read_rejections()
             except OSError as error:
                 if error.errno != errno.EIO:  # Any other error says nothing about the data.
@@ -64,13 +74,8 @@ class ReplicaDisk:
                 warn_once(logger, f"{self.ledger.path} counts as lost: {error.strerror}")
                 return LedgerSummary(can_store=False, is_readable=False)
         token = self.token.read_file()
-        return LedgerSummary(
-            headers=summary.headers,
-            has_ledger=summary.has_ledger,
-            lost_id=summary.lost_id,
-            rejected_ids=self.rejected_ids,
-            recovery_quorum=token if token and token[1] else None,
-        )
+        quorum = token if token and token[1] else None
+        return replace(summary, rejected_ids=self.rejected_ids, recovery_quorum=quorum)
 
     def _update_headers(self, known_headers: dict[EntryId, EntryHeader]) -> None:
         headers = {}
@@ -107,6 +112,7 @@ class ReplicaDisk:
         with self._lock:
             self.ledger.write_entries(item for item in entries if item.id not in self._headers)
             self._headers.update((item.id, item.header) for item in entries)
+            self.evidence.record_starts(item.header for item in entries if item.header.is_start)
 
     def delete_repeated_starts(self, start: EntryHeader) -> None:
         """`start` must be durable on this disk."""

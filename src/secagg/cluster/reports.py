@@ -13,7 +13,7 @@ from secagg.cluster.replica_disk import ReplicaDisk
 from secagg.concurrency import get_monotonic_time, sleep_aligned
 from secagg.configuration import NodeConfig
 from secagg.protocol.health import Degradations
-from secagg.storage.ledger.entry import EntryHeader
+from secagg.storage.ledger.entry import EntryHeader, EntryId
 
 _STORE_FAILURE_SECONDS = 10.0
 """For this long after a failed write, a rebuild only reads this replica's disk."""
@@ -39,6 +39,8 @@ class ReportExchange:
         self._store_failure_time = -_STORE_FAILURE_SECONDS
         self._alert_count = 0
         """Of the requests from peers that knew of a fault."""
+        self._recorded_id: EntryId | None = None
+        """This replica's acknowledged entry at the last `record_acknowledgements`."""
         self._own_summary = LedgerSummary()
         self._peer_summaries: Mapping[str, LedgerSummary] = {}
         """Like `_own_summary`, these are the last ones that were read."""
@@ -60,6 +62,7 @@ class ReportExchange:
             is_coordinating=self.is_coordinating,
             is_restart_planned=self.is_restart_planned,
             rejected_ids=self._disk.rejected_ids,
+            acknowledged_id=self._disk.evidence.acknowledged_entry.read_id(),
             degradations=self._get_degradations(),
         )
 
@@ -109,6 +112,19 @@ class ReportExchange:
     def answer_request(self, request: ReportRequest) -> Report:
         self._alert_count += not request.is_steady
         return self.create_report()
+
+    async def record_acknowledgements(self) -> None:
+        """Durably note how far each disk has got. An idle cluster needs no request or write."""
+        start, evidence = self.start, self._disk.evidence
+        if start is None or (own_id := evidence.acknowledged_entry.read_id()) == self._recorded_id:
+            return
+        entry_ids = {
+            name: report.acknowledged_id
+            for name, report in (await self.collect_reports()).items()
+            if report.start == start and report.acknowledged_id
+        }
+        await asyncio.to_thread(evidence.record_acknowledgements, start.recovery_ids, entry_ids)
+        self._recorded_id = own_id
 
     def is_ledger_superseded(self) -> bool:
         headers = [item for summary in self._peer_summaries.values() for item in summary.headers]

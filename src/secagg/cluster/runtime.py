@@ -5,6 +5,7 @@ forgets a vote or an entry. Only children that were started in a generation ackn
 """
 
 import asyncio
+import contextlib
 import logging
 import os
 import shutil
@@ -12,7 +13,8 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import NoReturn
 
-from secagg.cluster.election import PROBE_KEY, ElectingGateway
+from secagg.cluster.disk_evidence import DiskEvidence
+from secagg.cluster.election import ElectingGateway
 from secagg.cluster.etcd_process import EtcdProcess, build_etcd_command, start_etcd
 from secagg.cluster.eviction import EVICTION_POLL_SECONDS, Eviction
 from secagg.cluster.maintenance import COMPACTION_INTERVAL_SECONDS, Compaction
@@ -33,9 +35,16 @@ from secagg.concurrency import (
     wait_until_cancelled,
 )
 from secagg.configuration import NodeDirectory
-from secagg.errors import UnavailableError
-from secagg.storage.ledger.core_interface import START_ENTRY_VARIABLE, STORE_DAMAGE_EXIT_CODE
-from secagg.storage.ledger.entry import EntryHeader
+from secagg.errors import ProtocolError, UnavailableError
+from secagg.storage.etcd_store import EtcdStore
+from secagg.storage.ledger.acknowledged_entry import DESCRIPTOR_VARIABLE
+from secagg.storage.ledger.core_interface import (
+    START_ENTRY_VARIABLE,
+    STORE_DAMAGE_EXIT_CODE,
+    TAIL_KEY,
+)
+from secagg.storage.ledger.entry import EntryHeader, decode_entry
+from secagg.storage.store import StoreDamageError
 
 logger = logging.getLogger(__name__)
 
@@ -64,13 +73,16 @@ class ReplicaRuntime:
         directory: NodeDirectory,
         gateway: ElectingGateway,
         exchange: ReportExchange,
+        evidence: DiskEvidence,
         children: ChildGroup,
         status: StatusWriter,
     ) -> None:
         self._directory = directory
         self._gateway = gateway
         self._exchange = exchange
+        self._evidence = evidence
         self._child_group = children
+        children.descriptors.append(evidence.acknowledged_entry.descriptor)
         self._status = status
         self._path = directory.data_directory / "consensus"
         self._etcd_directory = self._path / "etcd.temporary"
@@ -91,6 +103,7 @@ class ReplicaRuntime:
 
     def enter_generation(self, launch: Launch) -> None:
         """Children of the same generation keep running. They need no etcd to acknowledge."""
+        self._evidence.enter_generation(launch.start)
         self._children.request_task(str(launch.start.id))
         self.etcd.request_task(launch)
         self._exchange.start = launch.start
@@ -113,7 +126,10 @@ class ReplicaRuntime:
             self._children.request_task(None if is_superseded else _READ_ONLY)
 
     async def _run_children(self, start_name: str) -> None:
-        await self._child_group.run({START_ENTRY_VARIABLE: start_name})
+        descriptor = str(self._evidence.acknowledged_entry.descriptor)
+        await self._child_group.run(
+            {START_ENTRY_VARIABLE: start_name, DESCRIPTOR_VARIABLE: descriptor}
+        )
 
     async def _run_member(self, launch: Launch) -> None:
         try:
@@ -136,6 +152,8 @@ class ReplicaRuntime:
     async def _run_etcd(self, launch: Launch) -> Restart:
         await self._delete_etcd_directory()
         self._etcd_directory.mkdir(mode=0o700, parents=True)  # It fails if any file has remained.
+        with contextlib.suppress(OSError):  # The files of a full disk still count as a copy.
+            await run_in_thread_to_completion(self._evidence.adopt_files)
         descriptor = os.open(self._etcd_directory, os.O_RDONLY)  # It keeps the inode from reuse.
         try:
             return await run_until_first_returns(
@@ -173,7 +191,7 @@ class ReplicaRuntime:
                 self._wait_for_store_damage(),
                 self._wait_for_other_generation(launch.start),
                 self._restart_causes.wait_for_any(),
-                self._serve_forever(),
+                self._serve_forever(launch.start),
                 self._start_first_election(launch),
             )
 
@@ -204,12 +222,15 @@ class ReplicaRuntime:
             await self._gateway.start_first_election(launch.peer_urls.keys())
         await wait_until_cancelled()
 
-    async def _serve_forever(self) -> NoReturn:
+    async def _read_tail(self, start: EntryHeader) -> None:
+        """A linearizable read returns once the member has caught up. The core reports damage."""
+        with contextlib.suppress(StoreDamageError, ProtocolError):
+            record = await EtcdStore(self._gateway).get(TAIL_KEY)
+            self._evidence.record_tail(start, decode_entry(record.value).id if record else None)
+
+    async def _serve_forever(self, start: EntryHeader) -> NoReturn:
         await retry_until_available(self._gateway.get_status, _START_POLL_SECONDS)
-        await retry_until_available(  # A linearizable read returns once the member has caught up.
-            lambda: self._gateway.call_with_resend("kv/range", {"key": PROBE_KEY}),
-            _START_POLL_SECONDS,
-        )
+        await retry_until_available(lambda: self._read_tail(start), _START_POLL_SECONDS)
         self._exchange.has_leader = True
         self.last_restart = Restart("")
         self._status.set_status(SupervisorState.SERVING)

@@ -44,6 +44,11 @@ class RecoverableChecker(Checker):
             is_known = manifest_digest in self.discarded_digests
             require(is_known, f"P1: {reader} read an uncommitted version")
 
+    def has_versions(self, replica, last_version):
+        manifests = [decode(item, Manifest) for item in self.manifests[1 : last_version + 1]]
+        blobs = [blob for item in manifests for blob in (item.delta, item.evidence)]
+        return all(self._get_path(replica, blob).exists() for blob in blobs)
+
     def adopt_recovery(self, state, manifests):
         self._versions_by_reader.clear()
         self.discarded_digests.update(self._versions_by_digest)

@@ -33,7 +33,7 @@ def read_reason(node):
 
 
 def wait_until_healed(world, nodes=None, timeout_seconds=HEALING_SECONDS):
-    """Each of `nodes` serves, votes and has an intact copy of every released record."""
+    """Each of `nodes` serves, votes and has an intact copy of every released record and version."""
     nodes = nodes or world.nodes
 
     def has_chain(node):
@@ -45,6 +45,12 @@ def wait_until_healed(world, nodes=None, timeout_seconds=HEALING_SECONDS):
     )
     chain = world.ledger.list_released_chain()
     world.wait_until(lambda: all(map(has_chain, nodes)), timeout_seconds, "the chains are whole")
+    version = world.checker.head_version
+    world.wait_until(
+        lambda: all(world.checker.has_versions(node, version) for node in nodes),
+        timeout_seconds,
+        f"each replica has the files of versions 1 to {version}",
+    )
 
 
 def wait_for_next_version(world):

@@ -40,7 +40,7 @@ DISK_LOSSES = (
     node_faults.damage_ledger,
 )
 _SINGLE_REPLICA_FAULTS = (*RESTARTS, faults.pause, faults.fill_disk, node_faults.damage_one_copy)
-_STEP_FAULTS = (faults.crash, faults.lose_power)
+STEP_FAULTS = (faults.crash, faults.lose_power)
 _DURATIONS = (0.05, 0.5, 0.5, 2.0, 4.0, 13.0)
 
 
@@ -84,7 +84,7 @@ class FaultInjector:
         if draw < 0.15:
             generator.choice(self.fragile_nodes or world.nodes).take_snapshot()
         if draw < 0.3:
-            fault = generator.choice(_STEP_FAULTS)
+            fault = generator.choice(STEP_FAULTS)
             StepCrash(world, generator.randrange(25), fault, is_total=generator.random() < 0.3)
         count = 1 if generator.random() < 0.5 else generator.randint(1, len(world.nodes))
         for node in generator.sample(world.nodes, count):
@@ -132,7 +132,7 @@ def run_rejoins(world):
 def _draw_step_crash(world, max_step_count):
     generator = world.generator
     step_index = generator.randrange(2 * max_step_count)
-    fault = generator.choice(_STEP_FAULTS)
+    fault = generator.choice(STEP_FAULTS)
     return StepCrash(world, step_index, fault, is_total=generator.random() < 0.3)
 
 
@@ -241,6 +241,47 @@ def run_credential_changes(world):
     require_progress(world)
 
 
+def run_cold_start(world, create_step_crash):
+    """All replicas lose power, one of them lags, and a minority of the disks is empty."""
+    allow_lost_attempts(world)
+    train_briefly(world)
+    world.nodes[-1].crash()
+    world.run_for(1.0)
+    for index, node in enumerate(world.nodes):
+        fault = faults.replace_disk if index < len(world.nodes) // 2 else faults.lose_power
+        inject_fault(world, fault, node, 0.5)
+    crash = create_step_crash(world)
+    require_progress(world)
+    return crash
+
+
+def run_replacement(world, create_step_crash):
+    allow_lost_attempts(world)
+    train_briefly(world)
+    crash = create_step_crash(world)
+    procedures.wait_until_key_is_refused(world, _replace_replica(world, world.nodes[0]))
+    require_progress(world)
+    return crash
+
+
+PROCEDURES = {
+    "cold_start": run_cold_start,
+    "recover": run_recovery,
+    "restore": run_restore,
+    "replace": run_replacement,
+}
+
+
+def run_step_crash(procedure, replica_count, step_index, fault, *, is_total, log_level=None):
+    """Return whether the procedure has that many steps. All runs are equal before the fault."""
+    layout = Layout(replica_count=replica_count)
+    with open_supervised_world(procedure, layout, log_level=log_level) as world:
+        crash = PROCEDURES[procedure](
+            world, lambda world: StepCrash(world, step_index, fault, is_total=is_total)
+        )
+    return crash.has_happened
+
+
 KINDS = {
     "rebuilds": (run_rebuilds, (1, 3, 3, 3, 3, 5, 5)),
     "rejoins": (run_rejoins, (3, 3, 5)),
@@ -258,7 +299,7 @@ def run_schedule(kind, seed, *, log_level=None, replica_count=None, **options):
     try:
         with open_supervised_world(f"{kind} {seed}", layout, log_level=log_level) as world:
             world.log(str(layout))
-            world.result = run_faults(world, **options)
+            run_faults(world, **options)
     except Exception as error:
         error.add_note(f"replay with: python -m tests.deterministic {kind} {seed}")
         raise

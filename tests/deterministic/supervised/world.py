@@ -20,6 +20,7 @@ from secagg.coordinator import process as node_process
 from secagg.coordinator.services import NodeServices
 from secagg.errors import SecaggError
 from secagg.identity import revocations
+from secagg.storage.ledger import acknowledged_entry
 from secagg.storage.ledger.core_interface import STORE_DAMAGE_EXIT_CODE
 from secagg.storage.ledger.directory import LedgerDirectory, open_node_ledger
 from secagg.storage.ledger.entry import decode_entry
@@ -194,7 +195,11 @@ def _replace_processes(patch, world):
     }
     for name, get_value in properties.items():
         patch.setattr(ProcessLoop, name, property(get_value), raising=False)
-    patch.setattr(node_process, "os", types.SimpleNamespace(environ=ProcessGlobal("environment")))
+    # The original `pwrite` writes to a memory file, so no disk may delay it.
+    functions = {"pread": os.pread, "pwrite": os.pwrite.__wrapped__, "ftruncate": os.ftruncate}
+    process_os = types.SimpleNamespace(environ=ProcessGlobal("environment"), **functions)
+    for module in (node_process, acknowledged_entry):
+        patch.setattr(module, "os", process_os)
     patch.setattr(node_process, "collect_garbage_forever", wait_until_cancelled)
     patch.setattr(node_process, "NodeServices", world.create_services)
     patch.setattr(heartbeats, "_write_line", write_line)

@@ -78,6 +78,17 @@ def select_members(
     return tuple(members)
 
 
+def complete_member_change(
+    members: Sequence[str], voters: Sequence[str], progress: Mapping[str, ReplicaProgress]
+) -> tuple[str, ...]:
+    """A member without a vote gets one if it has caught up, and is removed otherwise."""
+    return tuple(
+        name
+        for name in members
+        if name in voters or (name in progress and progress[name].is_caught_up)
+    )
+
+
 def _is_absent(progress: ReplicaProgress, is_publishing: bool) -> bool:
     return (
         progress.silent_seconds >= MAX_ABSENT_SECONDS

@@ -9,6 +9,7 @@ from secagg.coordinator.ledger.messages import fetch_chain_page
 from secagg.coordinator.peers import Peers
 from secagg.errors import ConfigurationError, UnavailableError
 from secagg.logs import warn_once
+from secagg.storage.ledger.acknowledged_entry import open_inherited_entry
 from secagg.storage.ledger.chain import list_superseded, select_head, trace_chain
 from secagg.storage.ledger.directory import LedgerDirectory
 from secagg.storage.ledger.entry import Entry, EntryHeader, EntryId
@@ -37,6 +38,7 @@ class LedgerReplica:
         self._is_single = len(peers.config.replicas) == 1
         self._start_id = None if self._is_single else start_id
         self._generation_digest = start_id.digest if start_id else None
+        self._acknowledged_entry = open_inherited_entry()
         self.changed = Notifier()
         self.newest: Entry | None = None
         """The highest known entry of the running generation. It may never be released."""
@@ -299,6 +301,8 @@ class LedgerReplica:
             [item for item in self._unwritten.values() if item.id <= entry.id]
         )
         if is_pending:
+            if self._acknowledged_entry is not None:
+                self._acknowledged_entry.record_id(entry.id)
             self.stored_id = entry.id
             self.changed.notify()
 

@@ -11,7 +11,11 @@ from typing import NoReturn
 
 from secagg.concurrency import Notifier, run_until_first_raises
 from secagg.configuration import NodeAddress
-from secagg.coordinator.ledger.members import ReplicaProgress, select_members
+from secagg.coordinator.ledger.members import (
+    ReplicaProgress,
+    complete_member_change,
+    select_members,
+)
 from secagg.coordinator.ledger.messages import (
     LEDGER_PATH,
     REQUEST_TIMEOUT_SECONDS,
@@ -115,21 +119,26 @@ class LedgerWriter:
         self._changed.notify()
         await self.complete_tail()
 
-    def _needs_member_entry(self, *, is_publishing: bool = False) -> bool:
-        """An added member votes only from the next entry on, so one follows at once.
+    def _select_members(self, is_publishing: bool) -> tuple[str, ...]:
+        tail = self._tail.entry
+        if tail.members != tail.voters:
+            return complete_member_change(tail.members, tail.voters, self._progress)
+        return select_members(tail.members, self._progress, is_publishing=is_publishing)
 
-        Otherwise the next leader of an idle cluster would need every earlier member.
+    def _needs_member_entry(self, *, is_publishing: bool = False) -> bool:
+        """A change takes two entries, and the second follows at once.
+
+        Otherwise the next leader, or a rebuild, of an idle cluster would need every earlier member.
         """
-        members = select_members(self.members, self._progress, is_publishing=is_publishing)
-        return not members == self.members == self._tail.entry.voters
+        return not self._select_members(is_publishing) == self.members == self._tail.entry.voters
 
     async def _update_members(self, *, is_publishing: bool = False) -> None:
         while self._needs_member_entry(is_publishing=is_publishing):
             tail = self._tail.entry
-            members = select_members(tail.members, self._progress, is_publishing=is_publishing)
+            members = self._select_members(is_publishing)
             await self._append(create_successor(tail, tail.state, members=members))
-            if members != tail.members:
-                logger.info("the ledger's members are now %s", ", ".join(members))
+            if self.members != tail.members:
+                logger.info("the ledger's members are now %s", ", ".join(self.members))
 
     async def run(self) -> NoReturn:
         await run_until_first_raises(

@@ -59,6 +59,7 @@ class EntryHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
     deleted_keys: tuple[str, ...]
     state_entry_ids: tuple[EntryId, ...] = ()
     """The earlier entries that hold the other jobs' states."""
+    voters: tuple[str, ...] = ()
 
     @property
     def position(self) -> Position:
@@ -102,7 +103,8 @@ class Entry(Document, frozen=True, kw_only=True):
     members: tuple[str, ...] = ()
     """The replicas that a rebuild from this entry needs, in ascending order."""
     voters: tuple[str, ...] = ()
-    """The members of both this entry and its predecessor. Only their acknowledgements count."""
+    """Only their acknowledgements count. Each is a member of this entry, of its predecessor and of
+    its successor, so a rebuild from any of the three needs it."""
     previous: EntryId | None = None
     """The newest earlier entry with records."""
     state: bytes = b""
@@ -135,6 +137,7 @@ class Entry(Document, frozen=True, kw_only=True):
             tuple(map(sys.intern, self.records)),
             tuple(map(sys.intern, self.deleted_keys)),
             tuple(self.state_entry_ids.values()),
+            _intern_tuple(self.voters or self.members),
         )
 
     @property
@@ -180,7 +183,11 @@ def create_successor(
     members: Iterable[str] | None = None,
     job: str | None = None,
 ) -> Entry:
-    """Return the next entry of the same generation. By default it keeps the members and the job."""
+    """Return the next entry of the same generation. By default it keeps the members and the job.
+
+    A change of `members` takes two entries. An added replica is a member before it votes, and a
+    removed one stops voting before it stops being a member.
+    """
     job = job or predecessor.job_id
     if predecessor.offset == 0 and job != predecessor.job_id:
         # A rebuild infers from a start entry on a disk that the disk has a whole ledger, so no
@@ -193,7 +200,7 @@ def create_successor(
         generation=predecessor.generation,
         offset=predecessor.offset + 1,
         start_digest=predecessor.generation_digest,
-        members=names,
+        members=tuple(sorted({*names, *predecessor.voters})),
         voters=tuple(name for name in names if name in predecessor.members),
         previous=predecessor.header.chain_tip,
         state=state,

@@ -1,0 +1,148 @@
+"""Evidence for and against a replica's disk.
+
+For it: a supervisor that has run since it caught up remembers what its replica has confirmed. If
+the disk still has all of that, the disk is verified, and a rebuild may do without an absent member.
+
+Against it: the files are a copy, or the disk lacks an entry that the replica once reported to its
+peers. Evidence against a majority makes a rebuild wait, because a write may be lost.
+"""
+
+import contextlib
+import functools
+import os
+import threading
+import weakref
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+
+import msgspec
+from msgspec.structs import replace
+
+from secagg.cluster.rebuild_rules import Acknowledgements, LedgerSummary, list_repeated_starts
+from secagg.configuration import NodeDirectory
+from secagg.storage.files import CorruptFileError, read_state_file, write_durably, write_state_file
+from secagg.storage.ledger.acknowledged_entry import AcknowledgedEntry
+from secagg.storage.ledger.chain import select_head
+from secagg.storage.ledger.entry import EntryHeader, EntryId
+
+
+@dataclass(frozen=True)
+class Confirmations:
+    """Covers every entry that a replica has confirmed, in this run of its supervisor or earlier."""
+
+    recovery_ids: tuple[bytes, ...]
+    highest_id: EntryId
+    starts: frozenset[EntryHeader]
+
+    def is_stored(self, headers: Iterable[EntryHeader]) -> bool:
+        """`headers` are those of a summary. A start entry matters until the head passes it."""
+        headers = list(headers)
+        head = select_head(headers)
+        if head is None or head.recovery_ids != self.recovery_ids or head.id < self.highest_id:
+            return False
+        missing = {start for start in self.starts if start.position > head.position}
+        for start in (header for header in headers if header.is_start):
+            missing -= {start, *list_repeated_starts(start, missing)}
+        return not missing
+
+
+class _Record(msgspec.Struct, frozen=True):
+    anchor_identity: tuple[int, int] | None = None
+    """The inode and the ctime of the file `anchor`, which no copy preserves."""
+    acknowledgements: Acknowledgements = Acknowledgements()
+
+
+class DiskEvidence:
+    """The methods that read or write a file block, and may run in any thread."""
+
+    def __init__(self, directory: NodeDirectory) -> None:
+        self._anchor_path = directory.data_directory / "anchor"
+        self._record_path = directory.data_directory / "disk-evidence"
+        self._record_lock = threading.Lock()
+        self._recovery_ids: tuple[bytes, ...] = ()
+        """Those of the generation in which the replica runs, or last ran."""
+        self._floor_id: EntryId | None = None
+        """No earlier run of the supervisor has acknowledged a higher entry."""
+        self._starts: frozenset[EntryHeader] = frozenset()
+
+    @functools.cached_property
+    def acknowledged_entry(self) -> AcknowledgedEntry:
+        descriptor = os.memfd_create("secagg-acknowledged")
+        weakref.finalize(self, os.close, descriptor)
+        return AcknowledgedEntry(descriptor)
+
+    def enter_generation(self, start: EntryHeader) -> None:
+        """The IDs of two histories are not comparable. No core of another one may be running."""
+        if start.recovery_ids != self._recovery_ids:
+            self._floor_id = None
+            self.acknowledged_entry.clear_id()
+            self._recovery_ids = start.recovery_ids
+            own_starts = (item for item in self._starts if item.recovery_ids == start.recovery_ids)
+            self._starts = frozenset(own_starts)
+
+    def record_tail(self, start: EntryHeader, tail_id: EntryId | None) -> None:
+        """`tail_id` is from a linearizable read of the new etcd member of `start`."""
+        if self._floor_id is None:
+            self._floor_id = tail_id or EntryId(start.id.generation, 1, b"")
+
+    def record_starts(self, starts: Iterable[EntryHeader]) -> None:
+        for start in starts:
+            self._starts = self._starts.difference(list_repeated_starts(start, self._starts))
+            self._starts |= {start}
+
+    def get_confirmations(self) -> Confirmations | None:
+        """Return None until the supervisor knows what its earlier runs may have acknowledged."""
+        if (floor_id := self._floor_id) is None:
+            return None
+        highest_id = max(floor_id, self.acknowledged_entry.read_id() or floor_id)
+        return Confirmations(self._recovery_ids, highest_id, self._starts)
+
+    def add_findings(
+        self, summary: LedgerSummary, confirmations: Confirmations | None
+    ) -> LedgerSummary:
+        """`confirmations` must be from before the ledger was read."""
+        with self._record_lock:
+            record = self._read_record()
+            is_copy = record.anchor_identity not in (None, self._read_anchor_identity())
+        return replace(
+            summary,
+            is_verified=confirmations is not None and confirmations.is_stored(summary.headers),
+            is_copy=is_copy,
+            acknowledgements=record.acknowledgements,
+        )
+
+    def _read_record(self) -> _Record:
+        with contextlib.suppress(FileNotFoundError, CorruptFileError, msgspec.DecodeError):
+            return msgspec.msgpack.decode(read_state_file(self._record_path), type=_Record)
+        return _Record()
+
+    def _write_record(self, record: _Record) -> None:
+        if record != self._read_record():
+            write_state_file(self._record_path, msgspec.msgpack.encode(record))
+
+    def _read_anchor_identity(self) -> tuple[int, int] | None:
+        try:
+            status = self._anchor_path.stat()
+        except FileNotFoundError:
+            return None
+        return status.st_ino, status.st_ctime_ns
+
+    def adopt_files(self) -> None:
+        """Call this once the replica has caught up. Its files then no longer count as a copy."""
+        with self._record_lock:
+            if not self._anchor_path.exists():
+                write_durably(self._anchor_path, b"")
+            identity = self._read_anchor_identity()
+            self._write_record(replace(self._read_record(), anchor_identity=identity))
+
+    def record_acknowledgements(
+        self, recovery_ids: tuple[bytes, ...], entry_ids: Mapping[str, EntryId]
+    ) -> None:
+        """The record of a replica that is not among `entry_ids` stays."""
+        with self._record_lock:
+            record = self._read_record()
+            earlier = record.acknowledgements
+            merged = dict(earlier.entry_ids if earlier.recovery_ids == recovery_ids else ())
+            merged |= {name: max(item, merged.get(name, item)) for name, item in entry_ids.items()}
+            acknowledgements = Acknowledgements(recovery_ids, tuple(sorted(merged.items())))
+            self._write_record(replace(record, acknowledgements=acknowledgements))
