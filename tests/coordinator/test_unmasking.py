@@ -60,3 +60,19 @@ def test_delivered_masks_are_used_instead_of_local_expansion():
 
     assert (words[start:stop] == 1).all()
     assert np.array_equal(words[stop:], expand_masks(stop, WORD_COUNT))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_only_the_uploaded_ranges_are_unmasked(seed):
+    generator, word_offset = np.random.default_rng(seed), 1000 * seed
+    bounds = np.sort(generator.choice(WORD_COUNT + 2 * word_offset, 12, replace=False)).tolist()
+    ranges = list(zip(bounds[::2], bounds[1::2], strict=True))
+    expected = np.zeros(WORD_COUNT + 2 * word_offset, np.uint32)
+    for start, stop in ranges:
+        expected[start:stop] = expand_masks(start, stop)
+    words, block_indexes = np.zeros(WORD_COUNT, np.uint32), []
+
+    PieceQueue(words, SEEDS, block_indexes.append, word_offset, ranges).process_locally()
+
+    assert np.array_equal(words, expected[word_offset:][:WORD_COUNT])
+    assert block_indexes == list(range(7))

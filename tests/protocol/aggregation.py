@@ -135,7 +135,9 @@ class Aggregation:
             for position in self.survivors:
                 upload = read_upload(self.create_upload(upload_format, position))
                 assert total.add_upload(position, io.BytesIO(upload).read) is not None
-        return total
+        restored = PartialSum(upload_format)
+        restored.add_partial_sums([total.pack()])
+        return restored
 
     def remove_masks(self, upload_format, total, positions):
         seeds = MaskSeeds(subtracted=b"".join(map(get_mask_seed, positions)))

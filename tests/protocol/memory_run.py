@@ -140,7 +140,7 @@ def create_checkpoint(run, blobs, uploads, source="node", sequence_number=1):
         sequence_number=sequence_number,
         run=run.state.digest,
         members=pack_positions(positions, run.context.size),
-        partial_sum=store_blob(blobs, attempt, total.data),
+        partial_sum=store_blob(blobs, attempt, total.pack()),
         self_mask_shares=(ShareTableRef(senders, table),),
     )
 

@@ -376,7 +376,7 @@ def test_wrong_sum_aborts(fault):
         if fault == "vector_counted_twice":
             aggregation.remove_masks(upload_format, extra, [0])
             extra.data[extra.words.nbytes :] = bytes(upload_format.trailer.size)
-        total.add_partial_sums([extra.data])
+        total.add_partial_sums([extra.pack()])
 
     if fault == "missed_mask":
         outcome = aggregation.aggregate(unmasked_positions=[0, 1, 2])

@@ -1,6 +1,7 @@
 """Mask removal spread over the cores of all nodes. A peer that fails or stalls only costs time."""
 
 import asyncio
+import bisect
 import contextlib
 import itertools
 import threading
@@ -38,10 +39,31 @@ _SECONDS_PER_EXCHANGE = 200e-6
 _MAX_REQUEST_BYTES = 2**28
 
 
+WordRanges = Sequence[tuple[int, int]]
+"""The sorted, disjoint ranges of the vector that have masks. No site uploads the other words."""
+_WHOLE_VECTOR = ((0, 2**62),)
+
+
+def _clip_ranges(ranges: WordRanges, start: int, stop: int) -> list[tuple[int, int]]:
+    first = bisect.bisect_right(ranges, start, key=lambda item: item[1])
+    last = bisect.bisect_left(ranges, stop, key=lambda item: item[0])
+    return [(max(item[0], start), min(item[1], stop)) for item in ranges[first:last]]
+
+
+def _add_masks_in_ranges(
+    words: NDArray[np.uint32], word_offset: int, seeds: MaskSeeds, ranges: WordRanges
+) -> None:
+    """`word_offset` is the index of the first of `words` in the vector."""
+    for start, stop in _clip_ranges(ranges, word_offset, word_offset + len(words)):
+        part = words[start - word_offset : stop - word_offset]
+        add_masks(part, start, seeds.added, seeds.subtracted)
+
+
 class _MaskRequest(Document, frozen=True):
     seeds: MaskSeeds
     start: int
     stop: int
+    ranges: WordRanges = _WHOLE_VECTOR
 
 
 class PairwiseMasks(Document, frozen=True):
@@ -79,7 +101,7 @@ def list_unmasking_routes(services: NodeServices) -> list[web.RouteDef]:
 
         def expand_piece(piece: tuple[int, int]) -> None:
             start, stop = piece
-            add_masks(words[start:stop], job.start + start, job.seeds.added, job.seeds.subtracted)
+            _add_masks_in_ranges(words[start:stop], job.start + start, job.seeds, job.ranges)
 
         piece_words = min(_select_piece_words(job.seeds), _MAX_DELEGATED_PIECE_WORDS)
         pieces = split_range(len(words), piece_words)
@@ -134,8 +156,9 @@ class PieceQueue:
         seeds: MaskSeeds,
         on_block: Callable[[int], None],
         word_offset: int = 0,
+        ranges: WordRanges = _WHOLE_VECTOR,
     ) -> None:
-        self._word_offset = word_offset
+        self._word_offset, self._ranges = word_offset, ranges
         self._words, self._seeds, self._on_block = words, seeds, on_block
         self._piece_words = _select_piece_words(seeds)
         self.pieces = split_range(len(words), self._piece_words)
@@ -161,11 +184,9 @@ class PieceQueue:
             index, masks = piece
             start, stop = self.pieces[index]
             if masks is None:
-                add_masks(
-                    self._words[start:stop],
-                    self._word_offset + start,
-                    self._seeds.added,
-                    self._seeds.subtracted,
+                word_offset = self._word_offset + start
+                _add_masks_in_ranges(
+                    self._words[start:stop], word_offset, self._seeds, self._ranges
                 )
             else:
                 self._words[start:stop] += masks
@@ -205,6 +226,7 @@ async def remove_masks(
     services: NodeServices,
     words: NDArray[np.uint32],
     seeds: MaskSeeds,
+    ranges: WordRanges,
     on_block: Callable[[int], None] = lambda block_index: None,
     word_offset: int = 0,
 ) -> None:
@@ -212,16 +234,24 @@ async def remove_masks(
 
     `word_offset` is the index of the first of `words` in the vector.
     """
-    queue, loop = PieceQueue(words, seeds, on_block, word_offset), asyncio.get_running_loop()
+    queue, loop = (
+        PieceQueue(words, seeds, on_block, word_offset, ranges),
+        asyncio.get_running_loop(),
+    )
+    masked_ranges = _clip_ranges(ranges, word_offset, word_offset + len(words))
+    mask_size = 4 * seeds.count * sum(stop - start for start, stop in masked_ranges)
 
     async def process_remotely(node: NodeAddress) -> None:
         with contextlib.suppress(SecaggError):
             while (word_range := queue.delegate_range()) is not None:
+                start, stop = (word_offset + item for item in word_range)
                 body = await services.peers.client.request(
                     services.peers.get_worker_endpoint(node),
                     "POST",
                     "/v1/masks",
-                    body=encode(_MaskRequest(seeds, *(word_offset + item for item in word_range))),
+                    body=encode(
+                        _MaskRequest(seeds, start, stop, _clip_ranges(ranges, start, stop))
+                    ),
                 )
                 queue.deliver_masks(word_range[0], np.frombuffer(body, dtype=np.uint32))
 
@@ -229,8 +259,7 @@ async def remove_masks(
     nodes = [
         node
         for node in services.peers.list_other_nodes()
-        if node.host != services.config.address.host
-        and seeds.count * words.nbytes >= _MIN_DISTRIBUTED_MASK_BYTES
+        if node.host != services.config.address.host and mask_size >= _MIN_DISTRIBUTED_MASK_BYTES
     ]
     tasks = [asyncio.create_task(process_remotely(node)) for node in nodes * _REQUESTS_PER_NODE]
     try:

@@ -11,8 +11,6 @@ import secrets
 from collections.abc import Callable
 from typing import NoReturn
 
-import numpy as np
-
 from secagg.concurrency import Notifier, retry_until_available
 from secagg.coordinator.ingest.checkpoints import CheckpointDraft, commit_checkpoint
 from secagg.coordinator.ingest.state import IngestState, Upload
@@ -146,14 +144,14 @@ class Accumulator:
         """Additions continue while a copy of the sum is replicated."""
         state = self._state
         state.begin_checkpoint()
-        partial_sum = await asyncio.to_thread(np.frombuffer(self._sum.data, np.uint8).copy)
+        partial_sum = await asyncio.to_thread(self._sum.pack)
         draft = CheckpointDraft(
             run=state.run,
             source=self._source,
             sequence_number=state.sequence_number,
             previous=self._committed,
             new_slots=state.pending_slots,
-            partial_sum=partial_sum.data.toreadonly(),
+            partial_sum=partial_sum,
             bundles=self._bundles,
         )
         self._committing = asyncio.create_task(commit_checkpoint(self._services, draft))

@@ -26,6 +26,7 @@ class MaskedSum:
         self.trailer: int | None = None
         """Set by `unmask_trailer`."""
         self._services, self._run = services, run
+        self._ranges = run.upload_format.list_uploaded_ranges()
         self._remaining_seeds: list[MaskSeeds] = []
         self._removal: asyncio.Task[None] | None = None
         self._gathering = asyncio.create_task(retry_until_available(self._add_checkpoints, 0.1))
@@ -89,7 +90,9 @@ class MaskedSum:
         async def remove_batches() -> None:
             total = await self.get_total()
             while self._remaining_seeds:
-                await remove_masks(self._services, total.words, self._remaining_seeds.pop())
+                await remove_masks(
+                    self._services, total.words, self._remaining_seeds.pop(), self._ranges
+                )
 
         self._removal = self._removal or asyncio.create_task(remove_batches())
 
@@ -110,11 +113,13 @@ class MaskedSum:
         seeds = join_seeds([self_seeds, *pairwise_seeds])
         # Any block may need the high words, so they are unmasked first.
         offset = run.upload_format.value_count
-        await remove_masks(self._services, total.words[offset:], seeds, word_offset=offset)
+        await remove_masks(
+            self._services, total.words[offset:], seeds, self._ranges, word_offset=offset
+        )
         words = total.words[:offset]
 
         def consume_block(block_index: int) -> None:
             on_block(block_index)
             discard_pages(words[block_index * BLOCK_VALUES :][:BLOCK_VALUES])
 
-        await remove_masks(self._services, words, seeds, consume_block)
+        await remove_masks(self._services, words, seeds, self._ranges, consume_block)

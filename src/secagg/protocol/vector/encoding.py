@@ -25,6 +25,8 @@ MAX_SUM_BITS = 62
 MAX_DROPPED_BITS = 8
 PHASE_COUNT = 16
 UPLOAD_DIGEST_BYTES = 16
+SUM_POSITION = -1
+"""No site has this position, so its layout has the full width, like that of a partial sum."""
 _TYPICAL_WIDTH, _TYPICAL_NARROW_WIDTH = 28, 21
 
 
@@ -77,7 +79,7 @@ class UploadFormat:
 
     The vector has one word for each parameter, and then the high words of the segments whose sum
     is wider than one word. An upload omits the words of unchanged segments.
-    A partial sum is: the vector as 32-bit words, then the trailer.
+    A stored partial sum is: the packed vector at full width, then the trailer.
     """
 
     def __init__(self, context: RunContext, encoded_encoding: bytes, base_model: Model) -> None:
@@ -116,8 +118,22 @@ class UploadFormat:
             start = self.word_count
             self.word_count += segment.size * (len(self.word_widths[segment.tensor_index]) - 1)
             self.high_word_offsets[segment] = range(start, self.word_count, segment.size)
-        self.sum_size = 4 * self.word_count + self.trailer.size
         self._layouts_by_phase: dict[int | None, tuple[list[list[PackedRange]], int]] = {}
+
+    @property
+    def sum_size(self) -> int:
+        """Of a stored partial sum."""
+        return self.get_vector_size(SUM_POSITION) + self.trailer.size
+
+    def list_uploaded_ranges(self) -> list[tuple[int, int]]:
+        """Return the sorted, disjoint ranges of the words that uploads hold, and so mask."""
+        items = itertools.chain.from_iterable(self.list_ranges_by_block(SUM_POSITION))
+        ranges: list[tuple[int, int]] = []
+        for start, stop in sorted((item.start, item.stop) for item in items):
+            if ranges and ranges[-1][1] == start:
+                start = ranges.pop()[0]
+            ranges.append((start, stop))
+        return ranges
 
     def _split_width(self, width: int) -> list[int]:
         if width <= WORD_BITS:

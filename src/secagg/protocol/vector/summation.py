@@ -5,9 +5,13 @@ from typing import Any
 
 import numpy as np
 
-from secagg.protocol.kernel import add_packed
-from secagg.protocol.vector.encoding import UPLOAD_DIGEST_BYTES, PackedRange, UploadFormat
-from secagg.protocol.vector.model import BLOCK_VALUES, split_range
+from secagg.protocol.kernel import add_packed, pack_words
+from secagg.protocol.vector.encoding import (
+    SUM_POSITION,
+    UPLOAD_DIGEST_BYTES,
+    PackedRange,
+    UploadFormat,
+)
 from secagg.protocol.wire import BytesLike
 
 BlockMapper = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
@@ -45,12 +49,12 @@ def _read_upload(
 
 
 class PartialSum:
-    """`data` is the stored form: the vector as 32-bit words, then the trailer."""
+    """`data` is the vector as 32-bit words, then the trailer. `pack` returns the stored form."""
 
     def __init__(self, upload_format: UploadFormat) -> None:
         self._format = upload_format
         self._vector_size = 4 * upload_format.word_count
-        array = np.zeros(upload_format.sum_size, dtype=np.uint8)
+        array = np.zeros(self._vector_size + upload_format.trailer.size, dtype=np.uint8)
         self.data = array.data
         self.words = array[: self._vector_size].view(np.uint32)
 
@@ -72,19 +76,31 @@ class PartialSum:
         self._add_trailer(ending[: self._format.trailer.size])
         return ending[self._format.trailer.size :]
 
+    def pack(self) -> memoryview:
+        """Return a copy without unchanged segments, and without the bits above each width."""
+        packed = np.empty(self._format.sum_size, np.uint8).data
+        for ranges in self._format.list_ranges_by_block(SUM_POSITION):
+            for item in ranges:
+                words = self.words[item.start : item.stop]
+                packed[item.byte_offset : item.end_offset] = pack_words(words, item.width)
+        packed[self._format.get_vector_size(SUM_POSITION) :] = self.data[self._vector_size :]
+        return packed.toreadonly()
+
     def add_partial_sums(
         self, partial_sums: Iterable[memoryview], map_blocks: BlockMapper = map
     ) -> None:
+        """`partial_sums` are results of `pack`."""
         parts = list(partial_sums)
 
-        def add_block(block: tuple[int, int]) -> None:
-            start, stop = block
-            for data in parts:
-                add_packed(self.words[start:stop], data[4 * start : 4 * stop], 32, 0)
+        def add_block(ranges: list[PackedRange]) -> None:
+            for item in ranges:
+                for data in parts:
+                    packed = data[item.byte_offset : item.end_offset]
+                    add_packed(self.words[item.start : item.stop], packed, item.width, 0)
 
-        list(map_blocks(add_block, split_range(len(self.words), BLOCK_VALUES)))
+        list(map_blocks(add_block, self._format.list_ranges_by_block(SUM_POSITION)))
         for data in parts:
-            self._add_trailer(data[self._vector_size :])
+            self._add_trailer(data[self._format.get_vector_size(SUM_POSITION) :])
 
     def release_memory(self) -> None:
         """End this object's use, which a reference cycle of a cancelled task may outlast."""

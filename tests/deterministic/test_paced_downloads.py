@@ -1,0 +1,44 @@
+"""Fast downloads wait for their turn during a slow one, and never delay it, in virtual time."""
+
+import pytest
+
+from secagg.coordinator.ingest import download_pacer, rate_reservations
+from tests.deterministic import faults
+from tests.deterministic.federation import Layout
+from tests.deterministic.world import open_world
+
+LAYOUT = Layout(replica_count=1, parameter_count=2**19, round_seconds=240)
+SLOW_RATE = 17_000
+
+
+def run_third_round(monkeypatch, restarts_node):
+    """Return the number of sites that hold the model after 6 s, and the round's duration."""
+    monkeypatch.setattr("secagg.site.models.downloads.MIN_QUEUED_BYTES", 2**18)
+    monkeypatch.setattr(download_pacer, "_MIN_RATE", 1e4)
+    monkeypatch.setattr(rate_reservations, "_MAX_RATE_FRACTION", 1.0)
+    with open_world(0, LAYOUT) as world:
+        world.checker.max_error = 2e-4
+        world.workload.max_training_seconds = 1.0
+        world.sites[0].downlink.bytes_per_second = SLOW_RATE
+        world.wait_for_version(2, 3 * LAYOUT.round_seconds)
+        started_at, sizes = world.now, [site.downlink.byte_count for site in world.sites]
+        world.run_for(6)
+        served_count = sum(
+            site.downlink.byte_count - size > LAYOUT.parameter_count
+            for site, size in zip(world.sites, sizes, strict=True)
+        )
+        if restarts_node:
+            faults.crash(world, world.leader, 1)
+        world.wait_for_version(3, LAYOUT.round_seconds)
+        assert world.checker.survivor_sets[-1] == set(range(LAYOUT.site_count))
+        return served_count, world.now - started_at
+
+
+@pytest.mark.parametrize("restarts_node", [False, True])
+def test_waiting_downloads_are_counted_without_a_delay(monkeypatch, restarts_node):
+    paced_count, paced_seconds = run_third_round(monkeypatch, restarts_node)
+    monkeypatch.setattr(download_pacer.DownloadPacer, "add_request", lambda *_: False)
+    unpaced_count, unpaced_seconds = run_third_round(monkeypatch, restarts_node)
+
+    assert paced_count < unpaced_count == LAYOUT.site_count - 1
+    assert paced_seconds < unpaced_seconds + 1
