@@ -5,15 +5,29 @@ import json
 import logging
 import os
 import sys
+from contextvars import ContextVar
 from datetime import UTC, datetime
 from types import TracebackType
 
 from secagg.errors import ConfigurationError
+from secagg.protocol.jobs import DEFAULT_JOB
 
 LOG_FORMATS = ("text", "json")
 LOG_LEVELS = ("debug", "info", "warning", "error")
 
 _STANDARD_ATTRIBUTES = {*vars(logging.makeLogRecord({})), "message", "asctime"}
+_logged_job = ContextVar("logged_job", default=DEFAULT_JOB)
+
+
+def set_logged_job(job: str) -> None:
+    """Name `job` in the records of the current task, and of the tasks that it starts."""
+    _logged_job.set(job)
+
+
+def _add_job(record: logging.LogRecord) -> bool:
+    if (job := _logged_job.get()) != DEFAULT_JOB:
+        record.job = job
+    return True
 
 
 def escape_control_characters(text: str) -> str:
@@ -38,6 +52,8 @@ class _TextFormatter(logging.Formatter):
         super().__init__(f"%(asctime)s %(levelname)s {prefix}%(message)s")
 
     def formatMessage(self, record: logging.LogRecord) -> str:  # noqa: N802 - overrides logging
+        if job := getattr(record, "job", None):
+            record.message = f"job {job}: {record.message}"
         return escape_control_characters(super().formatMessage(record))
 
 
@@ -89,6 +105,7 @@ def configure_logging(
     log_format = _resolve_choice("SECAGG_LOG_FORMAT", log_format, "text", LOG_FORMATS)
     log_level = _resolve_choice("SECAGG_LOG_LEVEL", log_level, "info", LOG_LEVELS)
     handler = logging.StreamHandler()
+    handler.addFilter(_add_job)
     handler.setFormatter(_JsonFormatter(source) if log_format == "json" else _TextFormatter(source))
     logging.basicConfig(level=log_level.upper(), handlers=[handler], force=True)
     if log_format == "json":

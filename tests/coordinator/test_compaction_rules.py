@@ -40,10 +40,10 @@ def create_services(store, manifests):
     config = SimpleNamespace(name="a", replicas=replicas)
     peers = mock.Mock(config=config, majority_size=2, list_replicas=lambda: replicas)
     peers.client.request = mock.AsyncMock()
-    state = SimpleNamespace(head_manifest=manifests[-1])
+    state = SimpleNamespace(job="default", head_manifest=manifests[-1])
     return SimpleNamespace(
         config=config,
-        directory=SimpleNamespace(data_directory=store.directory.parent),
+        job_directory=store.directory.parent,
         peers=peers,
         blobs=BlobReplicator(store, peers),
         catalog=SimpleNamespace(

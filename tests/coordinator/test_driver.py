@@ -28,10 +28,10 @@ def test_sites_stay_awaited_while_the_node_refuses_them(
         presence.disconnect_site("link", index, departure, 0.0)
     leader = SimpleNamespace(presence=presence, view=SimpleNamespace(run=None))
     monkeypatch.setattr(driver_module, "Leader", lambda *_: leader)
-    services = MagicMock(**{"follower.reaches_majority": reaches_majority})
+    services = MagicMock(**{"links.reaches_majority": reaches_majority})
     clock = services.follower.clock
     driver = driver_module.Driver(
-        services, MagicMock(), LinkHub(services.follower), MagicMock(), Hints()
+        services, MagicMock(), LinkHub(services.links), MagicMock(), Hints()
     )
 
     for now in range(11):

@@ -6,22 +6,22 @@ from unittest.mock import MagicMock
 
 import pytest
 
-from secagg.coordinator import follower as follower_module
-from secagg.coordinator.follower import Follower
+from secagg.coordinator import replica_links
 from secagg.coordinator.link_messages import LeaderUpdate
 from secagg.coordinator.peers import Peers
+from secagg.coordinator.replica_links import ReplicaLinks
 from secagg.protocol.wire import encode
 from tests.protocol.membership_fixtures import get_membership
 from tests.protocol.memory_run import MemoryCoordinator
 
 
 def test_wait_for_first_leader_requires_a_leader_and_a_view(monkeypatch):
-    monkeypatch.setattr(follower_module, "_START_UP_SECONDS", 3600.0)
+    monkeypatch.setattr(replica_links, "_START_UP_SECONDS", 3600.0)
 
     async def run_test():
-        follower = Follower(MagicMock(), MagicMock(), is_worker=True)
+        follower = ReplicaLinks(MagicMock(), is_worker=True)
         task = asyncio.create_task(follower.wait_for_first_leader())
-        for name, value in (("view", object()), ("epoch", 1)):
+        for name, value in (("views", {"default": object()}), ("epoch", 1)):
             await asyncio.sleep(0.01)
             assert not task.done()
             setattr(follower, name, value)
@@ -32,8 +32,8 @@ def test_wait_for_first_leader_requires_a_leader_and_a_view(monkeypatch):
 
 
 def test_wait_for_first_leader_ends_without_a_leader(monkeypatch):
-    monkeypatch.setattr(follower_module, "_START_UP_SECONDS", 0.01)
-    follower = Follower(MagicMock(), MagicMock(), is_worker=True)
+    monkeypatch.setattr(replica_links, "_START_UP_SECONDS", 0.01)
+    follower = ReplicaLinks(MagicMock(), is_worker=True)
 
     asyncio.run(asyncio.wait_for(follower.wait_for_first_leader(), 30))
 
@@ -53,13 +53,13 @@ def test_replica_does_not_start_from_the_state_of_a_peer_that_may_lag(
     sender, epoch, is_replica, is_adopted
 ):
     peers = MagicMock(config=SimpleNamespace(name="own", address=None, is_replica=is_replica))
-    follower, link = Follower(peers, MagicMock(), is_worker=True), MagicMock()
+    follower, link = ReplicaLinks(peers, is_worker=True), MagicMock()
     link.replica.name = sender
     state = MemoryCoordinator(get_membership(5, 3)).state
 
-    follower._apply_update(link, LeaderUpdate(epoch=epoch, state=encode(state)))
+    follower._apply_update(link, LeaderUpdate(epoch=epoch, states=(encode(state),)))
 
-    assert (follower.state is not None) is is_adopted
+    assert bool(follower.states) is is_adopted
 
 
 @pytest.mark.parametrize(
@@ -68,7 +68,7 @@ def test_replica_does_not_start_from_the_state_of_a_peer_that_may_lag(
 def test_one_verdict_suffices_only_for_a_worker_without_a_leader(is_worker, epoch, expected):
     replicas = [SimpleNamespace(name=name) for name in ("own", "other", "third")]
     config = SimpleNamespace(name="own", address=None, is_replica=True, replicas=replicas)
-    follower = Follower(Peers(config, None), MagicMock(), is_worker=is_worker)
+    follower = ReplicaLinks(Peers(config, None), is_worker=is_worker)
 
     follower._apply_update(
         MagicMock(replica=replicas[1]), LeaderUpdate(epoch=epoch, verdicts={"own": "slow"})

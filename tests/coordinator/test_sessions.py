@@ -13,7 +13,8 @@ from aiohttp.test_utils import make_mocked_request
 
 from secagg.coordinator.http import HANDLER_OPTIONS
 from secagg.coordinator.worker.admission import Admission
-from secagg.coordinator.worker.sessions import SessionHub, _parse_process
+from secagg.coordinator.worker.session_router import SessionRouter, _parse_process
+from secagg.coordinator.worker.sessions import SessionHub
 from secagg.errors import ProtocolError
 from secagg.identity.tls import create_client_context
 from secagg.protocol.messages import Report, SiteMessage
@@ -59,15 +60,16 @@ async def serve_sessions(federation):
         is_ready=True,
         degradation=None,
         view=None,
+        states={"default": None},
         wait_for_first_leader=AsyncMock(),
         send_event=lambda event, **_: event.departure and departures.put_nowait(event.departure),
     )
     admission = Admission(follower)
     admission.get_site_index = lambda request: 0
     application = web.Application()
-    application.router.add_get(
-        "/v1/session", SessionHub(follower, admission, credentials=None).handle_session
-    )
+    hub = SessionHub(follower, credentials=None)
+    router = SessionRouter(follower, admission, lambda job: hub)
+    application.router.add_get("/v1/session", router.handle_session)
     runner = web.AppRunner(application, handler_cancellation=True, **HANDLER_OPTIONS)
     await runner.setup()
     node, site = federation.node_directories[0], federation.get_site_directory("site-1")

@@ -28,9 +28,8 @@ STATE = ClusterState(
 def driver(monkeypatch):
     leader = MagicMock(view=SimpleNamespace(state=STATE, run=None), collection=None)
     monkeypatch.setattr(driver_module, "Leader", lambda *_: leader)
-    driver = driver_module.Driver(*(MagicMock() for _ in range(4)), Hints())
-    driver._commit = AsyncMock()
-    return driver
+    store = MagicMock(states={"default": STATE}, commit_proposal=AsyncMock())
+    return driver_module.Driver(MagicMock(job="default"), store, MagicMock(), MagicMock(), Hints())
 
 
 def submit_state(driver, state):
@@ -46,11 +45,11 @@ def submit_state(driver, state):
 def test_large_state_accepts_only_a_change_that_adds_nothing(driver):
     with pytest.raises(ConfigurationError, match="expected at most 655360"):
         submit_state(driver, replace(STATE, signed_revocations=(bytes(300),)))
-    driver._commit.assert_not_called()
+    driver._store.commit_proposal.assert_not_called()
 
     submit_state(driver, replace(STATE, settings=Settings(paused=True)))
 
-    driver._commit.assert_called_once()
+    driver._store.commit_proposal.assert_called_once()
 
 
 def test_large_state_opens_no_attempt_and_names_the_remedy(driver):
@@ -58,5 +57,5 @@ def test_large_state_opens_no_attempt_and_names_the_remedy(driver):
 
     assert not asyncio.run(driver._plan_step())
 
-    driver._commit.assert_not_called()
+    driver._store.commit_proposal.assert_not_called()
     assert "secagg retry allow" in driver.leader.scheduler.waiting_reason

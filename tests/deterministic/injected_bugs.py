@@ -5,10 +5,10 @@ import dataclasses
 from msgspec.structs import replace
 
 from secagg.concurrency import wait_until_cancelled
-from secagg.coordinator.follower import Follower
 from secagg.coordinator.leader import driver, leadership, publication
 from secagg.coordinator.ledger import writer
 from secagg.coordinator.ledger.replica import LedgerReplica
+from secagg.coordinator.replica_links import ReplicaLinks
 from secagg.errors import ProtocolError
 from secagg.protocol import member
 from secagg.protocol.descriptor import RunContext
@@ -234,13 +234,13 @@ def refuse_valid_statement(monkeypatch):
 
 
 def adopt_older_state(monkeypatch):
-    adopt_state = Follower._adopt_state
+    adopt_state = ReplicaLinks._adopt_state
 
     def adopt_any_state(follower, encoded_state):
-        follower.state = None
+        follower.states.clear()
         adopt_state(follower, encoded_state)
 
-    monkeypatch.setattr(Follower, "_adopt_state", adopt_any_state)
+    monkeypatch.setattr(ReplicaLinks, "_adopt_state", adopt_any_state)
 
 
 def drop_checkpoints_on_failover(monkeypatch):

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from secagg.coordinator.follower import Follower
+from secagg.coordinator.replica_links import ReplicaLinks
 from tests.deterministic.environment import get_process_loop
 from tests.deterministic.federation import Layout
 from tests.deterministic.world import open_world
@@ -17,7 +17,7 @@ LAYOUT = Layout(worker_count=2, round_seconds=600, back_to_back=False)
 def links(monkeypatch):
     """The follower of each process by its event loop's name, and the updates that it received."""
     record = SimpleNamespace(followers={}, update_counts=Counter())
-    apply_update = Follower._apply_update
+    apply_update = ReplicaLinks._apply_update
 
     def record_update(follower, link, update):
         name = get_process_loop().name
@@ -25,7 +25,7 @@ def links(monkeypatch):
         record.update_counts[name, link.replica.name] += 1
         apply_update(follower, link, update)
 
-    monkeypatch.setattr(Follower, "_apply_update", record_update)
+    monkeypatch.setattr(ReplicaLinks, "_apply_update", record_update)
     return record
 
 

@@ -15,7 +15,7 @@ from blake3 import blake3
 from secagg.administration.client import ClusterClient
 from secagg.concurrency import run_until_first_returns
 from secagg.coordinator.core.main import run_core
-from secagg.coordinator.services import NodeServices
+from secagg.coordinator.services import ProcessServices
 from secagg.coordinator.worker.main import run_worker
 from secagg.errors import UnavailableError
 from secagg.protocol.messages import Report, Status, Withdrawal, WithdrawalReason
@@ -185,7 +185,7 @@ class World:
             if step == "replicate":
                 self.on_progress(node)
 
-        services = NodeServices(
+        services = ProcessServices(
             node.directory,
             is_worker=is_worker,
             start_id=self._start_id,
@@ -195,18 +195,22 @@ class World:
             run_worker(services)
             if is_worker
             else run_core(services, MemberStore(self.store, node), self.layout.worker_count),
-            self._watch_state(services.follower),
+            self._watch_state(services.links),
         )
 
-    async def _watch_state(self, follower):
+    async def _watch_state(self, links):
         reader = f"{get_process_loop().name} {next(self.scheduler.serial_numbers)}"
         while True:
-            await follower.changed.wait()
-            if follower.degradation:
+            await links.changed.wait()
+            if links.degradation:
                 self.degraded_names.add(get_process_loop().machine.name)
-            if follower.state is not None:
-                self.run_check(self.ledger.check_state, reader, follower.encoded_state)
-                self.run_check(self.checker.check_read, reader, follower.state.head_digest)
+            for job, state in links.states.items():
+                self.run_check(self.ledger.check_state, reader, links.encoded_states[job])
+                self.check_read(job, reader, state.head_digest)
+
+    def check_read(self, job, reader, head_digest):
+        """A world with further jobs has a checker for each."""
+        self.run_check(self.checker.check_read, reader, head_digest)
 
     async def _run_site(self, machine, index):
         await SiteAgent(

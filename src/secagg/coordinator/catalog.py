@@ -8,6 +8,7 @@ from secagg.configuration import NodeAddress
 from secagg.coordinator.follower import Follower
 from secagg.coordinator.peers import Peers
 from secagg.errors import UnavailableError
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.rounds.state import get_roster_key, get_version_key
 from secagg.protocol.wire import BlobRef, decode
@@ -27,7 +28,8 @@ class Catalog:
     a read, so a stale replica can only omit the newest records.
     """
 
-    def __init__(self, peers: Peers, follower: Follower) -> None:
+    def __init__(self, peers: Peers, follower: Follower, job: str = DEFAULT_JOB) -> None:
+        self._job = job
         self._peers, self._follower = peers, follower
         self._cached_head_digest = b""
         self._reads_by_start: dict[int, asyncio.Task[list[bytes]]] = {}
@@ -78,7 +80,7 @@ class Catalog:
         state = self._follower.state
         if state is not None and limit == 1 and start == state.head_manifest.version:
             return [state.head]
-        keys = (get_version_key(start), get_version_key(start + limit))
+        keys = (get_version_key(start, self._job), get_version_key(start + limit, self._job))
         is_recent = state is not None and start + limit - 1 == state.head_manifest.version
         if state is None or not is_recent or limit > _MAX_CACHED_PAGE_SIZE:
             return await self.list_records(*keys, limit)

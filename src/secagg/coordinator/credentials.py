@@ -8,7 +8,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 
 from secagg.concurrency import repeat_forever, run_until_first_raises, wait_for_event
 from secagg.configuration import NodeDirectory
-from secagg.coordinator.follower import Follower
+from secagg.coordinator.replica_links import ReplicaLinks
 from secagg.coordinator.replication import BlobReplicator
 from secagg.errors import ConfigurationError
 from secagg.identity.certificates import get_expiry
@@ -27,12 +27,12 @@ class CredentialCache:
     def __init__(
         self,
         directory: NodeDirectory,
-        follower: Follower,
+        links: ReplicaLinks,
         blobs: BlobReplicator,
         *,
         is_worker: bool,
     ) -> None:
-        self._directory, self._follower, self._blobs = directory, follower, blobs
+        self._directory, self._links, self._blobs = directory, links, blobs
         self._is_worker = is_worker
         self.revocations = load_revocations(directory)
         self._renewals: Renewals = {}
@@ -74,26 +74,26 @@ class CredentialCache:
                 await apply_credentials(self._directory, Credentials((), renewal))
             with contextlib.suppress(ConfigurationError):  # `CertificateWatcher` logs it.
                 expires_at = get_expiry(self._directory).timestamp()
-                self._follower.health.set_measurements(certificate_expires_at=expires_at)
+                self._links.health.set_measurements(certificate_expires_at=expires_at)
             await wait_for_event(self._has_new_renewals, _EXPIRY_POLL_SECONDS)
 
     async def _apply_revocations_forever(self) -> NoReturn:
-        follower = self._follower
+        links = self._links
         while True:
-            state, view, revocations = follower.state, follower.view, self.revocations
+            state, view, revocations = links.federation, links.view, self.revocations
             await revocations.add_entries(state.signed_revocations if state else ())
             await revocations.add_site_keys(view.roster.revoked_keys if view else frozenset())
             if revocations.unstored_entries or revocations.unstored_site_keys:
                 await asyncio.sleep(_RETRY_SECONDS)
-            elif follower.state is state and follower.view is view:
-                await follower.changed.wait()
+            elif links.federation is state and links.view is view:
+                await links.changed.wait()
 
     def _get_pending_blob(self) -> BlobRef | None:
-        state = self._follower.state
+        state = self._links.federation
         return state.renewals if state and state.renewals != self._loaded_blob else None
 
     async def _load_renewals(self) -> None:
-        await self._follower.changed.wait_until(self._get_pending_blob)
+        await self._links.changed.wait_until(self._get_pending_blob)
         if (blob := self._get_pending_blob()) is None:
             return
         signed_renewals = bytes(await self._blobs.load_blob(blob))

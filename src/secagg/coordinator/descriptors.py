@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import NoReturn, Self
 
 from secagg.concurrency import sleep_aligned
-from secagg.coordinator.follower import Follower
+from secagg.coordinator.replica_links import ReplicaLinks
 
 
 @dataclass(frozen=True)
@@ -24,12 +24,12 @@ class SiteConnectionLimits:
         return cls(max_descriptor_count * 3 // 4, max_descriptor_count * 5 // 8)
 
 
-async def report_descriptor_exhaustion_forever(follower: Follower) -> NoReturn:
+async def report_descriptor_exhaustion_forever(links: ReplicaLinks) -> NoReturn:
     """Open connections and probes work without a free descriptor, so no site would leave."""
     while True:
         try:
             os.close(os.open(os.devnull, os.O_RDONLY))
         except OSError as error:
             if error.errno in (errno.EMFILE, errno.ENFILE):
-                follower.health.report_failure("it has too many open files")
-        await sleep_aligned(follower.workload.interval_seconds)
+                links.health.report_failure("it has too many open files")
+        await sleep_aligned(links.workload.interval_seconds)

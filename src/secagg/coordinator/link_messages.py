@@ -25,7 +25,7 @@ class Hello(Document, frozen=True):
 
 
 class Hints(Document, frozen=True, kw_only=True, omit_defaults=True):
-    """The leader's volatile decisions. None of them affects safety."""
+    """The leader's volatile decisions for one job. None of them affects safety."""
 
     run: bytes = b""
     should_flush: bool = False
@@ -33,7 +33,6 @@ class Hints(Document, frozen=True, kw_only=True, omit_defaults=True):
     cut_off: frozenset[int] = frozenset()
     lease_ends: dict[int, float] = field(default_factory=dict)
     """Of the run's disconnected sites, by roster index. They are for the next leader."""
-    nodes: tuple[NodeAddress, ...] = ()
     process_conflicts: dict[int, ProcessConflict] = field(default_factory=dict)
     """By roster index."""
 
@@ -53,8 +52,12 @@ class LeaderUpdate(Document, frozen=True, kw_only=True, omit_defaults=True):
     """The longest time until the next update."""
     silent_names: frozenset[str] | None = None
     """From a core to its own workers: the replicas whose heartbeats it has stopped receiving."""
-    state: bytes | None = None
-    hints: Hints | None = None
+    states: tuple[bytes, ...] = ()
+    """Of the jobs that have committed since the last update."""
+    hints: dict[str, Hints] = field(default_factory=dict)
+    """By job."""
+    nodes: tuple[NodeAddress, ...] | None = None
+    """From the leader: the nodes that have linked both a core and a worker."""
     verdicts: Degradations | None = None
     certificates: dict[str, bytes] | None = None
     """By node name, in DER. Sites need them to accept the nodes' hosts."""
@@ -78,6 +81,7 @@ class EventBatch(Document, frozen=True, omit_defaults=True):
     """An empty batch is a heartbeat."""
 
     epoch: int
-    events: list[SiteEvent] = field(default_factory=list)
+    events: dict[str, list[SiteEvent]] = field(default_factory=dict)
+    """By job."""
     health: HealthReport | None = None
     """Omitted if unchanged."""

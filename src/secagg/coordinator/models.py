@@ -27,7 +27,7 @@ class ModelReader:
     def __init__(self, services: NodeServices) -> None:
         self._blobs, self._catalog = services.blobs, services.catalog
         self._follower, self._replica_count = services.follower, len(services.config.replicas)
-        self._cache = BlobStore(services.directory.data_directory / "rebuilt")
+        self._cache = BlobStore(services.job_directory / "rebuilt")
         """Rebuilt models that clients are downloading, all under attempt 0."""
         self._in_memory_models: dict[BlobRef, memoryview] = {}
         """Rebuilt models that `_cache` could not store, oldest first."""

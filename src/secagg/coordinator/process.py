@@ -17,7 +17,11 @@ from secagg.configuration import NodeDirectory
 from secagg.coordinator.core.main import run_core
 from secagg.coordinator.garbage_collection import collect_garbage_forever
 from secagg.coordinator.ingest.upload_memory import DESCRIPTOR_VARIABLE, UploadMemory
-from secagg.coordinator.services import NodeServices, PublicationCallback, ignore_publication_step
+from secagg.coordinator.services import (
+    ProcessServices,
+    PublicationCallback,
+    ignore_publication_step,
+)
 from secagg.coordinator.worker.main import run_worker
 from secagg.core_dumps import disable_core_dumps
 from secagg.errors import SecaggError
@@ -37,7 +41,7 @@ async def _run_role(
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(32))
     is_worker = role == "worker"
     descriptor = os.environ.get(DESCRIPTOR_VARIABLE)
-    services = NodeServices(
+    services = ProcessServices(
         directory,
         is_worker=is_worker,
         start_id=parse_entry_id(os.environ.get(START_ENTRY_VARIABLE, "")),
@@ -49,7 +53,7 @@ async def _run_role(
         run_worker(services) if is_worker else run_core(services, store, worker_count),
         collect_garbage_forever(),
         send_unstored_revocations_forever(services.credentials.revocations),
-        send_heartbeats_forever(lambda: services.peers.degradations, services.follower.changed),
+        send_heartbeats_forever(lambda: services.peers.degradations, services.links.changed),
     )
 
 

@@ -7,7 +7,7 @@ from collections.abc import AsyncGenerator
 from secagg.errors import ProtocolError
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.vector.model import split_range
-from secagg.transport.client import HttpClient
+from secagg.transport.job_client import JobClient
 
 RANGE_BYTES = 256 * 1024
 """A request costs one idle round trip, and the slowest connection's last range ends the file."""
@@ -16,7 +16,7 @@ _BUFFERED_RANGES_PER_STREAM = 8
 
 
 async def iterate_ranges(
-    client: HttpClient,
+    client: JobClient,
     endpoint: Endpoint,
     path: str,
     *,

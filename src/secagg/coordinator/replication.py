@@ -17,6 +17,7 @@ from collections.abc import (
     Iterator,
     Sequence,
 )
+from pathlib import Path
 from typing import Any, TypeVar, cast
 from weakref import WeakValueDictionary
 
@@ -37,12 +38,14 @@ from secagg.coordinator.peers import Peers
 from secagg.coordinator.range_download import RANGE_BYTES, iterate_ranges
 from secagg.coordinator.replication_progress import ReplicationProgress
 from secagg.errors import ProtocolError, SecaggError, UnavailableError
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.view import StateView, list_required_blobs
 from secagg.protocol.vector.model import get_header_size
 from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, decode, encode
 from secagg.storage.blobs import PIECE_BYTES, BlobReader, BlobStore
 from secagg.transport.client import CHUNK_BYTES, Body, iterate_batches, iterate_chunks
+from secagg.transport.job_client import JobClient, create_job_client
 
 logger = logging.getLogger(__name__)
 
@@ -71,6 +74,9 @@ class BlobReplicator:
         """Without `should_hold_model`, a view has only the header of its base model."""
         self.local, self._peers = local, peers
         self.progress = ReplicationProgress()
+        self.federation_blobs = self
+        """The default job's replicator, whose directory also holds the rosters and renewals."""
+        self._job = DEFAULT_JOB
         self._should_hold_model = should_hold_model
         self._shared_tasks: dict[Hashable, asyncio.Task[object]] = {}
         # The leader's view and the follower's view in one process share their copies.
@@ -78,6 +84,22 @@ class BlobReplicator:
         self._background_tasks: list[asyncio.Task[None]] = []
         """The oldest first."""
         self._replications: dict[BlobRef, asyncio.Task[None]] = {}
+
+    def select_job(self, job: str, directory: Path) -> "BlobReplicator":
+        """Return the replicator of `job`, whose blobs are in `directory` on every node."""
+        if job == self._job:
+            return self
+        other = BlobReplicator(
+            BlobStore(directory), self._peers, should_hold_model=self._should_hold_model
+        )
+        other.progress = self.progress
+        other.federation_blobs = self
+        other._job = job
+        return other
+
+    @property
+    def client(self) -> JobClient:
+        return create_job_client(self._peers.client, self._job)
 
     def _get_hedge_seconds(self, blob: BlobRef, transfer_count: int) -> float:
         """Return the time for `transfer_count` transfers from or to the preferred peer."""
@@ -104,14 +126,16 @@ class BlobReplicator:
             # The next round need not wait for the new file.
             blobs[model.digest] = previous.base_model.data
         missing = [blob for blob in required if blob.digest not in blobs]
-        contents = await asyncio.gather(
-            *(
-                self._load_model_header(blob)
-                if blob == model
-                else self.load_despite_disk_errors(blob)
-                for blob in missing
+        rosters = (state.roster, state.attempt.roster if state.attempt else None)
+
+        def load_content(blob: BlobRef) -> Awaitable[memoryview]:
+            if blob == model:
+                return self._load_model_header(blob)
+            return (self.federation_blobs if blob in rosters else self).load_despite_disk_errors(
+                blob
             )
-        )
+
+        contents = await asyncio.gather(*map(load_content, missing))
         for blob, data in zip(missing, contents, strict=True):
             blobs[blob.digest] = self._view_blobs[blob.digest] = data
         return StateView(state, blobs, self._peers.config.authority_key, previous)
@@ -184,7 +208,7 @@ class BlobReplicator:
                 batches = self._iterate_ranges(node, blob, stream_count)
                 body = b"".join([data async for batch in batches for data in batch])
             else:
-                body = await self._peers.client.request(
+                body = await self.client.request(
                     self._peers.get_worker_endpoint(node),
                     "GET",
                     get_blob_path(blob.attempt, blob.digest),
@@ -203,7 +227,7 @@ class BlobReplicator:
         for node in self._list_other_replicas():
             with contextlib.suppress(SecaggError, OSError):
                 endpoint = self._peers.get_worker_endpoint(node)
-                body = await self._peers.client.request(
+                body = await self.client.request(
                     endpoint, "POST", "/v1/blobs", body=encode(blobs), timeout_seconds=5.0
                 )
                 contents = dict(zip(blobs, decode(body, list[bytes]), strict=True))
@@ -262,7 +286,7 @@ class BlobReplicator:
 
         if (stream_count := self._peers.distances.get_stream_count(node.name)) > 1:
             return await self._fetch_ranges(node, blob, stream_count, report_progress)
-        async with self._peers.client.open_response(
+        async with self.client.open_response(
             self._peers.get_worker_endpoint(node),
             "GET",
             get_blob_path(blob.attempt, blob.digest),
@@ -290,7 +314,7 @@ class BlobReplicator:
         self, node: NodeAddress, blob: BlobRef, stream_count: int
     ) -> AsyncGenerator[list[bytes], None]:
         return iterate_ranges(
-            self._peers.client,
+            self.client,
             self._peers.get_worker_endpoint(node),
             get_blob_path(blob.attempt, blob.digest),
             size=blob.size,
@@ -472,7 +496,7 @@ class BlobReplicator:
         pull = Pull(peers.config.name, peers.distances.get_stream_count(replica.name), blob, model)
         try:
             with self.progress.track_transfer(replica.name) as transfer:
-                async with peers.client.open_response(
+                async with self.client.open_response(
                     peers.get_worker_endpoint(replica),
                     "POST",
                     PULL_PATH,
@@ -539,7 +563,7 @@ class BlobReplicator:
         if isinstance(body, BytesLike) and len(body) > CHUNK_BYTES:
             body = iterate_chunks(body)
         with self.progress.track_transfer(replica.name) as transfer:
-            return await self._peers.client.request(
+            return await self.client.request(
                 self._peers.get_worker_endpoint(replica),
                 method,
                 path,

@@ -1,27 +1,31 @@
-"""What every process of a node has: its view of the leader, its blobs and its peers."""
+"""What every process of a node has: its links and its peers, and each job's state and blobs."""
 
 from collections.abc import Awaitable, Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
+from typing import Any, NoReturn
 
 from secagg.concurrency import get_core_count
-from secagg.configuration import NodeDirectory
+from secagg.configuration import NodeDirectory, get_job_directory
 from secagg.coordinator.catalog import Catalog
 from secagg.coordinator.credentials import CredentialCache
 from secagg.coordinator.descriptors import report_descriptor_exhaustion_forever
 from secagg.coordinator.follower import Follower
 from secagg.coordinator.ingest.staging import Staging
 from secagg.coordinator.ingest.upload_memory import UploadMemory
+from secagg.coordinator.job_tasks import run_for_each_job
 from secagg.coordinator.peers import Peers
+from secagg.coordinator.replica_links import ReplicaLinks
 from secagg.coordinator.replication import BlobReplicator
 from secagg.identity.server_tls import ServerCredentials
 from secagg.identity.tls import (
     create_peer_client_context,
 )
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.rounds.view import RunView
 from secagg.storage.blobs import BlobStore
 from secagg.storage.ledger.entry import EntryId
 from secagg.transport.client import HttpClient
+from secagg.transport.job_client import create_job_client
 
 PublicationCallback = Callable[[RunView, str], Awaitable[None]]
 """The leader awaits it with the name of each step of a publication."""
@@ -31,7 +35,9 @@ async def ignore_publication_step(run: RunView, step: str) -> None:
     pass
 
 
-class NodeServices:
+class ProcessServices:
+    """What all jobs share."""
+
     def __init__(
         self,
         directory: NodeDirectory,
@@ -50,24 +56,64 @@ class NodeServices:
         self.directory, self.config = directory, directory.config
         self.peer_credentials = ServerCredentials(directory, directory.node_ca_path)
         self.peers = Peers(self.config, HttpClient(create_peer_client_context(directory)))
+        self.links = ReplicaLinks(self.peers, is_worker=is_worker, is_isolated=self.is_read_only)
+        self.health = self.links.health
+        self.upload_memory = upload_memory or UploadMemory()
+        self.compute_pool = ThreadPoolExecutor(get_core_count())
+        """For loops over the vector, which release the GIL."""
         self.blobs = BlobReplicator(
             BlobStore(directory.blob_directory), self.peers, should_hold_model=not is_worker
         )
-        self.follower = Follower(
-            self.peers, self.blobs, is_worker=is_worker, is_isolated=self.is_read_only
+        """The rosters, the renewals and the blobs of the default job."""
+        self.credentials = CredentialCache(directory, self.links, self.blobs, is_worker=is_worker)
+        self._jobs: dict[str, NodeServices] = {}
+        self.default_job = self.get_job(DEFAULT_JOB)
+
+    def get_job(self, job: str) -> "NodeServices":
+        """The job need not exist yet, because its model is stored before its creation commits."""
+        if job not in self._jobs:
+            self._jobs[job] = NodeServices(self, job)
+        return self._jobs[job]
+
+    async def run_for_each_job(
+        self, run_job: Callable[["NodeServices"], Coroutine[Any, Any, object]]
+    ) -> NoReturn:
+        await run_for_each_job(
+            lambda: dict.fromkeys((DEFAULT_JOB, *self.links.states)),
+            self.links.changed,
+            lambda job: run_job(self.get_job(job)),
         )
-        self.health = self.follower.health
-        self.credentials = CredentialCache(
-            directory, self.follower, self.blobs, is_worker=is_worker
-        )
-        self.catalog = Catalog(self.peers, self.follower)
-        self.staging = Staging(directory.staging_directory, upload_memory)
-        self.compute_pool = ThreadPoolExecutor(get_core_count())
-        """For loops over the vector, which release the GIL."""
 
     def list_loops(self) -> list[Coroutine[Any, Any, Any]]:
         return [
-            self.follower.run(),
+            self.links.run(),
+            self.run_for_each_job(lambda services: services.follower.run()),
             self.credentials.run(),
-            report_descriptor_exhaustion_forever(self.follower),
+            report_descriptor_exhaustion_forever(self.links),
         ]
+
+
+class NodeServices:
+    """What a process has for one job, together with the shared objects that a job uses."""
+
+    def __init__(self, process: ProcessServices, job: str) -> None:
+        self.process = process
+        self.job = job
+        self.directory = process.directory
+        self.config = process.config
+        self.peers = process.peers
+        self.links = process.links
+        self.health = process.health
+        self.credentials = process.credentials
+        self.compute_pool = process.compute_pool
+        self.is_read_only = process.is_read_only
+        self.on_publication_step = process.on_publication_step
+        self.job_directory = process.directory.get_job_directory(job)
+        """It holds this job's blobs and caches, and no other job's pruner deletes in it."""
+        self.client = create_job_client(process.peers.client, job)
+        self.blobs = process.blobs.select_job(job, self.job_directory / "blobs")
+        self.follower = Follower(process.links, job, self.blobs)
+        self.catalog = Catalog(process.peers, self.follower, job)
+        self.staging = Staging(
+            get_job_directory(process.directory.staging_directory, job), process.upload_memory
+        )

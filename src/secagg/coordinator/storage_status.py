@@ -69,7 +69,7 @@ def estimate_seconds_until_full(
 async def _fetch_repair_status(services: NodeServices) -> RepairStatus:
     """Ask the running core, because a stored status could outlive the files that it describes."""
     core = services.peers.get_core_endpoint(services.config.address)
-    body = await services.peers.client.request(core, "GET", REPAIR_STATUS_PATH)
+    body = await services.client.request(core, "GET", REPAIR_STATUS_PATH)
     return decode(body, RepairStatus)
 
 

@@ -6,6 +6,7 @@ and keys contain no name, because releases without jobs stored and requested the
 """
 
 import re
+from collections.abc import Iterable
 from typing import Annotated
 
 import msgspec
@@ -38,6 +39,10 @@ def format_job_option(job: str) -> str:
 def format_job_suffix(job: str) -> str:
     """Return what follows a version or a file in a message, to say that it belongs to `job`."""
     return "" if job == DEFAULT_JOB else f" of job {job}"
+
+
+def describe_unknown_job(job: str, job_names: Iterable[str]) -> str:
+    return f"the federation has no job={job!r}: expected one of {', '.join(job_names)}"
 
 
 def get_job_path(job: str, path: str) -> str:

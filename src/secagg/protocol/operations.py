@@ -2,6 +2,7 @@
 
 from enum import StrEnum
 
+from secagg.protocol.jobs import DEFAULT_JOB, JobName
 from secagg.protocol.rounds.waivers import Waiver
 from secagg.protocol.settings import Settings
 from secagg.protocol.signed_base import SignedBase
@@ -126,6 +127,16 @@ class ChangeBase(Command, frozen=True):
     signed_base: SignedBase
 
 
+class CreateJob(Command, frozen=True, kw_only=True):
+    """Adds a job. A replica must hold the files that `manifest` names, under that job."""
+
+    job: JobName
+    manifest: bytes
+    """Of version 0."""
+    signed_policy: bytes
+    settings: Settings
+
+
 class ChangeCredentials(Command, frozen=True):
     """Adds revocations, and replaces the renewed certificates that nodes deliver."""
 
@@ -133,7 +144,9 @@ class ChangeCredentials(Command, frozen=True):
     signed_renewals: bytes | None = None
 
 
-OperatorCommand = ChangeSettings | ChangeMembership | ChangeCredentials | AllowRetry | ChangeBase
+OperatorCommand = (
+    CreateJob | ChangeSettings | ChangeMembership | ChangeCredentials | AllowRetry | ChangeBase
+)
 
 
 class AuditRecord(Document, frozen=True, kw_only=True):
@@ -144,6 +157,7 @@ class AuditRecord(Document, frozen=True, kw_only=True):
     key_fingerprint: str
     command: str
     values: dict[str, object]
+    """They include `job` if the command concerns a job other than the default one."""
 
 
 class AuditPage(Document, frozen=True):
@@ -224,6 +238,9 @@ class AttemptStatus(Document, frozen=True, kw_only=True):
 class ClusterStatus(Document, frozen=True, kw_only=True):
     """What the leader knows now. Only a leader produces it."""
 
+    job: JobName = DEFAULT_JOB
+    """The job to which the version, the settings, the policy and the attempts belong."""
+    job_names: tuple[str, ...] = (DEFAULT_JOB,)
     time: float
     leader: str
     epoch: int

@@ -17,7 +17,7 @@ from secagg.cluster.peer_messages import ReportRequest, SummaryRequest
 from secagg.cluster.status import read_supervisor_status
 from secagg.concurrency import wait_until_cancelled
 from secagg.coordinator import process as node_process
-from secagg.coordinator.services import NodeServices
+from secagg.coordinator.services import ProcessServices
 from secagg.errors import SecaggError
 from secagg.identity import revocations
 from secagg.storage.ledger import acknowledged_entry
@@ -122,9 +122,9 @@ class SupervisedWorld(World):
             return STORE_DAMAGE_EXIT_CODE
 
     def create_services(self, *arguments, **options):
-        services = NodeServices(*arguments, **options)
+        services = ProcessServices(*arguments, **options)
         loop = get_process_loop()
-        loop.watcher_task = loop.create_task(self._watch_state(services.follower))
+        loop.watcher_task = loop.create_task(self._watch_state(services.links))
         return services
 
     def _handle_commit(self, cluster, value):
@@ -201,7 +201,7 @@ def _replace_processes(patch, world):
     for module in (node_process, acknowledged_entry):
         patch.setattr(module, "os", process_os)
     patch.setattr(node_process, "collect_garbage_forever", wait_until_cancelled)
-    patch.setattr(node_process, "NodeServices", world.create_services)
+    patch.setattr(node_process, "ProcessServices", world.create_services)
     patch.setattr(heartbeats, "_write_line", write_line)
     patch.setattr(supervisor, "_reserve_site_port", contextlib.nullcontext)
     patch.setattr(etcd_binary, "find_etcd", lambda: Path("etcd"))

@@ -51,7 +51,7 @@ class ModelCompactor:
     def __init__(self, services: NodeServices, models: ModelReader) -> None:
         self._services, self._follower = services, services.follower
         self._models, self._local = models, services.blobs.local
-        self._path = services.directory.data_directory / "compaction.bin"
+        self._path = services.job_directory / "compaction.bin"
         self._progress = _Progress()
         self._next_version = 1
         """The first version that was still recent in the last pass."""
@@ -180,7 +180,7 @@ class ModelCompactor:
         for replica in peers.list_replicas():
             if copy_count < peers.majority_size and replica.name != peers.config.name:
                 with contextlib.suppress(SecaggError):
-                    await peers.client.request(
+                    await self._services.blobs.client.request(
                         peers.get_worker_endpoint(replica),
                         "GET",
                         get_blob_path(blob.attempt, blob.digest),

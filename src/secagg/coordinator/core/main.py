@@ -1,5 +1,6 @@
 """The core process: ingest and pruning; on a replica also the ledger, repair and the leader."""
 
+import functools
 from collections.abc import Coroutine
 from typing import Any
 
@@ -12,26 +13,27 @@ from secagg.coordinator.core.records import RecordServer
 from secagg.coordinator.core.repair import BlobRepairer, prefetch_share_tables
 from secagg.coordinator.http import serve_forever
 from secagg.coordinator.ingest.owner import IngestOwner
+from secagg.coordinator.job_routes import list_job_routes
 from secagg.coordinator.leader.leadership import Leadership
 from secagg.coordinator.ledger.replica import LedgerReplica
 from secagg.coordinator.ledger.routes import list_ledger_routes
 from secagg.coordinator.ledger.scrub import LedgerScrubber
 from secagg.coordinator.probes import Probes
-from secagg.coordinator.services import NodeServices
+from secagg.coordinator.services import ProcessServices
 from secagg.coordinator.storage_status import REPAIR_STATUS_PATH
 from secagg.storage.ledger.directory import open_node_ledger
 from secagg.storage.store import Store
 
 
-async def run_core(services: NodeServices, store: Store | None, worker_count: int) -> None:
+async def run_core(services: ProcessServices, store: Store | None, worker_count: int) -> None:
     """`store` is None on an aggregator."""
     services.health.set_measurements(worker_count=worker_count)
-    config, ingest = services.config, IngestOwner(services)
+    config, ingest = services.config, IngestOwner(services.default_job)
     routes = ingest.list_routes()
-    metrics = CoreMetrics(services)
+    metrics = CoreMetrics(services.default_job)
     routes.append(web.get("/v1/metrics", metrics.send_metrics))
     if store is None:
-        loops: list[Coroutine[Any, Any, Any]] = [prefetch_share_tables(services)]
+        loops: list[Coroutine[Any, Any, Any]] = [services.run_for_each_job(prefetch_share_tables)]
     else:
         replica_routes, loops = await _prepare_replica(services, store)
         routes += replica_routes
@@ -42,27 +44,34 @@ async def run_core(services: NodeServices, store: Store | None, worker_count: in
         *services.list_loops(),
         ingest.run(),
         metrics.run(),
-        Probes(services, None if services.is_read_only else store).run(),
-        BlobPruner(services).run(),
+        Probes(services.default_job, None if services.is_read_only else store).run(),
+        services.run_for_each_job(lambda job: BlobPruner(job).run()),
         *loops,
     )
 
 
 async def _prepare_replica(
-    services: NodeServices, store: Store
+    services: ProcessServices, store: Store
 ) -> tuple[list[web.RouteDef], list[Coroutine[Any, Any, Any]]]:
     """Load the ledger, and return the routes and the loops that only a replica has."""
     ledger = LedgerReplica(open_node_ledger(services.directory), services.peers, services.start_id)
     await retry_until_available(ledger.load_directory, 1.0)  # It repeats after a disk error.
-    repairer = BlobRepairer(services, ledger.damaged_ids)
+
+    @functools.cache
+    def get_repairer(job: str) -> BlobRepairer:
+        return BlobRepairer(services.get_job(job), ledger.damaged_ids)
+
     leadership = Leadership(services, store, ledger)
     routes = [
-        web.get(REPAIR_STATUS_PATH, repairer.send_status),
+        *list_job_routes(lambda job: [web.get(REPAIR_STATUS_PATH, get_repairer(job).send_status)]),
         web.get("/v1/records", RecordServer(ledger, len(services.config.replicas)).send_records),
         *list_ledger_routes(ledger),
         *leadership.list_routes(),
     ]
-    loops: list[Coroutine[Any, Any, Any]] = [repairer.run(), leadership.run()]
+    loops: list[Coroutine[Any, Any, Any]] = [
+        services.run_for_each_job(lambda job: get_repairer(job.job).run()),
+        leadership.run(),
+    ]
     if not services.is_read_only:
         loops += [ledger.run(), LedgerScrubber(ledger, services.peers).run()]
     return routes, loops

@@ -118,7 +118,7 @@ class CoreMetrics:
     async def _fetch_leader_status(self) -> ClusterStatus | None:
         with contextlib.suppress(SecaggError, TimeoutError):
             async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
-                endpoint = self._follower.get_leader_endpoint()
+                endpoint = self._follower.links.get_leader_endpoint()
                 body = await self._services.peers.client.request(endpoint, "GET", "/v1/status")
                 return decode(body, ClusterStatus)
         return None
@@ -136,9 +136,11 @@ class CoreMetrics:
             "build_info", "1 for the release of this node.", "version", {SOFTWARE_VERSION: 1}
         )
         is_leader = self._services.peers.leader_name == self._services.config.name
-        yield create_gauge("has_leader", "1 if a leader is reachable.", self._follower.has_leader)
+        yield create_gauge(
+            "has_leader", "1 if a leader is reachable.", self._follower.links.has_leader
+        )
         yield create_gauge("is_leader", "1 if this node is the leader.", is_leader)
-        is_degraded = self._follower.degradation is not None
+        is_degraded = self._follower.links.degradation is not None
         yield create_gauge("degraded", "1 if this node counts as lost.", is_degraded)
         if self._follower.state is not None:
             yield from _list_state_gauges(self._follower.state)

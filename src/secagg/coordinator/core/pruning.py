@@ -16,6 +16,7 @@ from secagg.cluster.data_replacement import list_archives
 from secagg.concurrency import repeat_forever, retry_until_available, run_until_first_raises
 from secagg.coordinator.services import NodeServices
 from secagg.protocol.descriptor import get_sequence_number
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.wire import BlobRef
 from secagg.storage.abandoned import prune_abandoned_attempt
@@ -121,7 +122,8 @@ class BlobPruner:
     def _prune_abandoned_attempts(
         self, first_prunable_attempt: int, kept: dict[int, list[bytes]]
     ) -> None:
-        archives = list_archives(self._services.directory)
+        is_default = self._services.job == DEFAULT_JOB  # Only earlier releases left archives.
+        archives = list_archives(self._services.directory) if is_default else []
         stores = [self._local, *(BlobStore(path / self._local.directory.name) for path in archives)]
         for store in stores:
             try:

@@ -17,6 +17,7 @@ from secagg.coordinator.http import create_response
 from secagg.coordinator.models import ModelReader
 from secagg.coordinator.services import NodeServices
 from secagg.errors import SecaggError, UnavailableError
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.rounds.view import list_share_tables
 from secagg.protocol.storage_status import RepairStatus
@@ -211,10 +212,11 @@ class BlobRepairer:
         """Return the lasting files that no manifest names, each with a description."""
         if (state := self._follower.state) is None:
             return {}
-        if state.roster not in self._rosters:
+        is_default = state.job == DEFAULT_JOB  # Its directory holds the federation's files.
+        if is_default and state.roster not in self._rosters:
             self._rosters = await self._services.catalog.list_rosters()
         blobs = {blob: f"roster {blob.digest.hex()[:16]}" for blob in self._rosters}
-        if state.renewals:
+        if is_default and state.renewals:
             blobs[state.renewals] = "the renewed certificates"
         if state.signed_base:
             blobs[state.signed_base.model] = "the base of the next round"

@@ -28,7 +28,7 @@ class BlobScrubber:
     ) -> None:
         self._services, self._scrub_blob = services, scrub_blob
         self._list_state_blobs, self._list_version_blobs = list_state_blobs, list_version_blobs
-        self._path = services.directory.data_directory / "scrub.bin"
+        self._path = services.job_directory / "scrub.bin"
         self._next_version = 0
 
     async def run(self) -> NoReturn:

@@ -27,6 +27,7 @@ class MirrorRecovery:
     def __init__(self, services: NodeServices) -> None:
         self._staging, self._peers = services.staging, services.peers
         self._follower = services.follower
+        self._client = services.client
 
     def list_routes(self) -> list[web.RouteDef]:
         path = MIRRORS_PATH + "/{run}/{slot}"
@@ -71,7 +72,7 @@ class MirrorRecovery:
     async def _download_prefix(
         self, node: NodeAddress, path: str, offset: int, size: int, stall_seconds: float
     ) -> AsyncGenerator[BytesLike, None]:
-        client, endpoint = self._peers.client, self._peers.get_worker_endpoint(node)
+        client, endpoint = self._client, self._peers.get_worker_endpoint(node)
         if (stream_count := self._peers.distances.get_stream_count(node.name)) == 1:
             headers = {"Range": f"bytes={offset}-"}
             async with client.open_response(
@@ -102,7 +103,7 @@ class MirrorRecovery:
         async def get_size(node: NodeAddress) -> None:
             with contextlib.suppress(SecaggError):
                 endpoint = self._peers.get_worker_endpoint(node)
-                answer = await self._peers.client.request(endpoint, "GET", f"{path}/size")
+                answer = await self._client.request(endpoint, "GET", f"{path}/size")
                 sizes[node] = decode(answer, int)
 
         async def wait_for_size_or_timeout() -> None:

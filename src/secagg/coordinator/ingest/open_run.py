@@ -17,7 +17,7 @@ async def wait_for_open_run(follower: Follower, run_digest: bytes) -> RunView:
         run = follower.view.run if follower.view else None
         return run is None or (run.state.digest == run_digest and not run.state.encoding)
 
-    await follower.changed.wait_until(lambda: not is_early(), 2 * follower.tick_seconds)
+    await follower.changed.wait_until(lambda: not is_early(), 2 * follower.links.tick_seconds)
     if (run := find_open_run(follower, run_digest)) is None:
         raise RequestError(ErrorCode.UPLOAD_CLOSED, "the run does not accept uploads")
     return run

@@ -6,7 +6,7 @@ from typing import NoReturn
 from secagg.concurrency import repeat_forever
 from secagg.coordinator.leader.links import LinkHub
 from secagg.coordinator.ledger.writer import LedgerWriter
-from secagg.coordinator.services import NodeServices
+from secagg.coordinator.services import ProcessServices
 from secagg.protocol.wire import decode, encode
 
 logger = logging.getLogger(__name__)
@@ -24,7 +24,7 @@ def create_aggregator_record(name: str, certificate: bytes) -> dict[str, bytes]:
 class AggregatorRegistry:
     """Only the leader runs it."""
 
-    def __init__(self, services: NodeServices, hub: LinkHub) -> None:
+    def __init__(self, services: ProcessServices, hub: LinkHub) -> None:
         self._services, self._hub = services, hub
         self._certificates: dict[str, bytes] = {}
         """A certificate of each aggregator's latest key, by name."""

@@ -1,30 +1,32 @@
 """Runs the round state machine on the leader: replicate blobs, commit, and only then broadcast."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 import math
 import random
-import secrets
 import time
 from collections import deque
 from collections.abc import Callable
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 from secagg.concurrency import retry_until_available, wait_for_event
 from secagg.coordinator.leader.base_change import prepare_base
 from secagg.coordinator.leader.failing_organizations import FailingOrganizations
+from secagg.coordinator.leader.job_creation import prepare_job
 from secagg.coordinator.leader.links import LinkHub
 from secagg.coordinator.leader.lost_tables import load_view_or_abort
 from secagg.coordinator.leader.publication import Publication
-from secagg.coordinator.leader.state_store import commit_proposal
-from secagg.coordinator.ledger.writer import LedgerWriter
+from secagg.coordinator.leader.state_store import StateStore
 from secagg.coordinator.link_messages import Hints
+from secagg.coordinator.replication import BlobReplicator
 from secagg.coordinator.services import NodeServices
 from secagg.errors import ConfigurationError, SecaggError, UnavailableError
-from secagg.protocol.operations import ChangeBase, OperatorCommand
+from secagg.protocol.operations import ChangeBase, CreateJob, OperatorCommand
 from secagg.protocol.rounds.audit import add_audit_record
 from secagg.protocol.rounds.commands import apply_command, change_base, require_unrevoked_key
+from secagg.protocol.rounds.job_list import create_job
 from secagg.protocol.rounds.leader import Leader
 from secagg.protocol.rounds.phases.planner import UnmaskJob
 from secagg.protocol.rounds.scheduling import get_idle_seconds
@@ -35,61 +37,79 @@ from secagg.protocol.rounds.view import StateView
 
 logger = logging.getLogger(__name__)
 
-_COMMAND_TOKEN_BYTES = 16
 _PLAN_INTERVAL_SECONDS = 0.05
 _MIN_THREADED_SAMPLE_SIZE = 1000
 _MIN_THREADED_TABLE_BYTES = 4 * 2**20
 Change = Callable[[StateView], Proposal | None]
 
 
+class _Submission(NamedTuple):
+    change: Change
+    future: asyncio.Future[None]
+    is_command: bool
+
+
 class Driver:
-    """One task makes every commit, so each proposal derives from the latest committed state."""
+    """One task makes every commit of a job, so each proposal derives from its latest state."""
 
     def __init__(
         self,
         services: NodeServices,
-        writer: LedgerWriter,
+        store: StateStore,
         hub: LinkHub,
         view: StateView,
         previous_hints: Hints,
     ) -> None:
-        self._services, self._writer, self._hub = services, writer, hub
+        self._services, self._store, self._hub = services, store, hub
+        self._job = services.job
+        self._inbox = hub.inboxes[services.job]
         self._get_time = services.follower.clock.get_time
         self.leader = Leader(view, random.Random(), self._get_time())
         if view.run is not None and view.run.state.digest == previous_hints.run:
             self.leader.presence.adopt_leases(previous_hints.lease_ends, self._get_time())
         self._lease_ends: dict[int, float] = {}
         self._leases_read_at = -math.inf
-        self._changes: deque[tuple[Change, asyncio.Future[None]]] = deque()
+        self._changes: deque[_Submission] = deque()
         self._publication: Publication | None = None
         self._has_stopped = False
         self.failing_organizations = FailingOrganizations()
-        self.command_token = secrets.token_bytes(_COMMAND_TOKEN_BYTES)
 
     async def execute_command(
         self, command: OperatorCommand, operator: str, key_fingerprint: str
     ) -> None:
         if isinstance(command, ChangeBase):
             await prepare_base(
-                self._services, self._writer.ledger, self.leader.view.state, command.signed_base
+                self._services, self._store.ledger, self.leader.view.state, command.signed_base
             )
+        elif isinstance(command, CreateJob):
+            await prepare_job(self._services, self.leader.view, command)
 
         def propose_command(view: StateView) -> Proposal | None:
             require_unrevoked_key(view, key_fingerprint)
-            if command.token != self.command_token:
+            if command.token != self._store.command_token:
                 raise UnavailableError("another command or a new leader preceded this command")
-            self.command_token = secrets.token_bytes(_COMMAND_TOKEN_BYTES)
+            self._store.replace_command_token()
             now = self._get_time()
-            proposal = (
-                change_base(view, command.signed_base, now)
-                if isinstance(command, ChangeBase)
-                else apply_command(view, command)
-            )
+            match command:
+                case ChangeBase():
+                    proposal = change_base(view, command.signed_base, now)
+                case CreateJob():
+                    proposal = create_job(view, command)
+                case _:
+                    proposal = apply_command(view, command)
             if proposal is None:
                 return None
-            return add_audit_record(proposal, view, command, operator, key_fingerprint, time.time())
+            return add_audit_record(
+                proposal,
+                view,
+                command,
+                operator,
+                key_fingerprint,
+                time.time(),
+                self._store.federation.sequence_number,
+            )
 
-        await self._submit(propose_command)
+        await self._submit(propose_command, is_command=True)
         logger.info("executed command %s of operator %s", type(command).__name__, operator)
 
     async def commit_checkpoint(self, checkpoint: Checkpoint) -> None:
@@ -100,42 +120,42 @@ class Driver:
             # A deposed leader's refusal may be out of date, and must not stop the sender.
             raise UnavailableError(str(error)) from None
 
-    async def _submit(self, change: Change) -> None:
+    async def _submit(self, change: Change, *, is_command: bool = False) -> None:
         if self._has_stopped:
             raise UnavailableError("this replica is no longer the leader")
         future = asyncio.get_running_loop().create_future()
-        self._changes.append((change, future))
-        self._hub.should_wake_driver.set()
+        self._changes.append(_Submission(change, future, is_command))
+        self._inbox.should_wake.set()
         await future
 
     async def run(self) -> NoReturn:
         try:
             while True:
-                self._hub.should_wake_driver.clear()
+                self._inbox.should_wake.clear()
+                await self._load_committed_view()
                 self._process_link_events()
                 has_changed = await self._apply_next_change() or await self._plan_step()
                 self._broadcast_hints()
                 if not has_changed:
-                    await wait_for_event(self._hub.should_wake_driver, self._get_plan_interval())
+                    await wait_for_event(self._inbox.should_wake, self._get_plan_interval())
         finally:
             self._has_stopped = True
             if self._publication is not None:
                 self._publication.cancel()
-            for _, future in self._changes:
+            for _, future, _ in self._changes:
                 if not future.done():
                     future.set_exception(UnavailableError("this replica is no longer the leader"))
 
     def _get_plan_interval(self) -> float:
         state = self.leader.view.state
         idle_seconds = 0.0 if state.attempt else get_idle_seconds(state, self._get_time())
-        return max(_PLAN_INTERVAL_SECONDS, min(idle_seconds, self._services.follower.tick_seconds))
+        return max(_PLAN_INTERVAL_SECONDS, min(idle_seconds, self._services.links.tick_seconds))
 
     def _process_link_events(self) -> None:
         hub, presence, now = self._hub, self.leader.presence, self._get_time()
-        tick_seconds = self._services.follower.tick_seconds
-        for link in (*hub.closed_links, *hub.links):
-            events, link.events = link.events, []
-            for event in events:
+        tick_seconds = self._services.links.tick_seconds
+        for link in (*self._inbox.closed_links, *hub.links):
+            for event in link.events.pop(self._job, ()):
                 if event.message is not None:
                     self.leader.receive_message(event.index, event.message)
                 elif event.staged_run is not None:
@@ -154,32 +174,44 @@ class Driver:
                 presence.suspend_link(
                     link.name, min(now, link.heartbeat.expected_at - tick_seconds)
                 )
-        while hub.closed_links:
-            self.leader.disconnect_link(hub.closed_links.pop().name, now)
+        while self._inbox.closed_links:
+            self.leader.disconnect_link(self._inbox.closed_links.pop().name, now)
         has_worker = any(link.hello.is_worker for link in hub.links)
         is_interrupted = self.leader.view.run is not None and not has_worker
         # Without a majority, the workers refuse all sites.
-        if is_interrupted or not self._services.follower.reaches_majority:
+        if is_interrupted or not self._services.links.reaches_majority:
             presence.suspend_all_links(now)
 
     async def _apply_next_change(self) -> bool:
         if not self._changes:
             return False
-        change, future = self._changes[0]
-        failure = None
-        try:
-            proposal = change(view := self.leader.view)
-            if proposal and (refusal := describe_oversized_change(view.state, proposal.state)):
-                raise ConfigurationError(refusal)
-            await self._replicate_blobs(proposal)
-        except SecaggError as error:
-            failure, proposal = error, None
-        if proposal is not None:
-            await self._commit(proposal)
+        change, future, is_command = self._changes[0]
+        async with self._store.command_lock if is_command else contextlib.nullcontext():
+            if self._has_outdated_view():  # Another job's command has changed the federation.
+                return True
+            failure = await self._commit_change(change, is_command)
+        await self._load_committed_view()
         self._changes.popleft()
         if not future.done():
             future.set_exception(failure) if failure else future.set_result(None)
         return True
+
+    async def _commit_change(self, change: Change, is_command: bool) -> SecaggError | None:
+        """Return why the change was refused. An error of the commit itself ends the term."""
+        try:
+            proposal = change(view := self.leader.view)
+            if proposal and (refusal := describe_oversized_change(view.state, proposal.state)):
+                raise ConfigurationError(refusal)
+            # A command's blobs are rosters and renewals, which belong to the federation.
+            await _replicate_blobs(self._services.blobs.federation_blobs, proposal)
+        except SecaggError as error:
+            return error
+        if proposal is not None:
+            now = self._get_time()
+            await self._store.commit_proposal(proposal, now, changes_federation=is_command)
+            if is_command:
+                self._hub.wake_drivers()
+        return None
 
     async def _plan_step(self) -> bool:
         step = await self._run_planner()
@@ -195,12 +227,13 @@ class Driver:
             return False
         try:
             async with asyncio.timeout(self._get_replication_timeout()):
-                await self._replicate_blobs(step)
+                await _replicate_blobs(self._services.blobs, step)
         except (UnavailableError, TimeoutError) as error:
             logger.warning("cannot close the phase yet: %s", str(error) or "its deadline passed")
             return False
         previous = self.leader.view
-        await self._commit(step)
+        await self._store.commit_proposal(step, self._get_time())
+        await self._load_committed_view()
         _log_transition(previous.state, self.leader.view)
         if previous.run is not None and step.state.head != previous.state.head:
             if record := step.state.last_attempt:
@@ -248,45 +281,47 @@ class Driver:
             self._publication = None
         if self._publication is None and run is not None and statement is not None:
             self._publication = Publication(
-                self._services, run, statement, self._hub.should_wake_driver.set
+                self._services, run, statement, self._inbox.should_wake.set
             )
         if self._publication is not None and run is not None:
             self._publication.run = run
         return self._publication
 
-    async def _replicate_blobs(self, proposal: Proposal | None) -> None:
-        for blob, data in proposal.blobs if proposal else ():
-            await self._services.blobs.store_on_majority(blob, data, copy_to_all=True)
+    def _has_outdated_view(self) -> bool:
+        return self.leader.view.state is not self._store.states[self._job]
 
-    async def _commit(self, proposal: Proposal) -> None:
-        record = await commit_proposal(self._writer, proposal, self._get_time())
-        self._hub.set_state(record.encoded)
-        record, view = await retry_until_available(
-            functools.partial(
-                load_view_or_abort, self._services, self._writer, record, self.leader.view
-            ),
-            0.1,
-        )
-        self._hub.set_state(record.encoded)
-        self.leader.adopt_view(view, self._get_time())
+    async def _load_committed_view(self) -> None:
+        if self._has_outdated_view():
+            view = await retry_until_available(
+                functools.partial(
+                    load_view_or_abort, self._services, self._store, self.leader.view
+                ),
+                0.1,
+            )
+            self.leader.adopt_view(view, self._get_time())
 
     def _broadcast_hints(self) -> None:
         collection, now = self.leader.collection, self._get_time()
-        if collection and now >= self._leases_read_at + self._services.follower.tick_seconds:
+        if collection and now >= self._leases_read_at + self._services.links.tick_seconds:
             sample = collection.view.context.sample
             self._lease_ends = self.leader.presence.get_lease_ends(sample, now)
             self._leases_read_at = now
         self._hub.set_hints(
+            self._job,
             Hints(
                 run=collection.view.state.digest if collection else b"",
                 should_flush=self.leader.should_flush,
                 expected_upload_end=collection.expected_upload_end if collection else 0.0,
                 cut_off=frozenset(collection.cut_off if collection else ()),
                 lease_ends=self._lease_ends,
-                nodes=self._hub.list_nodes(),
                 process_conflicts=dict(self.leader.processes.conflicts),
-            )
+            ),
         )
+
+
+async def _replicate_blobs(blobs: BlobReplicator, proposal: Proposal | None) -> None:
+    for blob, data in proposal.blobs if proposal else ():
+        await blobs.store_on_majority(blob, data, copy_to_all=True)
 
 
 def _log_transition(previous: ClusterState, view: StateView) -> None:

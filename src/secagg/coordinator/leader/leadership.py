@@ -6,6 +6,7 @@ unreleased, so it decides only who claims, and is never broadcast.
 """
 
 import asyncio
+import contextlib
 import dataclasses
 import logging
 from typing import NoReturn
@@ -22,24 +23,28 @@ from secagg.concurrency import (
     wait_until_cancelled,
 )
 from secagg.coordinator.http import MAX_COMMAND_BYTES, create_response, parse_integer, read_body
+from secagg.coordinator.job_routes import add_job_paths, parse_job_name
+from secagg.coordinator.job_tasks import run_for_each_job
 from secagg.coordinator.leader.aggregators import AggregatorRegistry
 from secagg.coordinator.leader.diagnosis import list_organization_problems
 from secagg.coordinator.leader.driver import Driver
 from secagg.coordinator.leader.links import LinkHub
 from secagg.coordinator.leader.lost_tables import load_view_or_abort
-from secagg.coordinator.leader.state_store import StateRecord, commit_proposal
+from secagg.coordinator.leader.state_store import StateRecord, StateStore
 from secagg.coordinator.leader.status import build_status
 from secagg.coordinator.ledger.replica import LedgerReplica
 from secagg.coordinator.ledger.tail import SupersededError, Tail, read_tail
 from secagg.coordinator.ledger.writer import LedgerWriter
 from secagg.coordinator.link_heartbeats import MAX_MISSED_TICKS
-from secagg.coordinator.link_messages import LINK_PATH
-from secagg.coordinator.services import NodeServices
-from secagg.errors import UnavailableError
+from secagg.coordinator.link_messages import LINK_PATH, Hints
+from secagg.coordinator.services import ProcessServices
+from secagg.errors import ConfigurationError, UnavailableError
 from secagg.protocol.health import Degradations, Judge, NodeSample
+from secagg.protocol.jobs import describe_unknown_job
 from secagg.protocol.operations import AuditPage, AuditRecord, OperatorCommand
 from secagg.protocol.rounds.state import Checkpoint, get_audit_key
 from secagg.protocol.rounds.transitions import claim_leadership
+from secagg.protocol.rounds.view import StateView
 from secagg.protocol.wire import decode
 from secagg.storage.store import Store
 from secagg.transport.websocket import Watchdog
@@ -54,29 +59,37 @@ _READS_PER_TIMEOUT = 4
 
 
 class Leadership:
-    def __init__(self, services: NodeServices, store: Store, ledger: LedgerReplica) -> None:
+    def __init__(self, services: ProcessServices, store: Store, ledger: LedgerReplica) -> None:
         self._ledger = ledger
-        self._services, self._store, self._follower = services, store, services.follower
-        self._hub = LinkHub(self._follower, services.config.name if services.is_read_only else None)
+        self._services, self._store, self._links = services, store, services.links
+        self._hub = LinkHub(self._links, services.config.name if services.is_read_only else None)
         self._judge = Judge([replica.name for replica in services.config.replicas])
         self._aggregators = AggregatorRegistry(services, self._hub)
-        self._driver: Driver | None = None
+        self._term: StateStore | None = None
+        """Set while this replica leads."""
+        self._drivers: dict[str, Driver] = {}
+        """By job. One whose model no replica can supply has none, and delays no other."""
+        self._unloadable_jobs: set[str] = set()
         self._suspected_epoch = 0
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
             web.get(LINK_PATH, self._hub.handle_link),
-            web.get("/v1/status", self.send_status),
-            web.get("/v1/vote", self.confirm_vote),
-            web.get("/v1/audit", self.send_audit_records),
-            web.post("/v1/commands", self.execute_command),
             web.post("/v1/checkpoints", self.commit_checkpoint),
+            *add_job_paths(
+                [
+                    web.get("/v1/status", self.send_status),
+                    web.get("/v1/vote", self.confirm_vote),
+                    web.get("/v1/audit", self.send_audit_records),
+                    web.post("/v1/commands", self.execute_command),
+                ]
+            ),
         ]
 
     async def send_audit_records(self, request: web.Request) -> web.Response:
         """No later leader exists after the read, so a page omits no confirmed command."""
         start = parse_integer(request, "start", default=0, maximum=_MAX_SEQUENCE_NUMBER)
-        await self._verify_epoch(self._get_driver())
+        await self._verify_epoch(self._get_term())
         lost_keys: list[str] = []
         records = await self._ledger.list_records(
             get_audit_key(start),
@@ -87,9 +100,9 @@ class Leadership:
         commands = tuple(decode(value, AuditRecord) for _, value in records)
         return create_response(AuditPage(commands, tuple(lost_keys)))
 
-    async def _verify_epoch(self, driver: Driver) -> None:
+    async def _verify_epoch(self, term: StateStore) -> None:
         state = StateRecord((await self._read_tail()).entry.state).state
-        if state.epoch > driver.leader.view.state.epoch:
+        if state.epoch > term.federation.epoch:
             raise UnavailableError(f"{state.leader} leads in epoch {state.epoch}")
 
     async def _read_tail(self) -> Tail:
@@ -103,13 +116,21 @@ class Leadership:
             raise UnavailableError("this replica is not a member of the ledger yet")
         return create_response(None)
 
-    def _get_driver(self) -> Driver:
-        if self._driver is None:
+    def _get_term(self) -> StateStore:
+        if self._term is None:
             raise UnavailableError("this replica is not the leader")
-        return self._driver
+        return self._term
+
+    def _get_driver(self, job: str) -> Driver:
+        job_names = self._get_term().federation.job_names
+        if job not in job_names:
+            raise ConfigurationError(describe_unknown_job(job, job_names))
+        if job not in self._drivers:
+            raise UnavailableError(f"the leader has not loaded the model of job={job!r} yet")
+        return self._drivers[job]
 
     async def send_status(self, request: web.Request) -> web.Response:
-        driver, now = self._get_driver(), self._follower.clock.get_time()
+        driver, now = self._get_driver(parse_job_name(request)), self._links.clock.get_time()
         status = build_status(
             driver.leader, self._hub, self._services.peers, self._aggregators.list_names(), now
         )
@@ -118,20 +139,23 @@ class Leadership:
             *list_organization_problems(driver.leader.view.roster, driver.failing_organizations),
         )
         return create_response(
-            replace(status, problems=problems, command_token=driver.command_token)
+            replace(status, problems=problems, command_token=self._get_term().command_token)
         )
 
     async def execute_command(self, request: web.Request) -> web.Response:
         command = decode(await read_body(request, MAX_COMMAND_BYTES), OperatorCommand)
-        await self._get_driver().execute_command(
+        await self._get_driver(parse_job_name(request)).execute_command(
             command, request.query["operator"], request.query["key"]
         )
         return create_response(None)
 
     async def commit_checkpoint(self, request: web.Request) -> web.Response:
         checkpoint = decode(await read_body(request, MAX_COMMAND_BYTES), Checkpoint)
-        await self._get_driver().commit_checkpoint(checkpoint)
-        return create_response(None)
+        for job, state in self._get_term().states.items():
+            if state.attempt and state.attempt.run.digest == checkpoint.run:
+                await self._get_driver(job).commit_checkpoint(checkpoint)
+                return create_response(None)
+        raise UnavailableError("no job has the checkpoint's run open")
 
     async def run(self) -> NoReturn:
         await run_until_first_raises(
@@ -143,13 +167,13 @@ class Leadership:
 
     async def _tick_forever(self) -> NoReturn:
         """The judge's time counts ticks, so that a stall of this process confirms nothing."""
-        follower, hub, judge_time = self._follower, self._hub, 0.0
+        links, hub, judge_time = self._links, self._hub, 0.0
         while True:
-            await sleep_aligned(follower.tick_seconds)
-            judge_time += follower.tick_seconds
+            await sleep_aligned(links.tick_seconds)
+            judge_time += links.tick_seconds
             # An aggregator that has no link to this replica is known only from the leader.
             absent = {node.name: NodeSample() for node in self._services.peers.linked_nodes}
-            self._judge.update(absent | hub.collect_samples(), follower.workload, judge_time)
+            self._judge.update(absent | hub.collect_samples(), links.workload, judge_time)
             hub.suspected_names = self._judge.suspected_names
             hub.set_verdicts(self._judge.verdicts)
             hub.tick()
@@ -164,26 +188,27 @@ class Leadership:
                 if cause != logged.get(name):
                     logger.warning("%s counts as lost, because %s", name, cause)
             logged = peers.degradations
-            await self._follower.changed.wait()
+            await self._links.changed.wait()
 
     def _has_healthy_leader(self) -> bool:
         peers = self._services.peers
-        return self._follower.has_leader and peers.leader_name not in peers.degradations
+        return self._links.has_leader and peers.leader_name not in peers.degradations
 
     async def _announce_followed_epoch(self) -> NoReturn:
         while True:
-            self._hub.set_followed_epoch(self._follower.epoch if self._follower.has_leader else 0)
-            self._hub.set_silent_names(frozenset(self._follower.silent_names))
-            await self._follower.changed.wait()
+            self._hub.set_followed_epoch(self._links.epoch if self._links.has_leader else 0)
+            self._hub.set_silent_names(frozenset(self._links.silent_names))
+            await self._links.changed.wait()
 
     async def _claim_and_lead(self) -> None:
-        follower, name = self._follower, self._services.config.name
-        await follower.changed.wait_until(lambda: not self._has_healthy_leader())
-        if (encoded_state := follower.encoded_state or self._get_released_state()) is not None:
-            self._hub.set_state(encoded_state)
+        links, name = self._links, self._services.config.name
+        await links.changed.wait_until(lambda: not self._has_healthy_leader())
+        released = {} if links.encoded_states else await self._load_released_states()
+        for job, encoded_state in (links.encoded_states or released).items():
+            self._hub.set_state(job, encoded_state)
         if self._services.is_read_only:
             await wait_until_cancelled()
-        if follower.degradation:
+        if links.degradation:
             return
         tail = await self._read_tail()
         record = StateRecord(tail.entry.state)
@@ -191,47 +216,52 @@ class Leadership:
         await self._services.credentials.revocations.add_entries(record.state.signed_revocations)
         if not await self._wait_for_chain(tail) or self._has_healthy_leader():
             return
-        if follower.degradation:
+        if links.degradation:
             return
-        if not follower.reaches_majority:
+        if not links.reaches_majority:
             return  # After a pause, the links that report a live leader must first reconnect.
         state = record.state
         is_degraded = state.leader in self._services.peers.degradations
-        if not is_degraded and follower.is_followed_by_majority(state.leader, state.epoch):
+        if not is_degraded and links.is_followed_by_majority(state.leader, state.epoch):
             return  # Only this replica's link failed. A claim would make the two alternate.
-        is_unheard = state.epoch > max(follower.epoch, self._suspected_epoch)
+        is_unheard = state.epoch > max(links.epoch, self._suspected_epoch)
         is_unheard &= tail.revision > 0  # Otherwise that leader ended with its generation.
         if is_unheard and not is_degraded and state.leader not in ("", name):
             # No message has arrived from that leader yet, so it gets one full timeout.
-            timeout_seconds = MAX_MISSED_TICKS * follower.tick_seconds
-            if not await follower.changed.wait_until(self._has_healthy_leader, timeout_seconds):
+            timeout_seconds = MAX_MISSED_TICKS * links.tick_seconds
+            if not await links.changed.wait_until(self._has_healthy_leader, timeout_seconds):
                 self._suspected_epoch = state.epoch
             return
-        follower.clock.advance_to(state.updated_at)
+        links.clock.advance_to(state.updated_at)
         writer = LedgerWriter(self._ledger, self._store, self._services.peers, tail)
         try:
             await run_until_first_returns(
-                self._lead(record, writer),
+                self._lead(tail, writer),
                 writer.run(),
                 self._watch_quorum(),
                 self._raise_on_later_epoch(state.epoch + 1),
             )
         except (SupersededError, UnavailableError) as error:
-            logger.log(logging.INFO if self._driver else logging.DEBUG, "not leading: %s", error)
+            logger.log(logging.INFO if self._term else logging.DEBUG, "not leading: %s", error)
         finally:
-            self._driver = None
+            self._term = None
+            self._drivers.clear()
+            self._unloadable_jobs.clear()
             self._hub.set_epoch(0)
 
-    def _get_released_state(self) -> bytes | None:
-        """This state lets the node's workers serve published versions without a quorum.
+    async def _load_released_states(self) -> dict[str, bytes]:
+        """These states let the node's workers serve published versions without a quorum.
 
         A recovery may have discarded an earlier generation's state, so a replica that has joined a
         later generation waits for its leader instead.
         """
         entry = self._ledger.released
         if entry and (self._services.is_read_only or self._ledger.is_in_generation(entry)):
-            return StateRecord(entry.state).encoded
-        return None
+            states = entry.states
+            with contextlib.suppress(UnavailableError):  # The other jobs then wait for a leader.
+                states = await self._ledger.load_states(entry)
+            return {job: StateRecord(data).encoded for job, data in states.items()}
+        return {}
 
     async def _wait_for_chain(self, tail: Tail) -> bool:
         """A replica that is still copying the ledger leaves the claim to the others."""
@@ -240,45 +270,71 @@ class Leadership:
             lambda: self._ledger.has_chain(tail.entry), _CATCH_UP_WAIT_SECONDS
         )
 
-    async def _lead(self, record: StateRecord, writer: LedgerWriter) -> None:
+    async def _lead(self, tail: Tail, writer: LedgerWriter) -> None:
         await writer.complete_tail()
+        states = await self._ledger.load_states(tail.entry)
         if self._has_healthy_leader():
             return  # The tail was that leader's claim.
+        records = {job: StateRecord(data) for job, data in states.items()}
+        term = StateStore(writer, records, self._hub.set_state)
+        record = records.pop(tail.entry.job_id)
         proposal = claim_leadership(record.state, self._services.config.name)
         proposal = dataclasses.replace(proposal, records=record.upgrade_records)
-        now = self._follower.clock.get_time()
-        record = await commit_proposal(writer, proposal, now)
-        logger.info("leading in epoch %d", record.state.epoch)
-        previous_hints = self._follower.hints
-        self._hub.set_state(record.encoded)
-        self._hub.set_epoch(record.state.epoch)
-        try:
-            record, view = await load_view_or_abort(
-                self._services, writer, record, self._follower.view
-            )
-        except UnavailableError as error:
-            logger.warning("cannot lead without the roster and the base model: %s", error)
-            self._hub.set_epoch(0)
-            await asyncio.sleep(_FAILED_CLAIM_DELAY_SECONDS)
-            raise
-        self._hub.set_state(record.encoded)
+        await term.commit_proposal(proposal, self._links.clock.get_time(), changes_federation=True)
+        logger.info("leading in epoch %d", term.federation.epoch)
+        previous_hints = dict(self._links.hints)
+        for job, other_record in records.items():
+            self._hub.set_state(job, other_record.encoded)
+        self._hub.set_epoch(term.federation.epoch)
         await self._aggregators.load_records(writer)
-        self._driver = Driver(self._services, writer, self._hub, view, previous_hints)
-        del view  # It holds a model, which would stay in memory for the whole epoch.
-        await run_until_first_raises(self._driver.run(), self._aggregators.run(writer))
+        self._term = term
+        await run_until_first_raises(
+            run_for_each_job(
+                lambda: term.states.keys(),
+                term.changed,
+                lambda job: self._drive_job(term, job, previous_hints.get(job, Hints())),
+            ),
+            self._aggregators.run(writer),
+        )
+
+    async def _drive_job(self, term: StateStore, job: str, previous_hints: Hints) -> NoReturn:
+        services = self._services.get_job(job)
+        # No variable keeps the first view, whose model would stay in memory for the whole epoch.
+        self._drivers[job] = Driver(
+            services, term, self._hub, await self._load_first_view(term, job), previous_hints
+        )
+        await self._drivers[job].run()
+
+    async def _load_first_view(self, term: StateStore, job: str) -> StateView:
+        """Step down if no job's view loads, because another replica may have the files."""
+        services = self._services.get_job(job)
+        while True:
+            try:
+                view = await load_view_or_abort(services, term, services.links.view)
+                self._unloadable_jobs.discard(job)
+                return view
+            except UnavailableError as error:
+                if job not in self._unloadable_jobs:
+                    logger.warning("cannot lead without the roster and the base model: %s", error)
+                self._unloadable_jobs.add(job)
+                if should_step_down := self._unloadable_jobs >= term.states.keys():
+                    self._hub.set_epoch(0)
+                await asyncio.sleep(_FAILED_CLAIM_DELAY_SECONDS)
+                if should_step_down:
+                    raise
 
     async def _raise_on_later_epoch(self, epoch: int) -> None:
-        follower = self._follower
-        await follower.changed.wait_until(lambda: follower.epoch > epoch)
-        raise SupersededError(f"another replica leads in epoch {follower.epoch}")
+        links = self._links
+        await links.changed.wait_until(lambda: links.epoch > epoch)
+        raise SupersededError(f"another replica leads in epoch {links.epoch}")
 
     async def _watch_quorum(self) -> None:
         """Step down when cut off or superseded, so that sites move to the real leader."""
-        follower = self._follower
+        links = self._links
         watchdog = Watchdog("the consensus store")
 
         async def read_epoch() -> None:
-            epoch = self._driver.leader.view.state.epoch if self._driver else None
+            epoch = self._term.federation.epoch if self._term else None
             state = StateRecord((await self._read_tail()).entry.state).state
             watchdog.reset(get_interval_seconds())
             if epoch is not None and state.epoch > epoch:
@@ -286,24 +342,24 @@ class Leadership:
 
         def get_timeout_seconds() -> float:
             # A saturated machine or network delays reads by seconds; a long round can wait.
-            state, min_seconds = follower.state, 2 * MAX_MISSED_TICKS * follower.tick_seconds
-            return max(min_seconds, state.current_settings.liveness_timeout_seconds if state else 0)
+            min_seconds = 2 * MAX_MISSED_TICKS * links.tick_seconds
+            return max(min_seconds, links.settings.liveness_timeout_seconds if links.states else 0)
 
         def get_interval_ticks() -> int:
-            return round(get_timeout_seconds() / _READS_PER_TIMEOUT / follower.tick_seconds)
+            return round(get_timeout_seconds() / _READS_PER_TIMEOUT / links.tick_seconds)
 
         def get_interval_seconds() -> float:
-            return get_interval_ticks() * follower.tick_seconds
+            return get_interval_ticks() * links.tick_seconds
 
         def get_max_missed_ticks() -> int:
-            return int(get_timeout_seconds() / follower.tick_seconds) - get_interval_ticks() + 1
+            return int(get_timeout_seconds() / links.tick_seconds) - get_interval_ticks() + 1
 
         async def read_epoch_forever() -> NoReturn:
             while True:
-                await retry_until_available(read_epoch, 2 * follower.tick_seconds)
+                await retry_until_available(read_epoch, 2 * links.tick_seconds)
                 await sleep_aligned(get_interval_seconds())
 
         await run_until_first_returns(
             read_epoch_forever(),
-            watchdog.run(lambda: self._follower.tick_seconds, get_max_missed_ticks),
+            watchdog.run(lambda: self._links.tick_seconds, get_max_missed_ticks),
         )

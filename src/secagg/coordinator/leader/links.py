@@ -4,13 +4,14 @@ import asyncio
 import contextlib
 import logging
 import secrets
+from collections import defaultdict
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
+from typing import TypeVar
 
 from aiohttp import WSMsgType, web
 
 from secagg.configuration import NodeAddress
-from secagg.coordinator.follower import Follower
 from secagg.coordinator.link_heartbeats import LinkHeartbeat, get_interval_ticks
 from secagg.coordinator.link_messages import (
     MAX_LINK_MESSAGE_BYTES,
@@ -20,12 +21,15 @@ from secagg.coordinator.link_messages import (
     LeaderUpdate,
     SiteEvent,
 )
+from secagg.coordinator.replica_links import ReplicaLinks
 from secagg.errors import FormatVersionError
 from secagg.logs import warn_once
 from secagg.protocol.health import Degradations, HealthReport, NodeSample
 from secagg.protocol.wire import decode, decode_message, encode
 
 logger = logging.getLogger(__name__)
+
+ValueT = TypeVar("ValueT")
 
 
 @dataclass(eq=False)
@@ -36,26 +40,36 @@ class Link:
     health: HealthReport = field(default_factory=HealthReport)
     name: str = field(default_factory=lambda: secrets.token_hex(8))
     should_send: asyncio.Event = field(default_factory=asyncio.Event)
-    events: list[SiteEvent] = field(default_factory=list)
-    """Received in the current epoch, and not yet taken by the driver."""
+    events: dict[str, list[SiteEvent]] = field(default_factory=dict)
+    """By job: those of the current epoch that its driver has not yet taken."""
+
+
+@dataclass
+class DriverInbox:
+    """What the hub holds for the driver of one job, besides the events of each link."""
+
+    should_wake: asyncio.Event = field(default_factory=asyncio.Event)
+    closed_links: list[Link] = field(default_factory=list)
 
 
 class LinkHub:
-    def __init__(self, follower: Follower, only_name: str | None = None) -> None:
+    def __init__(self, own_links: ReplicaLinks, only_name: str | None = None) -> None:
         """With `only_name`, other nodes get no link, so they do not count this replica as up."""
         self._only_name = only_name
         self.links: list[Link] = []
-        self.closed_links: list[Link] = []
+        self.inboxes: defaultdict[str, DriverInbox] = defaultdict(DriverInbox)
         self.certificates: dict[str, bytes] = {}
         """Of each node's latest link, open or closed."""
-        self.should_wake_driver = asyncio.Event()
         self.suspected_names: Collection[str] = ()
-        self._follower, self._clock = follower, follower.clock
+        self._own_links, self._clock = own_links, own_links.clock
         self._verdicts: Degradations = {}
         self._epoch = self._followed_epoch = 0
-        self._state: bytes | None = None
-        self._hints = self._worker_hints = Hints()
+        self._states: dict[str, bytes] = {}
+        self._hints: dict[str, Hints] = {}
+        self._worker_hints: dict[str, Hints] = {}
+        """All three are by job."""
         self._silent_names: frozenset[str] = frozenset()
+        self._nodes: tuple[NodeAddress, ...] = ()
         self._tick_number = 0
 
     def list_nodes(self) -> tuple[NodeAddress, ...]:
@@ -78,8 +92,9 @@ class LinkHub:
     def set_epoch(self, epoch: int) -> None:
         """0 announces that this replica does not lead."""
         self._epoch = epoch
-        self._hints = self._worker_hints = Hints(nodes=self.list_nodes())
-        self.closed_links.clear()
+        self._hints.clear()
+        self._worker_hints.clear()
+        self.inboxes = defaultdict(DriverInbox, {job: DriverInbox() for job in self._states})
         for link in self.links:
             link.events.clear()
             link.heartbeat.unanswered_tick_count = 0
@@ -90,19 +105,19 @@ class LinkHub:
             self._followed_epoch = epoch
             self._wake_senders()
 
-    def set_state(self, encoded_state: bytes) -> None:
-        if encoded_state != self._state:
-            self._state = encoded_state
+    def set_state(self, job: str, encoded_state: bytes) -> None:
+        if encoded_state != self._states.get(job):
+            self._states[job] = encoded_state
             self._wake_senders()
 
-    def set_hints(self, hints: Hints) -> None:
-        if hints == self._hints:
+    def set_hints(self, job: str, hints: Hints) -> None:
+        if hints == self._hints.get(job):
             return
-        self._hints = hints
-        if (worker_hints := hints.omit_core_fields()) == self._worker_hints:
+        self._hints[job] = hints
+        if (worker_hints := hints.omit_core_fields()) == self._worker_hints.get(job):
             self._wake_senders(link for link in self.links if not link.hello.is_worker)
         else:
-            self._worker_hints = worker_hints
+            self._worker_hints[job] = worker_hints
             self._wake_senders()
 
     def set_silent_names(self, names: frozenset[str]) -> None:
@@ -111,7 +126,7 @@ class LinkHub:
             self._wake_senders(filter(self._is_own_worker, self.links))
 
     def _is_own_worker(self, link: Link) -> bool:
-        return link.hello.is_worker and link.hello.address.name == self._follower.config.name
+        return link.hello.is_worker and link.hello.address.name == self._own_links.config.name
 
     def set_verdicts(self, verdicts: Degradations) -> None:
         if verdicts != self._verdicts:
@@ -119,7 +134,7 @@ class LinkHub:
             self._wake_senders()
 
     def _wake_senders(self, links: Iterable[Link] | None = None) -> None:
-        now, tick_seconds = self._clock.get_time(), self._follower.tick_seconds
+        now, tick_seconds = self._clock.get_time(), self._own_links.tick_seconds
         for link in self.links if links is None else links:
             link.heartbeat.record_update(now, tick_seconds)
             link.should_send.set()
@@ -131,9 +146,8 @@ class LinkHub:
             link.heartbeat.count_tick()
             if link.heartbeat.has_timed_out and link.request.transport is not None:
                 link.request.transport.abort()
-        state, healthy_names = self._follower.state, self._list_healthy_replicas()
-        core_ticks = get_interval_ticks(state, is_worker=False)
-        worker_ticks = get_interval_ticks(state, is_worker=True)
+        healthy_names = self._list_healthy_replicas()
+        core_ticks, worker_ticks = (self._get_interval_ticks(item) for item in (False, True))
         due_links = []
         for link in self.links:
             interval_ticks = core_ticks
@@ -143,6 +157,21 @@ class LinkHub:
                 due_links.append(link)
         self._wake_senders(due_links)
 
+    def _get_interval_ticks(self, is_worker: bool) -> int:
+        """Return the shortest interval that any job needs."""
+        states = self._own_links.states.values()
+        return min((get_interval_ticks(item, is_worker=is_worker) for item in states), default=1)
+
+    def wake_drivers(self) -> None:
+        for inbox in self.inboxes.values():
+            inbox.should_wake.set()
+
+    def _announce_nodes(self) -> None:
+        if (nodes := self.list_nodes()) != self._nodes:
+            self._nodes = nodes
+            if self._epoch:
+                self._wake_senders()
+
     def _list_healthy_replicas(self) -> set[str]:
         """Return those whose cores answer in time. An aggregator's core has no hub of its own."""
         names = {
@@ -150,7 +179,7 @@ class LinkHub:
             for link in self.links
             if not link.hello.is_worker and not link.heartbeat.unanswered_tick_count
         }
-        replica_names = (replica.name for replica in self._follower.config.replicas)
+        replica_names = (replica.name for replica in self._own_links.config.replicas)
         return names.intersection(replica_names).difference(self.suspected_names)
 
     async def handle_link(self, request: web.Request) -> web.StreamResponse:
@@ -173,47 +202,58 @@ class LinkHub:
         self.links.append(link)
         if certificate := request.get_extra_info("peer_certificate"):
             self.certificates[hello.address.name] = certificate
-        self.should_wake_driver.set()
+        self._announce_nodes()
+        self.wake_drivers()
         sender = asyncio.create_task(self._send_updates(link, websocket))
         try:
             while (frame := await websocket.receive()).type is WSMsgType.BINARY:
-                link.heartbeat.record_reply(self._clock.get_time(), self._follower.tick_seconds)
+                link.heartbeat.record_reply(self._clock.get_time(), self._own_links.tick_seconds)
                 batch = decode(frame.data, EventBatch)
                 link.health = batch.health or link.health
-                if batch.events and batch.epoch == self._epoch:
-                    link.events += batch.events
-                    self.should_wake_driver.set()
+                for job, events in batch.events.items() if batch.epoch == self._epoch else ():
+                    link.events.setdefault(job, []).extend(events)
+                    self.inboxes[job].should_wake.set()
         finally:
             sender.cancel()
             self.links.remove(link)
-            if self._epoch:
-                self.closed_links.append(link)
-                self.should_wake_driver.set()
+            self._announce_nodes()
+            for inbox in self.inboxes.values() if self._epoch else ():
+                inbox.closed_links.append(link)
+            self.wake_drivers()
         return websocket
 
     async def _send_updates(self, link: Link, websocket: web.WebSocketResponse) -> None:
-        sent_hints = verdicts = sent_certificates = None
-        state = self._state
-        # `_state` of a replica that does not lead dates from the last election.
-        new_state = state if self._epoch else self._follower.encoded_state or state
+        verdicts = sent_certificates = sent_nodes = None
+        sent_hints: dict[str, Hints] = {}
+        # `_states` of a replica that does not lead date from the last election.
+        new_states = self._states if self._epoch else self._own_links.encoded_states or self._states
         with contextlib.suppress(ConnectionError):
             while True:
                 link.should_send.clear()
                 certificates = (self._epoch, dict(self.certificates)) if self._epoch else None
+                nodes = (self._epoch, self._nodes) if self._epoch else None
                 hints = self._worker_hints if link.hello.is_worker else self._hints
                 update = LeaderUpdate(
                     epoch=self._epoch,
                     followed_epoch=self._followed_epoch,
                     time=self._clock.get_time(),
-                    interval_seconds=link.heartbeat.interval_ticks * self._follower.tick_seconds,
+                    interval_seconds=link.heartbeat.interval_ticks * self._own_links.tick_seconds,
                     silent_names=self._silent_names if self._is_own_worker(link) else None,
-                    state=new_state,
-                    hints=None if hints is sent_hints else hints,
+                    states=tuple(new_states.values()),
+                    hints=_select_changed(hints, sent_hints),
+                    nodes=None if nodes in (None, sent_nodes) else self._nodes,
                     verdicts=None if self._verdicts is verdicts else self._verdicts,
                     certificates=None if certificates == sent_certificates else self.certificates,
                 )
                 sent_certificates = certificates
-                state, sent_hints, verdicts = self._state, hints, self._verdicts
+                sent_nodes = nodes
+                sent_states = dict(self._states)
+                sent_hints = dict(hints)
+                verdicts = self._verdicts
                 await websocket.send_bytes(encode(update))
                 await link.should_send.wait()
-                new_state = None if self._state is state else self._state
+                new_states = _select_changed(self._states, sent_states)
+
+
+def _select_changed(values: dict[str, ValueT], sent: dict[str, ValueT]) -> dict[str, ValueT]:
+    return {job: value for job, value in values.items() if value is not sent.get(job)}

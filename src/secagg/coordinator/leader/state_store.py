@@ -1,11 +1,20 @@
-"""The cluster state in the ledger's entries."""
+"""The jobs' states in the ledger's entries."""
 
+import asyncio
+import secrets
+from collections.abc import Callable, Mapping
+
+from msgspec.structs import replace
+
+from secagg.concurrency import Notifier
 from secagg.coordinator.ledger.tail import SupersededError
 from secagg.coordinator.ledger.writer import LedgerWriter
-from secagg.protocol.rounds.state import get_version_key
+from secagg.protocol.rounds.state import ClusterState, FederationState, get_version_key
 from secagg.protocol.rounds.transitions import Proposal, stamp_state
 from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.protocol.wire import FORMAT_VERSION, encode
+
+_COMMAND_TOKEN_BYTES = 16
 
 
 class StateRecord:
@@ -17,14 +26,69 @@ class StateRecord:
         """The next commit must include these. Empty unless an earlier release wrote `data`."""
 
 
-async def commit_proposal(writer: LedgerWriter, proposal: Proposal, now: float) -> StateRecord:
-    """Return once the proposal is released. The caller bounds the wait by cancelling."""
-    for key, value in proposal.records.items():
-        if writer.ledger.has_record(key) and await writer.ledger.get_record(key) != value:
-            raise SupersededError(f"the ledger already has another record of key={key!r}")
-    encoded = encode(stamp_state(proposal.state, now))
-    has_version = get_version_key(proposal.state.head_manifest.version) in proposal.records
-    await writer.commit_entry(
-        encoded, proposal.records, proposal.deleted_keys, has_version=has_version
-    )
-    return StateRecord(encoded)
+class StateStore:
+    """The committed states during one term of one leader. It orders the commits of all drivers.
+
+    Only a job's own driver changes its record. Only the claim of the epoch and commands change the
+    federation's, and a command holds `command_lock` from reading its state until its commit.
+    """
+
+    def __init__(
+        self,
+        writer: LedgerWriter,
+        records: Mapping[str, StateRecord],
+        broadcast_state: Callable[[str, bytes], None],
+    ) -> None:
+        """`records` are those of the released tail, by job."""
+        states = [record.state for record in records.values()]
+        self.ledger = writer.ledger
+        self.federation: FederationState = max(states, key=lambda state: state.sequence_number)
+        self.states = {state.job: state.adopt_federation(self.federation) for state in states}
+        """By job. A value is replaced when the job's or the federation's record changes."""
+        self.changed = Notifier()
+        self.command_lock = asyncio.Lock()
+        self.command_token = b""
+        """What the next command must carry; see `Command.token`."""
+        self.replace_command_token()
+        self._writer = writer
+        self._broadcast_state = broadcast_state
+        self._commit_lock = asyncio.Lock()
+
+    def replace_command_token(self) -> None:
+        self.command_token = secrets.token_bytes(_COMMAND_TOKEN_BYTES)
+
+    async def commit_proposal(
+        self, proposal: Proposal, now: float, *, changes_federation: bool = False
+    ) -> None:
+        """Return once the proposal is released. The caller bounds the wait by cancelling.
+
+        Without `changes_federation`, the proposal may stem from an earlier federation record. That
+        is safe, because an attempt keeps the roster with which it opened.
+        """
+        for key, value in proposal.records.items():
+            if self.ledger.has_record(key) and await self.ledger.get_record(key) != value:
+                raise SupersededError(f"the ledger already has another record of key={key!r}")
+        async with self._commit_lock:
+            state = self._stamp_state(proposal.state, now, changes_federation)
+            version_key = get_version_key(state.head_manifest.version, state.job)
+            await self._writer.commit_entry(
+                encoded := encode(state),
+                proposal.records,
+                proposal.deleted_keys,
+                has_version=version_key in proposal.records,
+                job=state.job,
+            )
+            self.federation = state = StateRecord(encoded).state
+            self.states = {job: item.adopt_federation(state) for job, item in self.states.items()}
+            self.states[state.job] = state
+            self._broadcast_state(state.job, encoded)
+            self.changed.notify()
+
+    def _stamp_state(
+        self, state: ClusterState, now: float, changes_federation: bool
+    ) -> ClusterState:
+        newest = self.federation
+        if not changes_federation:
+            state = state.adopt_federation(newest)
+        counters = {"sequence_number": newest.sequence_number, "updated_at": newest.updated_at}
+        return stamp_state(replace(state, **counters), now)

@@ -78,6 +78,8 @@ def build_status(
     )
     return ClusterStatus(
         time=now,
+        job=state.job,
+        job_names=state.job_names,
         leader=state.leader,
         epoch=state.epoch,
         head_version=state.head_manifest.version,

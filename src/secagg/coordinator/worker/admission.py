@@ -16,8 +16,8 @@ from aiohttp.typedefs import Handler, Middleware
 
 from secagg.concurrency import get_monotonic_time
 from secagg.coordinator.descriptors import SiteConnectionLimits
-from secagg.coordinator.follower import Follower
 from secagg.coordinator.http import HANDLER_OPTIONS
+from secagg.coordinator.replica_links import ReplicaLinks
 from secagg.errors import ProtocolError, UnavailableError
 from secagg.identity.certificates import ClientIdentity, read_client_identity
 from secagg.logs import warn_once
@@ -167,8 +167,8 @@ def find_site_index(roster: Roster, identity: ClientIdentity) -> int | None:
 
 
 class Admission:
-    def __init__(self, follower: Follower) -> None:
-        self._follower = follower
+    def __init__(self, links: ReplicaLinks) -> None:
+        self._links = links
         self._quotas: dict[ClientIdentity, ClientQuota] = {}
         self._site_connections = SiteConnections()
         self._session_count = 0
@@ -177,7 +177,7 @@ class Admission:
         return ClientConnection(server, self._quotas, self._site_connections)
 
     def get_site_index(self, request: web.Request) -> int:
-        view = self._follower.view
+        view = self._links.view
         if view is None:
             raise UnavailableError("this node has not reached a leader yet")
         identity = get_connection(request).identity
@@ -197,7 +197,7 @@ class Admission:
 
     @contextlib.contextmanager
     def _reserve_session(self) -> Iterator[None]:
-        max_count, health = self._site_connections.limits.max_session_count, self._follower.health
+        max_count, health = self._site_connections.limits.max_session_count, self._links.health
         if self._session_count >= max_count:
             message = f"a worker's limit on open files allows only {max_count} sites"
             warn_once(logger, f"refusing further sites: {message}")

@@ -1,11 +1,12 @@
 """A worker process: it terminates TLS for sites on the site port and for nodes on the peer port."""
 
 import asyncio
+import functools
 
 from aiohttp import web
 
 from secagg.cluster.receipts import HeadReceipts, is_single_replica
-from secagg.concurrency import run_until_first_returns
+from secagg.concurrency import run_until_first_raises, run_until_first_returns
 from secagg.coordinator.blob_pull import PROGRESS_MARKER, PULL_PATH, STORED_MARKER, Pull
 from secagg.coordinator.http import (
     create_response,
@@ -18,13 +19,15 @@ from secagg.coordinator.http import (
 )
 from secagg.coordinator.ingest.client import IngestClient
 from secagg.coordinator.ingest.mirror_recovery import MirrorRecovery
+from secagg.coordinator.job_routes import add_job_paths, list_job_routes, require_job
 from secagg.coordinator.probes import create_probe_route
 from secagg.coordinator.replication import BlobReplicator
-from secagg.coordinator.services import NodeServices
+from secagg.coordinator.services import NodeServices, ProcessServices
 from secagg.coordinator.supervisor.status_route import create_supervisor_route
 from secagg.coordinator.unmasking import list_unmasking_routes
-from secagg.coordinator.worker.admission import Admission
+from secagg.coordinator.worker.admission import Admission, get_connection
 from secagg.coordinator.worker.queries import QueryHandlers
+from secagg.coordinator.worker.session_router import SessionRouter
 from secagg.coordinator.worker.sessions import SessionHub
 from secagg.coordinator.worker.uploads import UploadHandlers
 from secagg.identity.server_tls import ServerCredentials
@@ -77,20 +80,42 @@ def list_blob_routes(blobs: BlobReplicator) -> list[web.RouteDef]:
     ]
 
 
-async def run_worker(services: NodeServices) -> None:
+async def run_worker(services: ProcessServices) -> None:
     config = services.config
-    admission = Admission(services.follower)
-    ingest = IngestClient(services)
-    recovery = MirrorRecovery(services)
-    receipts = HeadReceipts(services.directory) if is_single_replica(services.directory) else None
-    hub = SessionHub(services.follower, admission, services.credentials, receipts)
+    admission = Admission(services.links)
+    ingest = IngestClient(services.default_job)
+
+    @functools.cache
+    def get_hub(job: str) -> SessionHub:
+        is_single = is_single_replica(services.directory)
+        receipts = HeadReceipts(services.directory, job) if is_single else None
+        return SessionHub(services.get_job(job).follower, services.credentials, receipts)
+
+    def list_peer_routes(job: str) -> list[web.RouteDef]:
+        job_services = services.get_job(job)
+        return [*list_blob_routes(job_services.blobs), *MirrorRecovery(job_services).list_routes()]
+
+    def list_site_routes(job: str) -> list[web.RouteDef]:
+        job_services = services.get_job(job)
+        uploads = UploadHandlers(job_services, admission, ingest, MirrorRecovery(job_services))
+        return [*uploads.list_routes(), *QueryHandlers(job_services, ingest).list_routes()]
+
+    async def admit_job(request: web.Request, job: str) -> None:
+        """An operator uploads a job's model before the command that creates the job."""
+        if request.method != "PUT" or get_connection(request).identity.role != "operator":
+            await require_job(services.links, job)
+
+    async def run_hub(job_services: NodeServices) -> None:
+        hub = get_hub(job_services.job)
+        await run_until_first_raises(hub.push_changes_forever(), hub.expire_sessions_forever())
+
+    router = SessionRouter(services.links, admission, get_hub)
     peer_server = serve_forever(
         [
-            web.get("/v1/ready", hub.confirm_readiness),
+            web.get("/v1/ready", router.confirm_readiness),
             create_probe_route(services.health),
-            *list_blob_routes(services.blobs),
-            *recovery.list_routes(),
-            *list_unmasking_routes(services),
+            *list_job_routes(list_peer_routes),
+            *list_unmasking_routes(services.default_job),
         ],
         config.listen_host,
         config.listen_ports.peer,
@@ -98,10 +123,9 @@ async def run_worker(services: NodeServices) -> None:
     )
     site_server = serve_forever(
         [
-            web.get("/v1/session", hub.handle_session),
-            create_supervisor_route(services.directory),
-            *UploadHandlers(services, admission, ingest, recovery).list_routes(),
-            *QueryHandlers(services, ingest).list_routes(),
+            web.get("/v1/session", router.handle_session),
+            *add_job_paths([create_supervisor_route(services.directory)]),
+            *list_job_routes(list_site_routes, admit_job),
         ],
         config.listen_host,
         config.listen_ports.site,
@@ -114,6 +138,5 @@ async def run_worker(services: NodeServices) -> None:
         site_server,
         *services.list_loops(),
         ingest.run(),
-        hub.push_changes_forever(),
-        hub.expire_sessions_forever(),
+        services.run_for_each_job(run_hub),
     )

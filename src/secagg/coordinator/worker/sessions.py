@@ -1,26 +1,22 @@
-"""The control connections of sites in one worker: requests go out, answers go to the leader."""
+"""One job's sessions in one worker: requests go out, answers go to the leader."""
 
 import asyncio
 import contextlib
 import logging
-import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple, NoReturn, cast
 
 import numpy as np
-from aiohttp import WSCloseCode, WSMsgType, web
+from aiohttp import web
 from msgspec.structs import replace
 
 from secagg.cluster.receipts import HeadReceipts
 from secagg.coordinator.credentials import CredentialCache
 from secagg.coordinator.follower import Follower
-from secagg.coordinator.http import parse_integer
 from secagg.coordinator.link_messages import Hints, SiteEvent
-from secagg.coordinator.worker.admission import Admission, find_site_index, get_connection
-from secagg.errors import SecaggError, UnavailableError
+from secagg.coordinator.worker.admission import find_site_index, get_connection
+from secagg.errors import UnavailableError
 from secagg.protocol.messages import (
-    MAX_SITE_MESSAGE_BYTES,
-    NODE_BEHIND_CLOSE_CODE,
     Answer,
     Credentials,
     Endpoints,
@@ -31,6 +27,7 @@ from secagg.protocol.messages import (
     SiteMessage,
     Status,
     UploadState,
+    wrap_message,
 )
 from secagg.protocol.rounds.pacing import get_transfer_seconds
 from secagg.protocol.rounds.presence import Departure
@@ -39,8 +36,7 @@ from secagg.protocol.rounds.scheduling import get_idle_seconds
 from secagg.protocol.rounds.site_processes import ProcessConflict, SiteProcess
 from secagg.protocol.rounds.state import Phase
 from secagg.protocol.rounds.view import RunView, StateView
-from secagg.protocol.wire import decode_message, encode
-from secagg.transport.errors import ErrorCode, RequestError
+from secagg.protocol.wire import encode
 from secagg.transport.read_batches import ReadBatcher
 from secagg.transport.tls_server import TlsTransport
 from secagg.transport.websocket import Watchdog
@@ -55,23 +51,7 @@ _READ_DELAY_FRACTION = 1 / 8
 """Of the heartbeat interval, for the sessions whose messages no phase awaits."""
 _MIN_DOWNLOAD_HEARTBEATS = 2
 """A site whose download lasts this many more heartbeats does not report before the next one."""
-_SOFTWARE_VERSION_PATTERN = re.compile(r"[0-9A-Za-z.!+_-]{0,32}")
 _NO_CONFLICT = ProcessConflict()
-_DEPARTURE_BY_CLOSE_CODE = {
-    WSCloseCode.GOING_AWAY: Departure.STOPPED,
-    NODE_BEHIND_CLOSE_CODE: Departure.AHEAD,
-}
-
-
-def _parse_process(request: web.Request) -> SiteProcess:
-    software_version = request.query.get("software_version", "")
-    if not _SOFTWARE_VERSION_PATTERN.fullmatch(software_version):
-        raise RequestError(
-            ErrorCode.BAD_REQUEST,
-            f"software_version must match {_SOFTWARE_VERSION_PATTERN.pattern}",
-        )
-    process_id = parse_integer(request, "process_id", default=0, maximum=2**62)
-    return SiteProcess(process_id, software_version)
 
 
 class _ReplyInputs(NamedTuple):
@@ -82,14 +62,22 @@ class _ReplyInputs(NamedTuple):
     credentials: Credentials
 
 
-class _Session:
+class Session:
+    """One job on a site's control connection."""
+
     def __init__(
         self,
         request: web.Request,
         websocket: web.WebSocketResponse,
         index: int,
         process: SiteProcess,
+        siblings: Collection["Session"],
     ) -> None:
+        self.siblings = siblings
+        """The sessions of all jobs on this connection, including this one."""
+        self.sender: asyncio.Task[None] | None = None
+        self.can_wait = False
+        """The last result of `can_delay_messages`."""
         self.connection, self.websocket, self.index = get_connection(request), websocket, index
         self.process = process
         self.transport = cast(TlsTransport, request.transport)
@@ -112,6 +100,11 @@ class _Session:
         self.cached_reply: tuple[_ReplyInputs, bytes] | None = None
         """The encoded `status`, which answers each heartbeat while its inputs stay the same."""
 
+    def record_message(self) -> None:
+        """A message of any job shows that the connection is alive."""
+        self.watchdog.reset()
+        self.received_at = asyncio.get_running_loop().time()
+
     def can_delay_messages(self, run: RunView | None) -> bool:
         """Whether no phase awaits the site's next message, so that a batch may read it."""
         if run is None:
@@ -126,7 +119,8 @@ class _Session:
         return self.has_reported or get_transfer_seconds(download) > min_seconds
 
     def abort(self, departure: Departure = Departure.LOST) -> None:
-        self.departure = departure
+        for session in self.siblings:
+            session.departure = departure
         self.transport.abort()
 
     def abort_after_failure(self, sender: asyncio.Task[None]) -> None:
@@ -150,76 +144,39 @@ class SessionHub:
     def __init__(
         self,
         follower: Follower,
-        admission: Admission,
         credentials: CredentialCache,
         receipts: HeadReceipts | None = None,
     ) -> None:
         self._credentials, self._receipts = credentials, receipts
-        self._follower, self._admission = follower, admission
-        self._sessions: dict[int, dict[int, _Session]] = {}
+        self._follower = follower
+        self._sessions: dict[int, dict[int, Session]] = {}
         """By roster index and process ID, the newest last."""
         self._endpoints = Endpoints(())
         self._is_ready = True
         """As announced to the sites. A loss counts only at a tick, and a recovery at once."""
         self._revision = 0
         """It rises with each change of the view, the sites' hints, the endpoints or `_is_ready`."""
-        self._logged_violations: set[tuple[str, type[SecaggError]]] = set()
         self._batcher = ReadBatcher(self._get_read_delay)
         follower.on_attached = self._resend_sessions
 
-    async def confirm_readiness(self, request: web.Request) -> web.Response:
-        if cause := self._follower.degradation:
-            raise UnavailableError(f"it counts as lost, because {cause}")
-        if not self._follower.is_ready:
-            raise UnavailableError("it does not reach a leader")
-        return web.Response()
-
-    async def handle_session(self, request: web.Request) -> web.StreamResponse:
-        await self._follower.wait_for_first_leader()
-        await self.confirm_readiness(request)
-        index = self._admission.get_site_index(request)
-        process = _parse_process(request)
-        # `autoclose` would replace the site's close code with 1006 if the reply cannot be sent.
-        websocket = web.WebSocketResponse(
-            max_msg_size=MAX_SITE_MESSAGE_BYTES, compress=False, timeout=0.1, autoclose=False
-        )
-        await websocket.prepare(request)
-        session = _Session(request, websocket, index, process)
+    def open_session(self, session: Session) -> None:
         self._add_session(session)
-        sender = asyncio.create_task(self._send_messages(session))
-        sender.add_done_callback(session.abort_after_failure)
-        try:
-            while (frame := await websocket.receive()).type is WSMsgType.BINARY:
-                session.watchdog.reset()
-                session.received_at = asyncio.get_running_loop().time()
-                session.connection.quota.consume_token()
-                name = session.connection.identity.name
-                message = decode_message(frame.data, SiteMessage, name)
-                if isinstance(message, Report):
-                    self._receive_report(session, message)
-                    await self._answer_heartbeat(session)
-                else:
-                    self._receive_answer(session, message)
-            if frame.type is WSMsgType.CLOSE:
-                session.departure = _DEPARTURE_BY_CLOSE_CODE.get(frame.data, Departure.MOVED)
-        except SecaggError as error:
-            self._log_violation(session.connection.identity.name, error)
-            session.departure = Departure.STOPPED
-            await websocket.close(
-                code=WSCloseCode.POLICY_VIOLATION, message=str(error).encode()[:120]
-            )
-        finally:
-            sender.cancel()
-            self._remove_session(session)
-        return websocket
+        session.sender = asyncio.create_task(self._send_messages(session))
+        session.sender.add_done_callback(session.abort_after_failure)
 
-    def _log_violation(self, site_id: str, error: SecaggError) -> None:
-        """The site chooses part of the text, so only its first error of each type is logged."""
-        if (key := (site_id, type(error))) not in self._logged_violations:
-            self._logged_violations.add(key)
-            logger.warning("closing session of %s: %s", site_id, error)
+    def close_session(self, session: Session) -> None:
+        if session.sender is not None:
+            session.sender.cancel()
+        self._remove_session(session)
 
-    def _add_session(self, session: _Session) -> None:
+    async def receive_message(self, session: Session, message: SiteMessage) -> None:
+        if isinstance(message, Report):
+            self._receive_report(session, message)
+            await self._answer_heartbeat(session)
+        else:
+            self._receive_answer(session, message)
+
+    def _add_session(self, session: Session) -> None:
         """Sessions of different processes coexist, or two live ones would displace each other."""
         sessions = self._sessions.setdefault(session.index, {})
         if (previous := sessions.pop(session.process.process_id, None)) is not None:
@@ -227,7 +184,7 @@ class SessionHub:
         sessions[session.process.process_id] = session
         self._send_processes(session.index)
 
-    def _remove_session(self, session: _Session) -> None:
+    def _remove_session(self, session: Session) -> None:
         sessions = self._sessions.get(session.index, {})
         if sessions.get(session.process.process_id) is not session:
             return
@@ -242,10 +199,10 @@ class SessionHub:
         processes = tuple(session.process for session in self._sessions[index].values())
         self._follower.send_event(SiteEvent(index, processes=processes))
 
-    def _iterate_sessions(self) -> Iterator[_Session]:
+    def _iterate_sessions(self) -> Iterator[Session]:
         return (session for sessions in self._sessions.values() for session in sessions.values())
 
-    def _receive_report(self, session: _Session, report: Report) -> None:
+    def _receive_report(self, session: Session, report: Report) -> None:
         if self._receipts and report.head_receipt:
             head_version = self._follower.get_loaded_state().head_manifest.version
             self._receipts.store_receipt(report.head_receipt, head_version)
@@ -264,7 +221,7 @@ class SessionHub:
             self._send_processes(session.index)
         self._update_read_batching(session)
 
-    async def _answer_heartbeat(self, session: _Session) -> None:
+    async def _answer_heartbeat(self, session: Session) -> None:
         """A cached reply needs no other task. It never waits, because the write buffer is empty."""
         view, cached = self._follower.view, session.cached_reply
         if (
@@ -279,7 +236,7 @@ class SessionHub:
             session.status = None
             session.should_send.set()
 
-    def _receive_answer(self, session: _Session, answer: Answer) -> None:
+    def _receive_answer(self, session: Session, answer: Answer) -> None:
         run = self._follower.view.run if self._follower.view else None
         position = run.context.position_by_index.get(session.index) if run else None
         if run and position is not None and accept_answer(run, position, answer):
@@ -288,7 +245,7 @@ class SessionHub:
                 session.has_reported = True
                 self._update_read_batching(session)
 
-    def _get_reply_inputs(self, session: _Session, view: StateView) -> _ReplyInputs:
+    def _get_reply_inputs(self, session: Session, view: StateView) -> _ReplyInputs:
         # An idle site learns that it is active with the reply to its next heartbeat.
         lead_seconds = 3 * _IDLE_HEARTBEAT_FACTOR * view.state.current_settings.heartbeat_seconds
         return _ReplyInputs(
@@ -297,9 +254,10 @@ class SessionHub:
             self._credentials.create_message("site", session.connection.identity.name),
         )
 
-    def _update_read_batching(self, session: _Session) -> None:
+    def _update_read_batching(self, session: Session) -> None:
         if (view := self._follower.view) is not None:
-            can_wait = session.can_delay_messages(view.run) and not self._is_degraded
+            session.can_wait = session.can_delay_messages(view.run) and not self._is_degraded
+            can_wait = all(item.can_wait for item in session.siblings)
             session.transport.set_read_batcher(self._batcher if can_wait else None)
 
     @property
@@ -313,8 +271,7 @@ class SessionHub:
                 session.abort()
 
     def _get_read_delay(self) -> float:
-        settings = self._follower.get_loaded_state().current_settings
-        return _READ_DELAY_FRACTION * settings.heartbeat_seconds
+        return _READ_DELAY_FRACTION * self._follower.links.settings.heartbeat_seconds
 
     def _resend_sessions(self) -> None:
         for index in self._sessions:
@@ -326,16 +283,20 @@ class SessionHub:
                 session.step = None
                 session.should_send.set()
 
-    async def _send_messages(self, session: _Session) -> None:
+    async def _send_messages(self, session: Session) -> None:
         with contextlib.suppress(ConnectionError):
             while True:
                 session.should_send.clear()
                 if (view := self._follower.view) is not None:
                     for message in self._collect_messages(session, view):
-                        await session.websocket.send_bytes(encode(message))
+                        await session.websocket.send_bytes(self._encode_message(message))
                 await session.should_send.wait()
 
-    def _collect_messages(self, session: _Session, view: StateView) -> list[NodeMessage]:
+    def _encode_message(self, message: NodeMessage) -> bytes:
+        is_shared = isinstance(message, Endpoints | Credentials)
+        return encode(message if is_shared else wrap_message(self._follower.job, message))
+
+    def _collect_messages(self, session: Session, view: StateView) -> list[NodeMessage]:
         run, state = view.run, view.state
         position = run.context.position_by_index.get(session.index) if run else None
         is_in_next_sample = session.index in view.next_sample
@@ -381,7 +342,7 @@ class SessionHub:
         if inputs.credentials != session.credentials:
             session.credentials = inputs.credentials
             messages.append(inputs.credentials)
-        session.cached_reply = (inputs, encode(status))
+        session.cached_reply = (inputs, self._encode_message(status))
         session.status, session.endpoints = status, self._endpoints
         if run and position is not None and session.step != run.step:
             session.step = run.step
@@ -411,7 +372,7 @@ class SessionHub:
         follower, view, hints = self._follower, None, Hints()
         while True:
             self._update_endpoints()
-            self._announce_readiness(self._is_ready or follower.is_ready)
+            self._announce_readiness(self._is_ready or follower.links.is_ready)
             if follower.view is view and follower.hints is hints:
                 await follower.changed.wait()
                 continue
@@ -438,7 +399,7 @@ class SessionHub:
 
     def _update_endpoints(self) -> None:
         """Sites learn of a change with their next status; those of a degraded node, at once."""
-        endpoints = self._follower.create_endpoints_message()
+        endpoints = self._follower.links.create_endpoints_message()
         if endpoints != self._endpoints:
             self._endpoints = endpoints
             self._revision += 1
@@ -479,7 +440,7 @@ class SessionHub:
         while True:
             view = self._follower.view
             await asyncio.sleep(view.state.current_settings.heartbeat_seconds if view else 0.5)
-            self._announce_readiness(self._follower.is_ready)
+            self._announce_readiness(self._follower.links.is_ready)
             for session in self._iterate_sessions():
                 factor = 1 if session.is_active else _IDLE_HEARTBEAT_FACTOR
                 try:

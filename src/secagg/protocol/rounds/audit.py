@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from msgspec.structs import asdict
 
 from secagg.protocol.credentials import verify_renewals, verify_revocation
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.membership import Roster, verify_policy, verify_roster
 from secagg.protocol.operations import (
     AuditRecord,
@@ -14,6 +15,7 @@ from secagg.protocol.operations import (
     ChangeCredentials,
     ChangeMembership,
     ChangeSettings,
+    CreateJob,
     OperatorCommand,
 )
 from secagg.protocol.rounds.state import get_audit_key
@@ -32,14 +34,17 @@ def add_audit_record(
     operator: str,
     key_fingerprint: str,
     now: float,
+    sequence_number: int,
 ) -> Proposal:
+    """`sequence_number` is that of the newest commit of any job, which orders all commands."""
+    job = proposal.state.job
     record = AuditRecord(
-        sequence_number=view.state.sequence_number,
+        sequence_number=sequence_number,
         time=now,
         operator=operator,
         key_fingerprint=key_fingerprint,
         command=type(command).__name__,
-        values=_describe_values(view, command),
+        values=({} if job == DEFAULT_JOB else {"job": job}) | _describe_values(view, command),
     )
     records = {**proposal.records, get_audit_key(record.sequence_number): encode(record)}
     return dataclasses.replace(proposal, records=records)
@@ -61,6 +66,9 @@ def _describe_values(view: StateView, command: OperatorCommand) -> dict[str, obj
             if command.signed_roster:
                 roster = verify_roster(view.authority_key, command.signed_roster)
                 values |= {"roster_serial": roster.serial, **_compare_rosters(view.roster, roster)}
+        case CreateJob():
+            policy = verify_policy(view.authority_key, command.signed_policy, command.job)
+            values |= asdict(command.settings) | asdict(policy)
         case ChangeBase():
             values["base"] = command.signed_base.description
         case ChangeCredentials():

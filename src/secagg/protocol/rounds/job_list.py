@@ -1,0 +1,52 @@
+"""The command that adds a job to the federation."""
+
+from msgspec.structs import replace
+
+from secagg.errors import ConfigurationError
+from secagg.protocol.jobs import MAX_JOB_COUNT
+from secagg.protocol.manifest import Manifest, create_genesis_manifest
+from secagg.protocol.membership import Policy, verify_policy
+from secagg.protocol.operations import CreateJob
+from secagg.protocol.rounds.state import ClusterState, get_version_key
+from secagg.protocol.rounds.transitions import Proposal
+from secagg.protocol.rounds.view import StateView
+from secagg.protocol.wire import compute_digest, decode
+
+
+def verify_job(view: StateView, command: CreateJob) -> tuple[Policy, Manifest]:
+    """Raise unless the authority has signed this job for this federation."""
+    policy = verify_policy(view.authority_key, command.signed_policy, command.job)
+    manifest = decode(command.manifest, Manifest)
+    expected = create_genesis_manifest(
+        manifest.model, manifest.published_at, manifest.frozen, command.job
+    )
+    if command.manifest != expected or policy.genesis_digest != compute_digest(expected):
+        raise ConfigurationError(f"the policy does not name this version 0 of job={command.job!r}")
+    if policy.federation_id != view.policy.federation_id:
+        raise ConfigurationError(f"the policy of job={command.job!r} is of another federation")
+    _ = policy.parameters  # Raises if the policy is infeasible.
+    return policy, manifest
+
+
+def create_job(view: StateView, command: CreateJob) -> Proposal:
+    """`view` is of any job. The new job's model must be stored on a majority."""
+    federation = view.state
+    verify_job(view, command)
+    if command.job in federation.job_names:
+        raise ConfigurationError(f"job={command.job!r} already exists; choose another name")
+    if len(federation.job_names) >= MAX_JOB_COUNT:
+        raise ConfigurationError(f"the federation already has the maximum of {MAX_JOB_COUNT} jobs")
+    state = ClusterState(
+        job=command.job,
+        head=command.manifest,
+        signed_policy=command.signed_policy,
+        roster=federation.roster,
+        settings=command.settings,
+        # A job of this name may have existed before a recovery, and sites remember its attempts.
+        attempt_count=federation.first_prunable_attempt - 1,
+        first_prunable_attempt=federation.first_prunable_attempt,
+    ).adopt_federation(federation)
+    return Proposal(
+        replace(state, job_names=(*federation.job_names, command.job)),
+        records={get_version_key(0, command.job): command.manifest},
+    )
