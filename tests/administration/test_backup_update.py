@@ -16,7 +16,7 @@ from secagg.administration.failover import MissingFileError
 from secagg.administration.watermark import Watermark
 from secagg.cluster.rebuild_rules import create_recovery_id
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
-from secagg.protocol.rounds.state import get_version_key
+from secagg.protocol.rounds.state import get_audit_key, get_version_key
 from secagg.protocol.signed_base import sign_base
 from secagg.protocol.wire import BlobRef
 from secagg.storage.blobs import BlobStore
@@ -142,6 +142,27 @@ def test_lagging_replica_removes_no_command_from_the_backup(client, backup):
     assert not run_backup(client, backup).has_current_settings
 
     assert "secagg/later" in read_backup_records(backup)
+
+
+@pytest.mark.parametrize("is_recovered", [False, True])
+def test_backup_keeps_a_command_that_the_cluster_has_lost(client, backup, is_recovered):
+    write_records(client.node, {get_audit_key(10**6): b"command"})
+    run_backup(client, backup)
+    expected_records = read_backup_records(backup)
+    client.ledger.delete_entries([read_head(client.node).id])
+    head = read_head(client.node)
+    recovery_ids = (create_recovery_id(9, b"id"),) * is_recovered
+    entry = replace(create_successor(head, head.state), generation=9, recovery_ids=recovery_ids)
+    client.ledger.write_entries([entry])
+    client.ledger.write_released(entry.id)
+
+    if is_recovered:
+        run_backup(client, backup)
+        assert read_backup_records(backup) == read_all_records(client.node)
+    else:
+        with pytest.raises(ConfigurationError, match=r"1 command.* that the cluster lacks"):
+            run_backup(client, backup)
+        assert read_backup_records(backup) == expected_records
 
 
 def test_backup_continues_after_a_recovery_that_took_no_effect(client, backup):

@@ -3,12 +3,15 @@
 from secagg.administration.backup import Backup
 from secagg.administration.client import ClusterClient
 from secagg.administration.failover import MissingFileError
-from secagg.errors import UnavailableError
-from secagg.protocol.rounds.state import ClusterState
-from secagg.storage.ledger.chain import list_superseded
+from secagg.cluster.rebuild_rules import is_recovery_entry
+from secagg.errors import ConfigurationError, UnavailableError
+from secagg.protocol.rounds.state import ClusterState, get_audit_key
+from secagg.storage.ledger.chain import knows_recoveries, list_superseded
 from secagg.storage.ledger.entry import Entry, EntryHeader, EntryId
 from secagg.storage.ledger.index import RecordIndex, read_records
 from secagg.storage.ledger.job_states import read_job_states
+
+AUDIT_PREFIX = get_audit_key(0).rstrip("0")
 
 
 class ChainCopy:
@@ -52,6 +55,25 @@ class ChainCopy:
                 "backup stays as its previous run left it. Start the other replicas, or run "
                 "`secagg coordinator recover --from DIRECTORY` with a disk or backup that has it"
             ) from None
+
+    def require_stored_commands(self, stored_head: EntryHeader) -> None:
+        """Refuse a chain that has lost commands of the previous run without a recovery."""
+        if is_recovery_entry(stored_head) or not knows_recoveries(stored_head, self._headers[0]):
+            return
+        copied_ids = {header.id for header in self._headers}
+        entry_id = stored_head.chain_tip
+        command_count = 0
+        while (
+            entry_id and entry_id not in copied_ids and (entry := self._ledger.read_entry(entry_id))
+        ):
+            command_count += sum(key.startswith(AUDIT_PREFIX) for key in entry.records)
+            entry_id = entry.previous
+        if command_count:
+            raise ConfigurationError(
+                f"{self._ledger.path.parent} holds {command_count} command(s) that the cluster "
+                "lacks, as after a return to a snapshot. Keep this backup, and offer it to "
+                "`secagg coordinator recover --from`; or back up to a new directory"
+            )
 
     def read_records(self) -> dict[str, bytes]:
         locations = RecordIndex(reversed(self._headers)).list_locations()

@@ -10,6 +10,7 @@ from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
+from secagg.administration.backup_ledger import AUDIT_PREFIX
 from secagg.administration.discarded_versions import is_version_discarded
 from secagg.administration.recovery_losses import (
     ReadEntry,
@@ -31,7 +32,6 @@ from secagg.protocol import wire
 from secagg.protocol.operations import AuditRecord
 from secagg.protocol.rounds.state import (
     ClusterState,
-    get_audit_key,
     get_roster_key,
     get_version_key,
 )
@@ -42,7 +42,6 @@ from secagg.storage.ledger.entry import Entry, EntryHeader, EntryId
 from secagg.storage.ledger.genesis import create_genesis_entry
 from secagg.storage.ledger.index import RecordIndex, read_records
 
-AUDIT_PREFIX = get_audit_key(0).rstrip("0")
 _OWN_NAME = "this disk"
 
 

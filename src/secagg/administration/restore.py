@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from secagg.administration.backup import Backup, BackupIndex
 from secagg.administration.backup_history import create_aggregator_records, create_released_state
+from secagg.administration.backup_ledger import AUDIT_PREFIX
 from secagg.administration.backup_verification import VerifiedBackup, verify_backup
 from secagg.administration.blob_copy import find_data_directory
 from secagg.administration.client import EncodedManifest
@@ -26,7 +27,6 @@ from secagg.administration.recovery import (
     install_chain,
     select_version,
 )
-from secagg.administration.recovery_choice import AUDIT_PREFIX
 from secagg.administration.recovery_sources import Survey, survey_replicas
 from secagg.administration.renewals import select_latest_renewals
 from secagg.cluster.data_replacement import (
