@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 import psutil
 
-from secagg.administration.client import ClusterClient
+from secagg.administration.queries.client import ClusterClient
 from secagg.errors import UnavailableError
 from secagg.protocol.operations import ChangeSettings, ClusterStatus
 from secagg.protocol.wire import BlobRef

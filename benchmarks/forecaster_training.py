@@ -24,8 +24,8 @@ import psutil
 from safetensors.numpy import load_file
 
 from secagg import TrainResult, forecaster
-from secagg.administration.client import ClusterClient
-from secagg.administration.provisioning import create_federation, create_numbered_rows
+from secagg.administration.provisioning.federation import create_federation, create_numbered_rows
+from secagg.administration.queries.client import ClusterClient
 from secagg.cli.output import print_table
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.simulation.nodes.process_groups import ProcessGroups

@@ -28,7 +28,7 @@ import safetensors.numpy
 from msgspec.structs import replace
 
 import secagg
-from secagg.administration.authority import read_authority_state
+from secagg.administration.authority.record import read_authority_state
 from secagg.administration.directories import FederationDirectory
 from secagg.cluster.status import read_supervisor_status
 from secagg.configuration import Genesis

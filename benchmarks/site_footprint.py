@@ -18,7 +18,7 @@ from pathlib import Path
 import numpy as np
 import psutil
 
-from secagg.administration.provisioning import create_federation, create_numbered_rows
+from secagg.administration.provisioning.federation import create_federation, create_numbered_rows
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.simulation.nodes.process_groups import ProcessGroups
 

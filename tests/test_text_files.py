@@ -5,7 +5,7 @@ from functools import partial
 
 import pytest
 
-from secagg.administration.enrollment import Invitation
+from secagg.administration.provisioning.enrollment import Invitation
 from secagg.administration.roster import read_roster
 from secagg.configuration import ClientConfig, NodeConfig, read_config
 from secagg.errors import ConfigurationError

@@ -22,9 +22,9 @@ import psutil
 import safetensors.numpy
 from shaping import get_first_port, get_segment_bytes, shape_links
 
-from secagg.administration.authority import read_authority_state
-from secagg.administration.client import ClusterClient
+from secagg.administration.authority.record import read_authority_state
 from secagg.administration.directories import FederationDirectory
+from secagg.administration.queries.client import ClusterClient
 from secagg.administration.settings import apply_settings
 from secagg.concurrency import get_core_count
 from secagg.errors import SecaggError, UnavailableError

@@ -5,8 +5,8 @@ import tarfile
 import tempfile
 from pathlib import Path
 
-from secagg.administration.nodes import add_aggregator
-from secagg.administration.provisioning import RosterRow, create_federation
+from secagg.administration.authority.nodes import add_aggregator
+from secagg.administration.provisioning.federation import RosterRow, create_federation
 from secagg.configuration import Genesis
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.wire import decode

@@ -31,8 +31,8 @@ from benchmarks.site_bugs.check import (
     list_attempts,
     list_violations,
 )
-from secagg.administration.client import ClusterClient
-from secagg.administration.provisioning import create_federation, create_numbered_rows
+from secagg.administration.provisioning.federation import create_federation, create_numbered_rows
+from secagg.administration.queries.client import ClusterClient
 from secagg.concurrency import run_until_first_returns
 from secagg.protocol.wire import unpack_indexes
 from secagg.simulation.nodes.local_cluster import LocalCluster

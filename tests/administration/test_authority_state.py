@@ -7,16 +7,16 @@ from datetime import timedelta
 import pytest
 from msgspec.structs import replace
 
-from secagg.administration import authority_keys
-from secagg.administration.authority import Authority, lock_authority, read_authority_state
-from secagg.administration.credentials import require_running_majority
-from secagg.administration.enrollment import install_certificate
-from secagg.administration.membership import approve_requests, change_policy
-from secagg.administration.nodes import add_aggregator
-from secagg.administration.operators import create_operator
+from secagg.administration.authority import keys as authority_keys
+from secagg.administration.authority.credentials import require_running_majority
+from secagg.administration.authority.membership import approve_requests, change_policy
+from secagg.administration.authority.nodes import add_aggregator
+from secagg.administration.authority.operators import create_operator
+from secagg.administration.authority.record import Authority, lock_authority, read_authority_state
+from secagg.administration.authority.trainer_config import change_trainer_config, parse_config_value
+from secagg.administration.provisioning.enrollment import install_certificate
 from secagg.administration.roster import RosterRow
 from secagg.administration.settings import SETTING_KEYS, parse_settings, select_policy_values
-from secagg.administration.trainer_config import change_trainer_config, parse_config_value
 from secagg.configuration import Genesis
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.identity import issuance

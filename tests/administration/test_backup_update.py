@@ -7,13 +7,13 @@ from unittest.mock import AsyncMock
 import pytest
 from msgspec.structs import replace
 
-from secagg.administration.authority import Authority
-from secagg.administration.backup import Backup
-from secagg.administration.backup_history import list_manifests, read_history
-from secagg.administration.backup_update import update_backup
+from secagg.administration.authority.record import Authority
+from secagg.administration.backups.directory import Backup
+from secagg.administration.backups.history import list_manifests, read_history
+from secagg.administration.backups.update import update_backup
 from secagg.administration.directories import FederationDirectory
-from secagg.administration.failover import MissingFileError
-from secagg.administration.watermark import Watermark
+from secagg.administration.queries.failover import MissingFileError
+from secagg.administration.queries.watermark import Watermark
 from secagg.cluster.rebuild_rules import create_recovery_id
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
 from secagg.protocol.rounds.state import get_audit_key, get_version_key

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from secagg.administration.client import ClusterClient, EncodedManifest
+from secagg.administration.queries.client import ClusterClient, EncodedManifest
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
 from secagg.protocol.operations import AllowRetry, NodeStatus
 from secagg.protocol.wire import create_blob_ref
@@ -17,7 +17,7 @@ MODEL = random.Random(1).randbytes(300_000)
 
 @pytest.fixture
 def federation(tmp_path, monkeypatch):
-    monkeypatch.setattr("secagg.administration.provisioning.require_etcd", lambda: None)
+    monkeypatch.setattr("secagg.administration.provisioning.federation.require_etcd", lambda: None)
     return create_small_federation(tmp_path / "federation", replica_count=3)
 
 
@@ -35,7 +35,7 @@ def test_node_directory_is_refused(federation):
 
 
 def test_head_is_the_highest_of_all_replicas(federation, replicas, monkeypatch):
-    monkeypatch.setattr("secagg.administration.client.HEAD_GRACE_SECONDS", 30)
+    monkeypatch.setattr("secagg.administration.queries.client.HEAD_GRACE_SECONDS", 30)
     replicas[2].publish_version(b"second")
     manifests = run_operation(federation, replicas, ClusterClient.list_manifests)
     assert [item.data for item in manifests] == replicas[2].manifests

@@ -8,13 +8,13 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from secagg.administration import recovery
-from secagg.administration.authority import lock_authority, read_authority_state
-from secagg.administration.client import EncodedManifest
+from secagg.administration.authority.record import lock_authority, read_authority_state
 from secagg.administration.directories import FederationDirectory
-from secagg.administration.recovery_state import create_state
-from secagg.administration.restore import restore_backup
-from secagg.administration.watermark import Watermark
+from secagg.administration.queries.client import EncodedManifest
+from secagg.administration.queries.watermark import Watermark
+from secagg.administration.recovery import recover as recovery
+from secagg.administration.recovery.restore import restore_backup
+from secagg.administration.recovery.state import create_state
 from secagg.cluster.single_replica import find_ledger_damage
 from secagg.errors import ConfigurationError
 from secagg.protocol import differencing

@@ -10,12 +10,12 @@ import subprocess
 import pytest
 from msgspec.structs import replace
 
-from secagg.administration.authority import lock_authority
-from secagg.administration.backup import Backup
-from secagg.administration.backup_history import list_manifests
+from secagg.administration.authority.record import lock_authority
+from secagg.administration.backups.directory import Backup
+from secagg.administration.backups.history import list_manifests
 from secagg.administration.directories import FederationDirectory
-from secagg.administration.recovery import recover_from_disk
-from secagg.administration.restore import restore_backup
+from secagg.administration.recovery.recover import recover_from_disk
+from secagg.administration.recovery.restore import restore_backup
 from secagg.cluster.single_replica import find_ledger_damage
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.identity.revocations import load_revocations

@@ -3,8 +3,8 @@
 import asyncio
 from collections import Counter
 
-from secagg.administration.backup import Backup
-from secagg.administration.client import ClusterClient, iterate_available_evidence
+from secagg.administration.backups.directory import Backup
+from secagg.administration.queries.client import ClusterClient, iterate_available_evidence
 from secagg.protocol.wire import encode
 from secagg.transport.errors import ErrorCode, RequestError
 from tests.upgrade.released import extract_archive

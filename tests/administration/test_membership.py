@@ -2,16 +2,16 @@ import asyncio
 
 import pytest
 
-from secagg.administration.authority import Authority, lock_authority
-from secagg.administration.membership import (
+from secagg.administration.authority.membership import (
     Decision,
     approve_requests,
     change_policy,
     renew_certificates,
     revoke_sites,
 )
+from secagg.administration.authority.record import Authority, lock_authority
+from secagg.administration.control.synchronization import commit_decision
 from secagg.administration.roster import RosterRow
-from secagg.administration.synchronization import commit_decision
 from secagg.errors import ConfigurationError, UnavailableError
 from secagg.identity.certificates import generate_key, load_identity_key
 from secagg.identity.issuance import CertificateRequest

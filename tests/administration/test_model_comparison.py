@@ -4,7 +4,7 @@ from types import SimpleNamespace
 import numpy as np
 from safetensors.numpy import save, save_file
 
-from secagg.administration.model_comparison import compare_models, describe_replacement
+from secagg.administration.control.model_comparison import compare_models, describe_replacement
 from secagg.errors import UnavailableError
 from secagg.protocol.vector.model import Model
 

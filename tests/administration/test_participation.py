@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from secagg.administration.participation import find_site_indexes
+from secagg.administration.monitoring.participation import find_site_indexes
 from secagg.errors import ConfigurationError
 from tests.protocol.membership_fixtures import Membership
 

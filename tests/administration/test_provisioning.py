@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from secagg.administration import provisioning
-from secagg.administration.launcher import validate_node
-from secagg.administration.nodes import add_aggregator, recreate_node
-from secagg.administration.ports import allocate_ports, parse_address
+from secagg.administration.authority.nodes import add_aggregator, recreate_node
+from secagg.administration.authority.ports import allocate_ports, parse_address
+from secagg.administration.provisioning import federation as provisioning
+from secagg.administration.provisioning.launcher import validate_node
 from secagg.administration.roster import RosterRow
 from secagg.configuration import Genesis, NodeDirectory, encode_config
 from secagg.errors import ConfigurationError

@@ -5,10 +5,10 @@ import shutil
 
 from msgspec.structs import replace
 
-from secagg.administration.backup import Backup
-from secagg.administration.backup_history import create_aggregator_records
-from secagg.administration.operators import create_operator
-from secagg.administration.recovery import recover_from_disk
+from secagg.administration.authority.operators import create_operator
+from secagg.administration.backups.directory import Backup
+from secagg.administration.backups.history import create_aggregator_records
+from secagg.administration.recovery.recover import recover_from_disk
 from secagg.cluster.receipts import HeadReceipts
 from tests.support.commands import run_command
 from tests.upgrade.released import extract_archive

@@ -3,8 +3,11 @@
 import pytest
 from aiohttp import web
 
-from secagg.administration.remaining_copies import check_remaining_copies, list_unconfirmed_files
-from secagg.administration.report import collect_report
+from secagg.administration.control.remaining_copies import (
+    check_remaining_copies,
+    list_unconfirmed_files,
+)
+from secagg.administration.monitoring.report import collect_report
 from secagg.errors import ConfigurationError
 from secagg.protocol.storage_status import RepairStatus
 from secagg.protocol.verdict import ProblemCode

@@ -1,9 +1,13 @@
 import pytest
 from aiohttp import web
 
-from secagg.administration.authority import read_authority_state
-from secagg.administration.nodes import add_aggregator, recreate_node
-from secagg.administration.report import collect_report, count_exclusions, group_exclusions
+from secagg.administration.authority.nodes import add_aggregator, recreate_node
+from secagg.administration.authority.record import read_authority_state
+from secagg.administration.monitoring.report import (
+    collect_report,
+    count_exclusions,
+    group_exclusions,
+)
 from secagg.cli.status import _print_summary
 from secagg.identity.revocations import store_revocations
 from secagg.protocol import wire

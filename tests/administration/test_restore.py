@@ -11,13 +11,14 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from secagg.administration import recovery, restore
-from secagg.administration.authority import read_authority_state
-from secagg.administration.backup import Backup
-from secagg.administration.backup_verification import verify_backup
+from secagg.administration.authority.operators import create_operator
+from secagg.administration.authority.record import read_authority_state
+from secagg.administration.backups.directory import Backup
+from secagg.administration.backups.verification import verify_backup
 from secagg.administration.directories import FederationDirectory
-from secagg.administration.operators import create_operator
-from secagg.administration.recovery_sources import Survey
+from secagg.administration.recovery import recover as recovery
+from secagg.administration.recovery import restore
+from secagg.administration.recovery.sources import Survey
 from secagg.cluster.migration.files import finish_migration, has_released_store
 from secagg.cluster.rebuild_rules import LedgerSummary
 from secagg.errors import ConfigurationError, ProtocolError

@@ -12,25 +12,25 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec.structs import replace
 
-from secagg.administration.authority import Authority, write_authority_state
-from secagg.administration.client import ClusterClient
-from secagg.administration.credentials import revoke_keys
-from secagg.administration.enrollment import create_node_request, install_certificate
-from secagg.administration.failover import MissingFileError
-from secagg.administration.membership import (
+from secagg.administration.authority.credentials import revoke_keys
+from secagg.administration.authority.membership import (
     Decision,
     approve_requests,
     change_policy,
     renew_certificates,
     revoke_sites,
 )
-from secagg.administration.nodes import add_aggregator, recreate_node
-from secagg.administration.operators import adopt_operator_revocation, create_operator
-from secagg.administration.synchronization import (
+from secagg.administration.authority.nodes import add_aggregator, recreate_node
+from secagg.administration.authority.operators import adopt_operator_revocation, create_operator
+from secagg.administration.authority.record import Authority, write_authority_state
+from secagg.administration.control.synchronization import (
     commit_decision,
     is_synchronized,
     synchronize_cluster,
 )
+from secagg.administration.provisioning.enrollment import create_node_request, install_certificate
+from secagg.administration.queries.client import ClusterClient
+from secagg.administration.queries.failover import MissingFileError
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.identity.certificates import (

@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from secagg.administration.policy import derive_policy, list_policy_notes
+from secagg.administration.authority.policy import derive_policy, list_policy_notes
 from secagg.administration.settings import (
     POLICY_KEYS,
     apply_settings,

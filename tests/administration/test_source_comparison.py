@@ -7,8 +7,8 @@ import pytest
 from aiohttp import web
 from msgspec.structs import replace
 
-from secagg.administration.backup import Backup
-from secagg.administration.restore import restore_backup
+from secagg.administration.backups.directory import Backup
+from secagg.administration.recovery.restore import restore_backup
 from secagg.cluster.migration.replicated import MigrationRequest
 from secagg.cluster.peers import serve_peers
 from secagg.errors import ConfigurationError

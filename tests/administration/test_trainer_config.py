@@ -4,9 +4,9 @@ import random
 
 import pytest
 
-from secagg.administration.authority import lock_authority
-from secagg.administration.membership import change_policy
-from secagg.administration.trainer_config import (
+from secagg.administration.authority.membership import change_policy
+from secagg.administration.authority.record import lock_authority
+from secagg.administration.authority.trainer_config import (
     change_trainer_config,
     format_config_value,
     parse_config_value,

@@ -1,10 +1,10 @@
 import pytest
 from msgspec.structs import replace
 
-from secagg.administration.authority import Authority
-from secagg.administration.client import ClusterClient
-from secagg.administration.membership import change_policy
-from secagg.administration.verification import verify_chain
+from secagg.administration.authority.membership import change_policy
+from secagg.administration.authority.record import Authority
+from secagg.administration.queries.client import ClusterClient
+from secagg.administration.queries.verification import verify_chain
 from secagg.errors import ProtocolError
 from secagg.identity.certificates import load_identity_key
 from secagg.protocol import wire
@@ -94,8 +94,8 @@ def test_false_base_is_detected(
 def test_chain_of_several_pages_is_listed_and_verified(
     federation, replica, publish_version, monkeypatch
 ):
-    monkeypatch.setattr("secagg.administration.client.MANIFEST_PAGE_SIZE", 3)
-    monkeypatch.setattr("secagg.administration.client.EVIDENCE_PAGE_SIZE", 2)
+    monkeypatch.setattr("secagg.administration.queries.client.MANIFEST_PAGE_SIZE", 3)
+    monkeypatch.setattr("secagg.administration.queries.client.EVIDENCE_PAGE_SIZE", 2)
     for _ in range(7):
         publish_version()
 

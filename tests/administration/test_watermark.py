@@ -1,6 +1,6 @@
 import pytest
 
-from secagg.administration.watermark import Watermark
+from secagg.administration.queries.watermark import Watermark
 from secagg.errors import ProtocolError
 from tests.support.corruption import flip_bit
 from tests.upgrade.released import extract_archive

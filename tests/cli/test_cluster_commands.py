@@ -12,9 +12,9 @@ import pytest
 from msgspec.structs import replace
 from safetensors.numpy import load_file
 
-from secagg.administration.authority import Authority
-from secagg.administration.client import ClusterClient
+from secagg.administration.authority.record import Authority
 from secagg.administration.directories import FederationDirectory
+from secagg.administration.queries.client import ClusterClient
 from secagg.cli.session import run_with_client
 from secagg.cluster.status import read_supervisor_status
 from secagg.identity.certificates import encode_certificate, load_certificate

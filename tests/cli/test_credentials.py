@@ -6,10 +6,10 @@ import socket
 from datetime import timedelta
 from pathlib import Path
 
-from secagg.administration.authority import Authority
+from secagg.administration.authority.record import Authority
+from secagg.administration.authority.trainer_config import change_trainer_config
 from secagg.administration.directories import FederationDirectory
-from secagg.administration.enrollment import install_certificate
-from secagg.administration.trainer_config import change_trainer_config
+from secagg.administration.provisioning.enrollment import install_certificate
 from secagg.configuration import ClientDirectory, NodeDirectory
 from secagg.identity.certificates import generate_key, get_expiry, load_certificate, parse_subject
 from secagg.identity.issuance import CertificateRequest, encode_request

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from secagg.administration.ports import allocate_loopback_address
+from secagg.administration.authority.ports import allocate_loopback_address
 from secagg.configuration import ClientDirectory, NodeDirectory, encode_config
 from tests.cli.steps import INIT, wait_for_status
 from tests.support.commands import run_command

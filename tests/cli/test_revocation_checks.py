@@ -9,10 +9,10 @@ from unittest import mock
 import psutil
 import pytest
 
-from secagg.administration.authority import read_authority_state
+from secagg.administration.authority.operators import create_operator
+from secagg.administration.authority.record import read_authority_state
 from secagg.administration.directories import FederationDirectory
-from secagg.administration.failover import request_first
-from secagg.administration.operators import create_operator
+from secagg.administration.queries.failover import request_first
 from secagg.cli.authority import check_node_revocation
 from secagg.cli.session import run_with_client
 from secagg.cluster.etcd_binary import require_etcd

@@ -9,7 +9,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from secagg.administration.ports import allocate_loopback_address
+from secagg.administration.authority.ports import allocate_loopback_address
 from secagg.cluster.election import ElectingGateway, encode_timeout_now
 from secagg.concurrency import wait_until_cancelled
 from secagg.errors import UnavailableError

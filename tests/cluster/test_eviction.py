@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from secagg.administration.authority import Authority
-from secagg.administration.nodes import write_node_directory
+from secagg.administration.authority.nodes import write_node_directory
+from secagg.administration.authority.record import Authority
 from secagg.cluster.etcd_process import get_client_url
 from secagg.cluster.eviction import EVICTION_POLL_SECONDS
 from secagg.errors import UnavailableError

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from secagg.administration.recovery import check_replica
+from secagg.administration.recovery.recover import check_replica
 from secagg.errors import ConfigurationError
 from tests.support.replica_group import create_replicas, start_replicas, wait_until
 

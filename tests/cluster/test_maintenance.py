@@ -8,7 +8,7 @@ import threading
 
 import pytest
 
-from secagg.administration.ports import allocate_loopback_address
+from secagg.administration.authority.ports import allocate_loopback_address
 from secagg.storage.etcd_gateway import EtcdError
 from tests.support.replica_group import (
     create_replicas,

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from secagg.administration.recovery_sources import survey_replicas
+from secagg.administration.recovery.sources import survey_replicas
 from secagg.cluster.recovery_token import RecoveryToken
 from secagg.errors import ConfigurationError
 from tests.cluster.test_lost_disks import DISK_ERROR_PREAMBLE, assert_waits_for_holder

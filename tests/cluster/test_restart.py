@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from secagg.administration.ports import allocate_loopback_address
+from secagg.administration.authority.ports import allocate_loopback_address
 from secagg.cluster.etcd_binary import require_etcd
 from tests.support.replica_group import (
     assert_all_are_voters,

@@ -14,7 +14,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from secagg.administration.remaining_copies import list_unconfirmed_files
+from secagg.administration.control.remaining_copies import list_unconfirmed_files
 from secagg.concurrency import run_until_first_returns, wait_until_cancelled
 from secagg.coordinator.core import repair, scrub
 from secagg.coordinator.core.compaction import ModelCompactor

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
-from secagg.administration.provisioning import RosterRow
+from secagg.administration.provisioning.federation import RosterRow
 from secagg.protocol import wire
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.operations import Exclusion, SiteSoftware

@@ -7,8 +7,8 @@ import pytest
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
-from secagg.administration.client import ClusterClient
-from secagg.administration.participation import find_site_indexes
+from secagg.administration.monitoring.participation import find_site_indexes
+from secagg.administration.queries.client import ClusterClient
 from secagg.dashboard.collector import Collector
 from secagg.errors import ConfigurationError
 from secagg.protocol.operations import Exclusion

@@ -5,8 +5,8 @@ from urllib.parse import urlsplit
 import psutil
 import pytest
 
-from secagg.administration.client import EncodedManifest
-from secagg.administration.report import ExcludedSite
+from secagg.administration.monitoring.report import ExcludedSite
+from secagg.administration.queries.client import EncodedManifest
 from secagg.dashboard.collector import OrganizationCutOffs, group_cut_offs
 from secagg.dashboard.history import MAX_CURVE_POINT_COUNT, VersionHistory
 from secagg.errors import ProtocolError

@@ -9,7 +9,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from secagg.administration.ports import allocate_ports
+from secagg.administration.authority.ports import allocate_ports
 from tests.support.commands import COMMAND, read_error_output, run_command
 
 PORT_CURSOR_NAME = f"secagg-port-cursor-{os.getuid()}"

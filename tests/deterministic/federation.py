@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 
 from secagg.administration.directories import FederationDirectory
-from secagg.administration.provisioning import create_federation, create_numbered_rows
+from secagg.administration.provisioning.federation import create_federation, create_numbered_rows
 from secagg.configuration import Genesis
 from secagg.protocol.wire import decode
 from secagg.storage.ledger.directory import open_node_ledger

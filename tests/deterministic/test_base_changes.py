@@ -6,11 +6,11 @@ import numpy as np
 import pytest
 from safetensors.numpy import save_file
 
-from secagg.administration.base_change import change_base
-from secagg.administration.client import ClusterClient
-from secagg.administration.membership import change_policy
-from secagg.administration.synchronization import commit_decision
-from secagg.administration.verification import verify_chain
+from secagg.administration.authority.membership import change_policy
+from secagg.administration.control.base_change import change_base
+from secagg.administration.control.synchronization import commit_decision
+from secagg.administration.queries.client import ClusterClient
+from secagg.administration.queries.verification import verify_chain
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.rounds.state import Phase

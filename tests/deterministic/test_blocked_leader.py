@@ -2,7 +2,7 @@
 
 import asyncio
 
-from secagg.administration.client import ClusterClient
+from secagg.administration.queries.client import ClusterClient
 from secagg.coordinator.leader import diagnosis
 from secagg.protocol.rounds.scheduling import Scheduler
 from secagg.protocol.verdict import Problem, ProblemCode

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from secagg.administration.client import ClusterClient
+from secagg.administration.queries.client import ClusterClient
 from secagg.coordinator.leader.failing_organizations import FailingOrganizations
 from secagg.protocol.operations import Exclusion
 from tests.deterministic.federation import Layout

@@ -9,8 +9,8 @@ import pytest
 from msgspec.structs import replace
 from safetensors.numpy import load_file, save_file
 
-from secagg.administration.base_change import change_base
-from secagg.administration.waivers import waive_known_sums
+from secagg.administration.control.base_change import change_base
+from secagg.administration.control.waivers import waive_known_sums
 from secagg.coordinator.ingest.staging import Staging
 from secagg.errors import ConfigurationError
 from secagg.protocol.operations import AbortReason, Exclusion

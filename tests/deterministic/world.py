@@ -12,7 +12,7 @@ from pathlib import Path
 
 from blake3 import blake3
 
-from secagg.administration.client import ClusterClient
+from secagg.administration.queries.client import ClusterClient
 from secagg.concurrency import run_until_first_returns
 from secagg.coordinator.core.main import run_core
 from secagg.coordinator.services import ProcessServices

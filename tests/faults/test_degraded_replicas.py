@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 
-from secagg.administration.report import collect_report
+from secagg.administration.monitoring.report import collect_report
 from secagg.cluster.etcd_process import create_local_gateway_context, get_local_gateway_url
 from secagg.errors import UnavailableError
 from secagg.storage.etcd_gateway import EtcdGateway

@@ -2,10 +2,10 @@
 
 import pytest
 
-from secagg.administration.authority import Authority
-from secagg.administration.credentials import revoke_keys
-from secagg.administration.membership import revoke_sites
-from secagg.administration.nodes import add_aggregator
+from secagg.administration.authority.credentials import revoke_keys
+from secagg.administration.authority.membership import revoke_sites
+from secagg.administration.authority.nodes import add_aggregator
+from secagg.administration.authority.record import Authority
 from secagg.identity.certificates import compute_key_digest, load_certificate
 from secagg.protocol.credentials import verify_revocation
 from tests.support.federations import create_small_federation

@@ -9,16 +9,16 @@ import uvloop
 from aiohttp import WSMsgType, web
 from cryptography.hazmat.primitives.serialization import Encoding
 
-from secagg.administration.authority import Authority, read_authority_state
-from secagg.administration.credentials import adopt_revocations, revoke_keys
-from secagg.administration.enrollment import create_node_request
-from secagg.administration.membership import (
+from secagg.administration.authority.credentials import adopt_revocations, revoke_keys
+from secagg.administration.authority.membership import (
     approve_requests,
     list_organization_sites,
     renew_certificates,
 )
-from secagg.administration.nodes import add_aggregator, recreate_node
-from secagg.administration.operators import create_operator
+from secagg.administration.authority.nodes import add_aggregator, recreate_node
+from secagg.administration.authority.operators import create_operator
+from secagg.administration.authority.record import Authority, read_authority_state
+from secagg.administration.provisioning.enrollment import create_node_request
 from secagg.administration.roster import RosterRow
 from secagg.coordinator.http import serve_forever
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError

@@ -7,10 +7,10 @@ import sys
 
 import pytest
 
-from secagg.administration.authority import Authority
-from secagg.administration.credentials import revoke_keys
-from secagg.administration.membership import revoke_sites
-from secagg.administration.nodes import add_aggregator, recreate_node
+from secagg.administration.authority.credentials import revoke_keys
+from secagg.administration.authority.membership import revoke_sites
+from secagg.administration.authority.nodes import add_aggregator, recreate_node
+from secagg.administration.authority.record import Authority
 from secagg.cluster.processes import Child
 from secagg.errors import ConfigurationError
 from secagg.identity.revocations import RevocationSet, store_revocations

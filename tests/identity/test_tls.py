@@ -9,9 +9,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from OpenSSL import SSL
 
-from secagg.administration.authority import Authority
-from secagg.administration.enrollment import install_certificate
-from secagg.administration.membership import renew_certificates
+from secagg.administration.authority.membership import renew_certificates
+from secagg.administration.authority.record import Authority
+from secagg.administration.provisioning.enrollment import install_certificate
 from secagg.cluster.etcd_process import create_local_gateway_context
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.identity import tls

@@ -13,8 +13,8 @@ import uvloop
 from msgspec.structs import replace
 from safetensors.numpy import load_file
 
-from secagg.administration.client import ClusterClient
-from secagg.administration.provisioning import create_federation, create_numbered_rows
+from secagg.administration.provisioning.federation import create_federation, create_numbered_rows
+from secagg.administration.queries.client import ClusterClient
 from secagg.protocol.operations import ChangeSettings
 from secagg.protocol.wire import unpack_indexes
 from secagg.simulation.nodes.local_cluster import LocalCluster

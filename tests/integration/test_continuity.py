@@ -9,7 +9,7 @@ import time
 import numpy as np
 import pytest
 
-from secagg.administration.verification import verify_chain
+from secagg.administration.queries.verification import verify_chain
 from secagg.protocol.messages import RevealAnswer
 from secagg.transport.client import NodeClient
 from secagg.transport.errors import ErrorCode, RequestError

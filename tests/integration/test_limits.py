@@ -9,7 +9,7 @@ import aiohttp
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from secagg.administration.authority import Authority
+from secagg.administration.authority.record import Authority
 from secagg.coordinator.worker import admission
 from secagg.coordinator.worker.sessions import MAX_SITE_MESSAGE_BYTES
 from secagg.identity.certificates import encode_certificate, encode_private_key, load_identity_key

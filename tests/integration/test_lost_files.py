@@ -5,11 +5,11 @@ import shutil
 
 import pytest
 
-from secagg.administration.authority import read_authority_state
-from secagg.administration.backup import Backup
-from secagg.administration.backup_history import read_history
+from secagg.administration.authority.record import read_authority_state
+from secagg.administration.backups.directory import Backup
+from secagg.administration.backups.history import read_history
 from secagg.administration.directories import find_client_directory
-from secagg.administration.watermark import Watermark
+from secagg.administration.queries.watermark import Watermark
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.rounds.state import get_audit_key, get_version_key
 from secagg.protocol.wire import BlobRef

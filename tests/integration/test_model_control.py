@@ -7,7 +7,7 @@ import pytest
 from safetensors.numpy import save_file
 
 from secagg import TrainResult
-from secagg.administration.client import ClusterClient
+from secagg.administration.queries.client import ClusterClient
 from secagg.protocol.operations import ChangeBase
 from secagg.protocol.signed_base import SignedBase
 from secagg.protocol.wire import create_blob_ref

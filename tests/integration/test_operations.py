@@ -8,10 +8,10 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from secagg.administration.backup import Backup
-from secagg.administration.backup_verification import verify_backup
-from secagg.administration.ports import allocate_ports
-from secagg.administration.recovery_state import advance_counters
+from secagg.administration.authority.ports import allocate_ports
+from secagg.administration.backups.directory import Backup
+from secagg.administration.backups.verification import verify_backup
+from secagg.administration.recovery.state import advance_counters
 from secagg.configuration import NodeDirectory, encode_config
 from secagg.errors import ConfigurationError
 from secagg.protocol.operations import AbortReason

@@ -1,6 +1,6 @@
 """A restored cluster expects the aggregators of its backup."""
 
-from secagg.administration.backup import Backup
+from secagg.administration.backups.directory import Backup
 from tests.integration.test_status_records import create_deployment_with_aggregator
 from tests.support.commands import run_command
 from tests.support.replica_group import wait_until

@@ -4,9 +4,9 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from secagg.administration.backup import Backup
-from secagg.administration.backup_history import read_history
-from secagg.administration.backup_update import update_backup
+from secagg.administration.backups.directory import Backup
+from secagg.administration.backups.history import read_history
+from secagg.administration.backups.update import update_backup
 from tests.integration.test_corrupt_state import recover, train_and_stop, wait_for_whole_ledgers
 from tests.integration.test_recovery_choice import damage_disk
 from tests.support.commands import read_error_output, run_command

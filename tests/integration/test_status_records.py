@@ -7,8 +7,8 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from secagg.administration import recovery
-from secagg.administration.nodes import add_aggregator
+from secagg.administration.authority.nodes import add_aggregator
+from secagg.administration.recovery import recover as recovery
 from secagg.protocol.rounds.state import get_attempt_key
 from secagg.protocol.wire import encode
 from secagg.simulation.nodes.local_cluster import LocalCluster

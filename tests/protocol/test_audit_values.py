@@ -3,7 +3,7 @@ from types import SimpleNamespace
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from secagg.administration.policy import derive_policy
+from secagg.administration.authority.policy import derive_policy
 from secagg.protocol.membership import Roster, RosterEntry, sign_document
 from secagg.protocol.operations import ChangeMembership
 from secagg.protocol.rounds.audit import _describe_values

@@ -13,7 +13,7 @@ from aiohttp import WSMsgType, web
 from msgspec.structs import replace
 from safetensors.numpy import save_file
 
-from secagg.administration.authority import Authority
+from secagg.administration.authority.record import Authority
 from secagg.configuration import Genesis
 from secagg.identity.certificates import load_identity_key
 from secagg.protocol import messages

@@ -9,8 +9,8 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec.structs import replace
 from safetensors.numpy import save
 
-from secagg.administration.authority import Authority
-from secagg.administration.nodes import add_aggregator
+from secagg.administration.authority.nodes import add_aggregator
+from secagg.administration.authority.record import Authority
 from secagg.errors import ProtocolError
 from secagg.identity.certificates import generate_key, load_certificate
 from secagg.identity.issuance import CertificateAuthority, CertificateRequest

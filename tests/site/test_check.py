@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 
 from secagg import TrainResult
-from secagg.administration.authority import Authority
+from secagg.administration.authority.record import Authority
 from secagg.configuration import ClientDirectory
 from secagg.errors import UnavailableError
 from secagg.identity.certificates import encode_certificate, load_identity_key

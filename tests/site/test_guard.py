@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from secagg.administration.watermark import Watermark, accept_lost_versions
+from secagg.administration.queries.watermark import Watermark, accept_lost_versions
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.protocol.rounds.known_sums import BaseId, KnownSums
 from secagg.protocol.wire import pack_indexes

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from secagg.administration.provisioning import create_federation, create_numbered_rows
+from secagg.administration.provisioning.federation import create_federation, create_numbered_rows
 
 
 def create_small_federation(path, site_count=4, *, rows=None, model=None, **options):

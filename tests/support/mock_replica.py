@@ -5,7 +5,7 @@ import contextlib
 
 from aiohttp import web
 
-from secagg.administration.client import ClusterClient
+from secagg.administration.queries.client import ClusterClient
 from secagg.configuration import Genesis
 from secagg.protocol import wire
 from secagg.protocol.manifest import Manifest

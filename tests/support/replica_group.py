@@ -13,9 +13,9 @@ from pathlib import Path
 import msgspec
 import psutil
 
-from secagg.administration.authority import Authority
-from secagg.administration.nodes import write_node_directory
-from secagg.administration.ports import allocate_loopback_address
+from secagg.administration.authority.nodes import write_node_directory
+from secagg.administration.authority.ports import allocate_loopback_address
+from secagg.administration.authority.record import Authority
 from secagg.cluster.data_replacement import lock_node_directory
 from secagg.cluster.etcd_process import create_local_gateway_context, get_local_gateway_url
 from secagg.cluster.local_store import open_local_store

@@ -7,8 +7,8 @@ import tarfile
 import tempfile
 from pathlib import Path
 
-from secagg.administration.backup import Backup
-from secagg.administration.backup_history import read_history
+from secagg.administration.backups.directory import Backup
+from secagg.administration.backups.history import read_history
 from secagg.administration.directories import FederationDirectory
 from secagg.cluster.migration.single_replica import migrate_single_replica
 from secagg.simulation.nodes.local_cluster import LocalCluster

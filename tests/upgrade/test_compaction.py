@@ -3,7 +3,7 @@
 import asyncio
 import shutil
 
-from secagg.administration.backup import Backup
+from secagg.administration.backups.directory import Backup
 from secagg.protocol.wire import compute_digest
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import RECENT_VERSION_COUNT, read_intact_blob

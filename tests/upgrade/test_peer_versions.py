@@ -6,7 +6,7 @@ from unittest import mock
 import aiohttp
 import pytest
 
-from secagg.administration.client import ClusterClient
+from secagg.administration.queries.client import ClusterClient
 from secagg.errors import FormatVersionError
 from secagg.protocol import wire
 from secagg.protocol.wire import decode, decode_message, encode

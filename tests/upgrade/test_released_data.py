@@ -8,9 +8,9 @@ import sqlite3
 import msgspec
 import pytest
 
-from secagg.administration.enrollment import Invitation
-from secagg.administration.restore import restore_backup
-from secagg.administration.watermark import accept_lost_versions
+from secagg.administration.provisioning.enrollment import Invitation
+from secagg.administration.queries.watermark import accept_lost_versions
+from secagg.administration.recovery.restore import restore_backup
 from secagg.cluster.migration.files import get_sqlite_path
 from secagg.configuration import read_config
 from secagg.identity.certificates import compute_fingerprint

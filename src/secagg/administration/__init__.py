@@ -1,1 +1,4 @@
-"""Operator tasks: provisioning, enrollment and queries."""
+"""Operators' tasks. Each subpackage imports only those that follow it in this list.
+
+`recovery`, `backups`, `monitoring`, `control`, `provisioning`, `queries`, `authority`
+"""

@@ -25,9 +25,9 @@ from secagg.cli.session import run_with_client
 from secagg.errors import ConfigurationError, UnavailableError
 
 if TYPE_CHECKING:
-    from secagg.administration.authority import Authority, AuthorityState
-    from secagg.administration.membership import Decision
-    from secagg.administration.synchronization import Decide, Synchronization
+    from secagg.administration.authority.membership import Decision
+    from secagg.administration.authority.record import Authority, AuthorityState
+    from secagg.administration.control.synchronization import Decide, Synchronization
     from secagg.identity.issuance import CertificateRequest
 
 app = create_group(
@@ -55,8 +55,8 @@ def commit_and_report(
 ) -> "Decision":
     import asyncio
 
+    from secagg.administration.control.synchronization import commit_decision
     from secagg.administration.directories import FederationDirectory
-    from secagg.administration.synchronization import commit_decision
 
     decision = asyncio.run(
         commit_decision(
@@ -80,8 +80,8 @@ def _synchronize(
 ) -> "Synchronization":
     import asyncio
 
+    from secagg.administration.control.synchronization import synchronize_cluster
     from secagg.administration.directories import FederationDirectory
-    from secagg.administration.synchronization import synchronize_cluster
 
     result = asyncio.run(
         synchronize_cluster(
@@ -93,7 +93,7 @@ def _synchronize(
 
 
 def _create_deferral_error(names: Sequence[str]) -> ConfigurationError:
-    from secagg.administration.running_majority import describe_deferral
+    from secagg.administration.control.running_majority import describe_deferral
 
     return ConfigurationError(f"the cluster has every change except {describe_deferral(names)}")
 
@@ -102,7 +102,7 @@ def send_if_reachable(
     directory: Path, change: str, timeout_seconds: float, *, is_offline: bool
 ) -> None:
     """For changes that a cluster may need before it can run, so that a failure is only a note."""
-    from secagg.administration.running_majority import describe_deferral
+    from secagg.administration.control.running_majority import describe_deferral
 
     cause = "--offline was passed"
     if not is_offline:
@@ -135,9 +135,9 @@ def check_node_revocation(
     context: typer.Context, directory: Path, names: Sequence[str], timeout_seconds: float
 ) -> None:
     """No other command passes this check until the command of `context` has ended."""
-    from secagg.administration.authority import lock_node_revocations
+    from secagg.administration.authority.record import lock_node_revocations
+    from secagg.administration.control.running_majority import check_running_majority
     from secagg.administration.directories import FederationDirectory
-    from secagg.administration.running_majority import check_running_majority
 
     context.with_resource(lock_node_revocations(FederationDirectory(directory)))
     state = _read_state(directory)
@@ -172,7 +172,7 @@ def _deliver_and_report(
     next_step: str = "send it to its owner",
 ) -> None:
     from secagg.administration.directories import FederationDirectory
-    from secagg.administration.enrollment import deliver_certificate
+    from secagg.administration.provisioning.enrollment import deliver_certificate
 
     federation = FederationDirectory(directory)
     rows = []
@@ -207,10 +207,10 @@ def approve_enrollment(
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Approve certificate requests of sites or nodes: all of them, or none."""
-    from secagg.administration.authority import lock_authority
+    from secagg.administration.authority.membership import approve_requests
+    from secagg.administration.authority.record import lock_authority
     from secagg.administration.directories import FederationDirectory
-    from secagg.administration.enrollment import read_requests
-    from secagg.administration.membership import approve_requests
+    from secagg.administration.provisioning.enrollment import read_requests
     from secagg.administration.roster import RosterRow, read_roster
 
     if roster and organization is not None:
@@ -276,9 +276,9 @@ def add_site(
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Create DIRECTORY/sites/SITE_ID with a key generated here. For trials; see `approve`."""
+    from secagg.administration.authority.membership import approve_requests
     from secagg.administration.directories import FederationDirectory
-    from secagg.administration.enrollment import create_site_request
-    from secagg.administration.membership import approve_requests
+    from secagg.administration.provisioning.enrollment import create_site_request
     from secagg.administration.roster import RosterRow
     from secagg.identity.issuance import decode_request
 
@@ -320,8 +320,8 @@ def add_operator(
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Create an operator directory for one person. The audit log shows NAME."""
+    from secagg.administration.authority.operators import adopt_operator_revocation, create_operator
     from secagg.administration.directories import FederationDirectory
-    from secagg.administration.operators import adopt_operator_revocation, create_operator
     from secagg.transport.errors import RequestError
 
     federation = FederationDirectory(directory)
@@ -366,8 +366,8 @@ def revoke_enrollment(
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Revoke sites, operators or nodes. --set changes policy keys in the same step."""
-    from secagg.administration.credentials import revoke_keys
-    from secagg.administration.membership import list_organization_sites, revoke_sites
+    from secagg.administration.authority.credentials import revoke_keys
+    from secagg.administration.authority.membership import list_organization_sites, revoke_sites
     from secagg.identity.certificates import Role, parse_subject
 
     if not (site_ids or organizations or operator_names or node_names):
@@ -434,9 +434,9 @@ def renew_enrollment(
     timeout: Timeout = OPTIONAL_SYNC_SECONDS,
 ) -> None:
     """Issue new certificates for enrolled keys. The cluster delivers them to their holders."""
-    from secagg.administration.authority import lock_authority
+    from secagg.administration.authority.membership import renew_certificates
+    from secagg.administration.authority.record import lock_authority
     from secagg.administration.directories import FederationDirectory
-    from secagg.administration.membership import renew_certificates
 
     if not (site_ids or node_names or operator or renew_all):
         raise ConfigurationError("pass --site, --node, --operator or --all")
@@ -481,8 +481,8 @@ def change_passphrase(
     remove: Annotated[bool, typer.Option("--remove", help="Store the keys unencrypted.")] = False,
 ) -> None:
     """Encrypt the authority's keys, or change their passphrase."""
-    from secagg.administration.authority import lock_authority_path
-    from secagg.administration.authority_keys import read_keys, read_new_passphrase, write_keys
+    from secagg.administration.authority.keys import read_keys, read_new_passphrase, write_keys
+    from secagg.administration.authority.record import lock_authority_path
     from secagg.administration.directories import FederationDirectory
 
     with lock_authority_path(FederationDirectory(directory)) as path:
@@ -491,7 +491,7 @@ def change_passphrase(
 
 
 def _read_state(directory: Path) -> "AuthorityState":
-    from secagg.administration.authority import lock_authority_path, read_authority_state
+    from secagg.administration.authority.record import lock_authority_path, read_authority_state
     from secagg.administration.directories import FederationDirectory
 
     with lock_authority_path(FederationDirectory(directory)) as path:
@@ -501,7 +501,7 @@ def _read_state(directory: Path) -> "AuthorityState":
 @app.command("keys")
 def list_keys(directory: FederationPath, as_json: AsJson = False) -> None:
     """List the current and the revoked keys of operators and nodes."""
-    from secagg.administration.credentials import describe_keys
+    from secagg.administration.authority.credentials import describe_keys
 
     columns = ("role", "name", "fingerprint", "state")
     _print_rows(columns, describe_keys(_read_state(directory)), as_json)

@@ -20,7 +20,7 @@ from secagg.cli.session import run_with_client
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
 
 if TYPE_CHECKING:
-    from secagg.administration.recovery import RestoreReport
+    from secagg.administration.recovery.recover import RestoreReport
 
 BackupPath = Annotated[Path, typer.Argument(metavar="BACKUP_DIRECTORY")]
 LastVersion = Annotated[
@@ -38,7 +38,7 @@ def back_up_cluster(
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Copy the versions that BACKUP_DIRECTORY lacks, with the ledger and the rosters."""
-    from secagg.administration.backup_update import update_backup
+    from secagg.administration.backups.update import update_backup
     from secagg.storage.history import format_versions
 
     with show_progress("Copying versions") as report_progress:
@@ -91,11 +91,11 @@ def restore_cluster(
     """Restart the cluster from a backup, after the disks of all replicas were lost."""
     import asyncio
 
-    from secagg.administration.backup import REPAIR_REMEDY
-    from secagg.administration.backup_verification import verify_backup
+    from secagg.administration.backups.directory import REPAIR_REMEDY
+    from secagg.administration.backups.verification import verify_backup
     from secagg.administration.directories import require_node_directory
-    from secagg.administration.recovery import select_version
-    from secagg.administration.restore import RestorePlan, open_backup, restore_backup
+    from secagg.administration.recovery.recover import select_version
+    from secagg.administration.recovery.restore import RestorePlan, open_backup, restore_backup
 
     backup = open_backup(backup_path, sources or ())
     index = backup.read_index()
@@ -186,7 +186,7 @@ def accept_loss(
     import asyncio
 
     from secagg.administration.directories import find_client_directory
-    from secagg.administration.watermark import accept_lost_versions
+    from secagg.administration.queries.watermark import accept_lost_versions
 
     if not re.fullmatch(r"[0-9a-fA-F]{64}", digest):
         raise ConfigurationError(f"digest={digest!r} is invalid: expected 64 hexadecimal digits")

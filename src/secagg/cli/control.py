@@ -22,16 +22,16 @@ from secagg.cli.session import run_with_client
 from secagg.errors import ConfigurationError
 
 if TYPE_CHECKING:
-    from secagg.administration.client import ClusterClient
+    from secagg.administration.queries.client import ClusterClient
 
 settings_app = create_group("Show and change the settings and the privacy policy.")
 retry_app = create_group("Override the retry rule.")
 
 
 def _change_settings(directory: Path, values: Mapping[str, Any], timeout_seconds: float) -> None:
+    from secagg.administration.control.synchronization import require_site_revocations
     from secagg.administration.directories import FederationDirectory
     from secagg.administration.settings import apply_settings
-    from secagg.administration.synchronization import require_site_revocations
     from secagg.protocol.operations import ChangeSettings
 
     async def send_change(client: "ClusterClient") -> None:
@@ -61,7 +61,7 @@ def show_settings(
     directory: ClientPath, as_json: AsJson = False, timeout: Timeout = DEFAULT_TIMEOUT_SECONDS
 ) -> None:
     """Print the settings and the policy of the next attempt."""
-    from secagg.administration.report import collect_settings
+    from secagg.administration.monitoring.report import collect_settings
     from secagg.administration.settings import format_value
 
     async def read_settings(client: "ClusterClient") -> dict[str, Any]:
@@ -83,7 +83,7 @@ def set_settings(
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Change settings from the next attempt on. Policy keys need the authority's directory."""
-    from secagg.administration.membership import change_policy
+    from secagg.administration.authority.membership import change_policy
     from secagg.administration.settings import (
         parse_settings,
         select_policy_values,
@@ -115,8 +115,8 @@ def allow_retry(directory: FederationPath, timeout: Timeout = DEFAULT_TIMEOUT_SE
     The difference of the two sums can expose the updates of the sites that are in only one set.
     The authority signs the waiver.
     """
+    from secagg.administration.control.waivers import waive_known_sums
     from secagg.administration.directories import FederationDirectory
-    from secagg.administration.waivers import waive_known_sums
 
     federation = FederationDirectory(directory)
     for line in run_with_client(

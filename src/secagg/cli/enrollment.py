@@ -21,7 +21,7 @@ def write_request(
 
 
 def install_and_report(directory: "ClientDirectory | NodeDirectory", path: Path) -> None:
-    from secagg.administration.enrollment import install_certificate
+    from secagg.administration.provisioning.enrollment import install_certificate
     from secagg.identity.certificates import load_certificate
 
     certificate = load_certificate(path)

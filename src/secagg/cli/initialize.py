@@ -10,7 +10,7 @@ from secagg.cli.output import print_line, print_notes, quote_path, show_progress
 from secagg.errors import ConfigurationError
 
 if TYPE_CHECKING:
-    from secagg.administration.provisioning import Federation
+    from secagg.administration.provisioning.federation import Federation
 
 MAX_SITE_COUNT = 1_000_000
 
@@ -43,7 +43,7 @@ def initialize_federation(
     assignments: Assignments = None,
 ) -> None:
     """Create a federation: its authority, its coordinators and its sites."""
-    from secagg.administration.provisioning import create_federation
+    from secagg.administration.provisioning.federation import create_federation
     from secagg.administration.roster import create_numbered_rows, read_roster
     from secagg.administration.settings import split_assignments
 
@@ -84,7 +84,7 @@ def initialize_federation(
 def _print_next_steps(
     federation: "Federation", *, has_hosts: bool, enroll_by_request: bool
 ) -> None:
-    from secagg.administration.enrollment import Invitation
+    from secagg.administration.provisioning.enrollment import Invitation
     from secagg.configuration import read_config
 
     directory, policy = federation.path, federation.policy

@@ -52,7 +52,7 @@ def list_versions(
     if as_json:
         _print_versions_as_json(directory, start, timeout)
         return
-    from secagg.administration.trainer_config import format_config
+    from secagg.administration.authority.trainer_config import format_config
 
     # The table names no survivor, so it needs no evidence, which is most of the bytes.
     items = run_with_client(directory, timeout, lambda client: client.list_manifests(start))
@@ -136,7 +136,7 @@ def _change_base(
     timeout_seconds: float,
     frozen_patterns: list[str] | None = None,
 ) -> None:
-    from secagg.administration.base_change import change_base
+    from secagg.administration.control.base_change import change_base
     from secagg.administration.directories import FederationDirectory
 
     next_version = run_with_client(
@@ -186,7 +186,7 @@ def replace_model(
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Train the next version from a file, which may have other tensors and shapes."""
-    from secagg.administration.model_comparison import describe_replacement
+    from secagg.administration.control.model_comparison import describe_replacement
 
     patterns = select_frozen_patterns(frozen, no_frozen)
     for line in run_with_client(
@@ -210,7 +210,7 @@ def verify_versions(
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Verify the version chain, its survivor certificates and the digests of the models."""
-    from secagg.administration.verification import verify_chain
+    from secagg.administration.queries.verification import verify_chain
 
     with show_progress("Verifying") as report_progress:
         report = run_with_client(

@@ -48,7 +48,7 @@ def run_cluster(
     """Run every node in DIRECTORY/coordinators until SIGINT or SIGTERM."""
     import asyncio
 
-    from secagg.administration.launcher import run_local_nodes
+    from secagg.administration.provisioning.launcher import run_local_nodes
 
     configure_logging("cluster", log_format=log_format, log_level=log_level)
     asyncio.run(run_local_nodes(directory))
@@ -60,7 +60,7 @@ def run_coordinator(
 ) -> None:
     """Run one replica or aggregator until SIGINT or SIGTERM."""
     from secagg.administration.directories import require_node_directory
-    from secagg.administration.launcher import validate_node
+    from secagg.administration.provisioning.launcher import validate_node
     from secagg.coordinator.supervisor.main import run_node
 
     node = require_node_directory(directory)
@@ -73,7 +73,7 @@ def run_coordinator(
 def request_certificate(directory: NodePath, output: RequestOutput = None) -> None:
     """Create this node's key and a certificate request for the authority."""
     from secagg.administration.directories import require_node_directory
-    from secagg.administration.enrollment import create_node_request
+    from secagg.administration.provisioning.enrollment import create_node_request
 
     node = require_node_directory(directory)
     write_request(node, create_node_request(node), output)
@@ -103,8 +103,8 @@ def replace_node(
     timeout: Timeout = OPTIONAL_SYNC_SECONDS,
 ) -> None:
     """Revoke a lost node, and create a new directory with the same name and address."""
-    from secagg.administration.nodes import find_unused_successor, recreate_node
-    from secagg.administration.remaining_copies import check_remaining_copies
+    from secagg.administration.authority.nodes import find_unused_successor, recreate_node
+    from secagg.administration.control.remaining_copies import check_remaining_copies
 
     node = None if offline else find_unused_successor(directory, name, output)
     if node is not None and send_missing_revocation(directory, name, timeout):
@@ -157,7 +157,7 @@ def recover_cluster(
     import asyncio
 
     from secagg.administration.directories import require_node_directory
-    from secagg.administration.recovery import Findings, recover_from_disk
+    from secagg.administration.recovery.recover import Findings, recover_from_disk
 
     def confirm_findings(findings: Findings) -> None:
         print_notes(findings.losses)
@@ -192,7 +192,7 @@ def copy_files(
     directory: NodePath,
 ) -> None:
     """Copy the verified files of SOURCE that this replica lacks. The replica may be running."""
-    from secagg.administration.blob_copy import copy_missing_blobs
+    from secagg.administration.backups.blob_copy import copy_missing_blobs
     from secagg.administration.directories import require_node_directory
 
     with show_progress("Copying") as report_progress:
@@ -220,7 +220,7 @@ def add_node(
     timeout: Timeout = OPTIONAL_SYNC_SECONDS,
 ) -> None:
     """Create an aggregator's directory. The node registers with the leader when it runs."""
-    from secagg.administration.nodes import add_aggregator
+    from secagg.administration.authority.nodes import add_aggregator
 
     replicas = None
     if not offline:

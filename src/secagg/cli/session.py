@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, TypeVar
 import typer
 
 if TYPE_CHECKING:
-    from secagg.administration.client import ClusterClient
+    from secagg.administration.queries.client import ClusterClient
 
 T = TypeVar("T")
 _UNCONFIRMED_WARNING = (
@@ -20,7 +20,7 @@ def run_with_client(
 ) -> T:
     import asyncio
 
-    from secagg.administration.client import ClusterClient
+    from secagg.administration.queries.client import ClusterClient
 
     async def run_operation() -> T:
         async with ClusterClient(directory, timeout_seconds=timeout_seconds) as client:

@@ -83,7 +83,7 @@ def request_certificate(
     output: RequestOutput = None,
 ) -> None:
     """Create a site directory with a new key, and a certificate request for the authority."""
-    from secagg.administration.enrollment import Invitation, create_site_request
+    from secagg.administration.provisioning.enrollment import Invitation, create_site_request
     from secagg.configuration import ClientDirectory, read_config
 
     site_id = site_id or directory.resolve().name

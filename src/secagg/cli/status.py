@@ -11,9 +11,9 @@ from secagg.cli.session import run_with_client
 from secagg.errors import UnavailableError
 
 if TYPE_CHECKING:
-    from secagg.administration.client import ClusterClient
-    from secagg.administration.participation import SiteParticipation
-    from secagg.administration.report import StatusReport
+    from secagg.administration.monitoring.participation import SiteParticipation
+    from secagg.administration.monitoring.report import StatusReport
+    from secagg.administration.queries.client import ClusterClient
 
 STATUS_TIMEOUT_SECONDS = 5.0
 MAX_LISTED_SITE_COUNT = 10
@@ -42,8 +42,8 @@ def show_status(
     """Show the health verdict, the nodes and the sites left out. Exits with 1 without a leader."""
     import msgspec
 
-    from secagg.administration.participation import list_participation
-    from secagg.administration.report import collect_report
+    from secagg.administration.monitoring.participation import list_participation
+    from secagg.administration.monitoring.report import collect_report
 
     async def collect_status(
         client: "ClusterClient",
@@ -148,7 +148,7 @@ def _print_awaited_sites(report: "StatusReport") -> None:
 
 
 def _print_durations(report: "StatusReport") -> None:
-    from secagg.administration.durations import PHASE_LABELS
+    from secagg.administration.monitoring.durations import PHASE_LABELS
 
     if not report.durations:
         return

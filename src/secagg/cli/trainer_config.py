@@ -17,9 +17,9 @@ from secagg.cli.output import print_json, print_line, print_table
 from secagg.cli.session import run_with_client
 
 if TYPE_CHECKING:
-    from secagg.administration.authority import Authority, AuthorityState
-    from secagg.administration.client import ClusterClient
-    from secagg.administration.membership import Decision
+    from secagg.administration.authority.membership import Decision
+    from secagg.administration.authority.record import Authority, AuthorityState
+    from secagg.administration.queries.client import ClusterClient
     from secagg.protocol.membership import TrainerConfig
 
 app = create_group("Show and change the values that trainers receive as context.config.")
@@ -37,7 +37,7 @@ def show_config(
     directory: ClientPath, as_json: AsJson = False, timeout: Timeout = DEFAULT_TIMEOUT_SECONDS
 ) -> None:
     """Print the trainer configuration of the next attempt."""
-    from secagg.administration.trainer_config import format_config_value
+    from secagg.administration.authority.trainer_config import format_config_value
 
     config = run_with_client(directory, timeout, _read_config)
     if as_json:
@@ -53,12 +53,12 @@ def set_config(
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Sign values for all trainers, from the next attempt on. Other keys keep their values."""
-    from secagg.administration.settings import split_assignments
-    from secagg.administration.trainer_config import (
+    from secagg.administration.authority.trainer_config import (
         change_trainer_config,
         format_config_value,
         parse_config_value,
     )
+    from secagg.administration.settings import split_assignments
 
     changes = {
         key: parse_config_value(key, text) for key, text in split_assignments(assignments).items()
@@ -79,7 +79,7 @@ def unset_config(
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Remove keys from the next attempt on."""
-    from secagg.administration.trainer_config import change_trainer_config
+    from secagg.administration.authority.trainer_config import change_trainer_config
 
     installed_config = run_with_client(directory, timeout, _read_config)
 

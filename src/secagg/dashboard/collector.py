@@ -7,9 +7,9 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NoReturn
 
-from secagg.administration.client import MAX_ATTEMPT_COUNT, ClusterClient
-from secagg.administration.report import ExcludedSite, StatusReport, collect_report
-from secagg.administration.trainer_config import format_config
+from secagg.administration.authority.trainer_config import format_config
+from secagg.administration.monitoring.report import ExcludedSite, StatusReport, collect_report
+from secagg.administration.queries.client import MAX_ATTEMPT_COUNT, ClusterClient
 from secagg.concurrency import Notifier, run_until_first_returns
 from secagg.dashboard.history import VersionHistory
 from secagg.errors import SecaggError

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from secagg.administration.client import EncodedManifest
+from secagg.administration.queries.client import EncodedManifest
 from secagg.protocol import chain
 
 MAX_CURVE_POINT_COUNT = 240

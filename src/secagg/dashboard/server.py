@@ -10,8 +10,8 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from secagg.administration.participation import list_participation
-from secagg.administration.ports import LOOPBACK_HOST
+from secagg.administration.authority.ports import LOOPBACK_HOST
+from secagg.administration.monitoring.participation import list_participation
 from secagg.dashboard.collector import Collector
 from secagg.errors import ConfigurationError, SecaggError
 from secagg.transport.bounded_server import serve_bounded

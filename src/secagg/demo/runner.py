@@ -6,8 +6,8 @@ from typing import NoReturn
 from safetensors.numpy import load_file
 
 from secagg import forecaster
-from secagg.administration.client import ClusterClient
-from secagg.administration.provisioning import create_federation, create_numbered_rows
+from secagg.administration.provisioning.federation import create_federation, create_numbered_rows
+from secagg.administration.queries.client import ClusterClient
 from secagg.concurrency import run_until_first_returns, wait_until_cancelled
 from secagg.demo.display import Display
 from secagg.demo.oracle import MAX_RELATIVE_ERROR, OracleMismatchError, verify_average

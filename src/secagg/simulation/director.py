@@ -10,8 +10,8 @@ from typing import Any
 
 import msgspec
 
-from secagg.administration.client import ClusterClient
-from secagg.administration.provisioning import Federation
+from secagg.administration.provisioning.federation import Federation
+from secagg.administration.queries.client import ClusterClient
 from secagg.configuration import Genesis
 from secagg.errors import ProtocolError, SecaggError, UnavailableError
 from secagg.protocol.descriptor import RunContext

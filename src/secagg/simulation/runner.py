@@ -9,7 +9,7 @@ from typing import Any
 
 import msgspec
 
-from secagg.administration.provisioning import Federation, RosterRow, create_federation
+from secagg.administration.provisioning.federation import Federation, RosterRow, create_federation
 from secagg.simulation.audit import audit_versions
 from secagg.simulation.director import Director, Script
 from secagg.simulation.machine_limits import MachineLimits, plan_fleet

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable
 
-from secagg.administration.provisioning import Federation
+from secagg.administration.provisioning.federation import Federation
 from secagg.errors import SecaggError
 from secagg.simulation.machine_limits import FleetSize, MachineLimits, plan_fleet
 from secagg.simulation.nodes.local_cluster import LocalCluster

@@ -20,9 +20,9 @@ from typing import Self
 
 import msgspec
 
-from secagg.administration.client import ClusterClient
+from secagg.administration.authority.ports import LOOPBACK_HOST
 from secagg.administration.directories import FederationDirectory
-from secagg.administration.ports import LOOPBACK_HOST
+from secagg.administration.queries.client import ClusterClient
 from secagg.configuration import NodeDirectory, Ports, encode_config
 from secagg.errors import SecaggError
 from secagg.simulation.nodes import fsync_delay

@@ -16,7 +16,7 @@ from typing import Any
 
 import uvloop
 
-from secagg.administration.ports import LOOPBACK_HOST
+from secagg.administration.authority.ports import LOOPBACK_HOST
 from secagg.concurrency import Notifier, wait_until_cancelled
 from secagg.simulation.nodes.replica_paths import CongestionWindow, ReplicaPath
 from secagg.simulation.nodes.socket_owner import SocketOwners

@@ -15,7 +15,7 @@ import time
 from collections.abc import Callable, Mapping
 from ipaddress import IPv4Address
 
-from secagg.administration.ports import LOOPBACK_HOST
+from secagg.administration.authority.ports import LOOPBACK_HOST
 from secagg.simulation.nodes.throttles import ETHERNET_SEGMENT_BYTES
 from secagg.simulation.sites.link_model import (
     MAX_QUANTUM_BYTES,

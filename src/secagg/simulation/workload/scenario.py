@@ -8,7 +8,7 @@ from typing import Annotated, Any, Literal, get_args
 
 import msgspec
 
-from secagg.administration.policy import MAX_DEFAULT_SAMPLE_SIZE
+from secagg.administration.authority.policy import MAX_DEFAULT_SAMPLE_SIZE
 from secagg.administration.settings import parse_settings
 from secagg.configuration import read_text_file
 from secagg.errors import ConfigurationError

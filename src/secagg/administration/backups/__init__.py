@@ -1,0 +1,1 @@
+"""Creation, reading and verification of backups."""

@@ -1,0 +1,102 @@
+"""How a replacement differs from the newest version, so that a wrong file is noticed."""
+
+import io
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from secagg.administration.queries.client import ClusterClient
+from secagg.errors import ConfigurationError, SecaggError
+from secagg.model_files import load_model
+from secagg.model_parts import ModelParts, read_frozen_names, split_model
+from secagg.protocol.vector.model import Model, Tensor
+from secagg.protocol.wire import BlobRef
+
+MAX_LISTED_CHANGE_COUNT = 20
+
+
+@dataclass(frozen=True)
+class ModelComparison:
+    identical_count: int
+    other_values_count: int
+    """Tensors with the same name, dtype and shape, and other values."""
+    layout_changes: list[str]
+    """One line for each tensor that is added, removed, or has another dtype or shape."""
+
+
+def _describe_layout(tensor: Tensor) -> str:
+    return f"{tensor.dtype.name} {list(tensor.shape)}"
+
+
+def compare_models(old: Model, new: Model) -> ModelComparison:
+    old_indexes = {tensor.name: index for index, tensor in enumerate(old.tensors)}
+    identical_count, other_values_count, changes = 0, 0, []
+    for index, tensor in enumerate(new.tensors):
+        layout = _describe_layout(tensor)
+        if (old_index := old_indexes.pop(tensor.name, None)) is None:
+            changes.append(f"{tensor.name} is added: {layout}")
+        elif (old_layout := _describe_layout(old.tensors[old_index])) != layout:
+            changes.append(f"{tensor.name} changes from {old_layout} to {layout}")
+        elif np.array_equal(old.get_values(old_index), new.get_values(index)):
+            identical_count += 1
+        else:
+            other_values_count += 1
+    changes += [f"{name} is removed" for name in old_indexes]
+    return ModelComparison(identical_count, other_values_count, changes)
+
+
+async def load_replacement(
+    client: ClusterClient, path: Path, frozen_patterns: Sequence[str] | None
+) -> ModelParts:
+    """Unless the patterns or the file select the frozen tensors, the current ones stay frozen."""
+    data = load_model(path)
+    if frozen_patterns is not None or read_frozen_names(Model(data)) is not None:
+        return split_model(data, frozen_patterns)
+    head, file = (await client.get_head()).manifest, io.BytesIO()
+    if head.frozen is None:
+        return ModelParts(data)
+    try:
+        await client.download_blob(head.version, "model", head.model, file)
+    except SecaggError as error:
+        raise ConfigurationError(
+            f"cannot read which tensors version {head.version} freezes; pass --frozen or "
+            f"--no-frozen: {error}"
+        ) from None
+    return split_model(data, None, read_frozen_names(Model(file.getbuffer())) or ())
+
+
+def _describe_frozen_parts(old_blob: BlobRef | None, parts: ModelParts) -> list[str]:
+    if (new_blob := parts.create_frozen_ref()) is None:
+        return [parts.describe_split()] if old_blob else []
+    if new_blob == old_blob:
+        return [parts.describe_split(), "The frozen part is identical, so sites keep their copy."]
+    return [parts.describe_split(), "The frozen part is new. A site joins once it holds it."]
+
+
+async def describe_replacement(
+    client: ClusterClient, path: Path, frozen_patterns: Sequence[str] | None = None
+) -> list[str]:
+    """Return the lines to print. An unreadable newest model must not prevent its replacement."""
+    parts = await load_replacement(client, path, frozen_patterns)
+    head, file = (await client.get_head()).manifest, io.BytesIO()
+    try:
+        await client.download_blob(head.version, "model", head.model, file)
+    except SecaggError as error:
+        return f"Cannot compare {path} with version {head.version}: {error}".splitlines()
+    comparison = compare_models(Model(file.getbuffer()), Model(parts.trained))
+    changes = comparison.layout_changes
+    lines = [
+        f"Compared with version {head.version}: {comparison.identical_count} tensor(s) are "
+        f"identical, {comparison.other_values_count} have other values, and {len(changes)} "
+        "change the layout.",
+        *(f"  {change}" for change in changes[:MAX_LISTED_CHANGE_COUNT]),
+    ]
+    if len(changes) > MAX_LISTED_CHANGE_COUNT:
+        lines.append(f"  and {len(changes) - MAX_LISTED_CHANGE_COUNT} more")
+    if changes:
+        lines.append("A site whose trainer refuses this layout is left out as training_failed.")
+    if frozen_lines := _describe_frozen_parts(head.frozen, parts):
+        lines += ["That comparison covers the trained tensors only.", *frozen_lines]
+    return lines

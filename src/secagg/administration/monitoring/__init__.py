@@ -1,0 +1,1 @@
+"""The reports of `secagg status` and of the dashboard."""

@@ -1,0 +1,1 @@
+"""Creation of a federation directory, enrollment of its members, and local runs of its nodes."""

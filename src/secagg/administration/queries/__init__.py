@@ -1,0 +1,1 @@
+"""The verifying client of a cluster's read and operator API."""

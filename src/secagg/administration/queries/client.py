@@ -1,0 +1,591 @@
+"""The client of the read and operator API. It trusts digests and signatures, not replicas."""
+
+import asyncio
+import copy
+import io
+import itertools
+import os
+import secrets
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import IO, Literal, Self, TypeVar
+
+from cryptography import x509
+from msgspec.structs import replace
+
+from secagg.administration.directories import find_client_directory
+from secagg.administration.progress import ProgressCallback, ignore_progress
+from secagg.administration.queries.download import STALL_TIMEOUT_SECONDS, BlobDownload
+from secagg.administration.queries.failover import (
+    RETRY_DELAY_SECONDS,
+    MissingFileError,
+    StaleReplicaError,
+    request_all,
+    request_first,
+)
+from secagg.administration.queries.watermark import Watermark
+from secagg.configuration import NodeAddress
+from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
+from secagg.identity.renewal import apply_credentials
+from secagg.model_parts import iterate_joined_chunks
+from secagg.protocol import chain, wire
+from secagg.protocol.jobs import DEFAULT_JOB, validate_job_name
+from secagg.protocol.manifest import Evidence, Manifest, get_frozen_path
+from secagg.protocol.membership import Roster, verify_roster
+from secagg.protocol.messages import Credentials, Endpoint
+from secagg.protocol.operations import (
+    AttemptRecord,
+    AuditPage,
+    AuditRecord,
+    ClusterStatus,
+    OperatorCommand,
+)
+from secagg.protocol.rounds.state import ClusterState
+from secagg.protocol.storage_status import StorageStatus
+from secagg.storage.files import TEMPORARY_SUFFIX, sync_directory
+from secagg.storage.ledger.entry import Entry, EntryId, decode_entry
+from secagg.transport.client import (
+    MAX_RESPONSE_BYTES,
+    UNCONFIRMED_HEADER,
+    NodeClient,
+    Params,
+    read_limited,
+)
+from secagg.transport.job_client import create_job_client
+
+MANIFEST_PAGE_SIZE = 1000
+EVIDENCE_PAGE_SIZE = 100
+MAX_ATTEMPT_COUNT = 1000
+HEAD_GRACE_SECONDS = 0.5
+"""How long the other replicas may take to report a later head than the first answer."""
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class EncodedManifest:
+    data: bytes
+
+    @cached_property
+    def manifest(self) -> Manifest:
+        return wire.decode(self.data, Manifest)
+
+    @cached_property
+    def digest(self) -> bytes:
+        return wire.compute_digest(self.data)
+
+
+@dataclass(frozen=True)
+class Version:
+    manifest: Manifest
+    manifest_digest: bytes
+    survivor_ids: list[str]
+    """Empty for version 0, and if no reachable replica has the certificate or its roster."""
+
+    @property
+    def has_unknown_survivors(self) -> bool:
+        return self.manifest.version > 0 and not self.survivor_ids
+
+
+class ClusterClient:
+    """An async context manager. `timeout_seconds` bounds the retries of one request.
+
+    Versions, attempts, settings and the policy are those of `job`.
+    """
+
+    def __init__(
+        self,
+        directory: Path | str,
+        *,
+        timeout_seconds: float = 15.0,
+        proxy: str | None = None,
+        job: str = DEFAULT_JOB,
+    ) -> None:
+        self.job = validate_job_name(job)
+        self.directory = find_client_directory(Path(directory))
+        self.timeout_seconds = timeout_seconds
+        self.watermark = Watermark(self.directory, job)
+        self._proxy = proxy
+        self._endpoints = list(self.directory.config.endpoints)
+        self._rosters: dict[bytes, Roster] = {}
+        self._is_waiting_by_endpoint: dict[Endpoint, bool] = {}
+
+    @property
+    def is_head_unconfirmed(self) -> bool:
+        """Whether every replica that has reported its head waits for a quorum."""
+        return set(self._is_waiting_by_endpoint.values()) == {True}
+
+    async def __aenter__(self) -> Self:
+        self._node_client = NodeClient(self.directory, proxy=self._proxy)
+        self._client = create_job_client(self._node_client, self.job)
+        return self
+
+    def select_job(self, job: str) -> Self:
+        """Return a client of `job` that uses this one's connections, and needs no closing."""
+        other = copy.copy(self)
+        other.job = validate_job_name(job)
+        other.watermark = Watermark(self.directory, job)
+        other._client = create_job_client(self._node_client, job)
+        return other
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self._node_client.close()
+
+    async def _request_first(
+        self, send: Callable[[Endpoint], Awaitable[T]], *, retry_missing: bool = True
+    ) -> T:
+        endpoint, result = await request_first(
+            self._endpoints, send, self.timeout_seconds, retry_missing=retry_missing
+        )
+        self._endpoints = sorted(self._endpoints, key=lambda other: other != endpoint)
+        return result
+
+    async def _get_body(self, endpoint: Endpoint, path: str, params: Params = None) -> bytes:
+        timeout_seconds = min(self.timeout_seconds, STALL_TIMEOUT_SECONDS)
+        return await self._client.request(
+            endpoint, "GET", path, params=params, timeout_seconds=timeout_seconds
+        )
+
+    async def _get_document(
+        self,
+        path: str,
+        parse: Callable[[bytes], T],
+        params: Params = None,
+        *,
+        retry_missing: bool = True,
+    ) -> T:
+        """`parse` raises for an unacceptable answer, which leaves the request to other replicas."""
+
+        async def send(endpoint: Endpoint) -> T:
+            return parse(await self._get_body(endpoint, path, params))
+
+        return await self._request_first(send, retry_missing=retry_missing)
+
+    def _require_version(self, version: int, min_version: int) -> None:
+        if version < min_version:
+            raise StaleReplicaError(
+                f"a replica is at version {version}, but {self.directory.data_directory} "
+                f"records version {min_version}"
+            )
+
+    async def get_status(self) -> ClusterStatus:
+        def parse_status(data: bytes) -> ClusterStatus:
+            status = wire.decode_message(data, ClusterStatus, "the leader")
+            self._require_version(status.head_version, self.watermark.read_version())
+            return status
+
+        status = await self._get_document("/v1/status", parse_status)
+        self.watermark.record_version(status.head_version)
+        await apply_credentials(self.directory, Credentials(status.signed_revocations))
+        return status
+
+    async def get_replica_head(self, endpoint: Endpoint) -> EncodedManifest:
+        """Return what one replica knows, which may be older than what was reported before."""
+        timeout_seconds = min(self.timeout_seconds, STALL_TIMEOUT_SECONDS)
+        async with self._client.open_response(
+            endpoint, "GET", "/v1/head", timeout_seconds=timeout_seconds
+        ) as response:
+            body = await read_limited(response.content, MAX_RESPONSE_BYTES)
+        self._is_waiting_by_endpoint[endpoint] = UNCONFIRMED_HEADER in response.headers
+        return EncodedManifest(wire.decode_message(body, bytes, endpoint.name))
+
+    async def get_replica_status(self, endpoint: Endpoint) -> ClusterStatus:
+        """Unlike `get_status`, accept a leader whose head is older than what was reported."""
+        body = await self._get_body(endpoint, "/v1/status")
+        return wire.decode_message(body, ClusterStatus, "the leader")
+
+    async def get_supervisor_status(self, endpoint: Endpoint) -> str:
+        """Return the state of the replica's supervisor, and the reason if it waits."""
+        return wire.decode(await self._get_body(endpoint, "/v1/supervisor"), str)
+
+    async def get_storage_status(self, endpoint: Endpoint) -> StorageStatus:
+        return wire.decode(await self._get_body(endpoint, "/v1/storage"), StorageStatus)
+
+    async def confirm_vote(self, endpoint: Endpoint) -> x509.Certificate:
+        """Return the replica's certificate. Raise `UnavailableError` unless it is in a quorum."""
+        pem = wire.decode(await self._get_body(endpoint, "/v1/vote"), bytes)
+        try:
+            return x509.load_pem_x509_certificate(pem)
+        except ValueError:
+            raise ProtocolError(f"the reply of {endpoint.name} is not a PEM certificate") from None
+
+    async def get_replica_addresses(
+        self, excluded_name: str = ""
+    ) -> tuple[NodeAddress, ...] | None:
+        """Return the addresses in the `node.json` of any other replica that answers at once."""
+        answers = []
+
+        async def ask_replica(endpoint: Endpoint) -> None:
+            body = await self._get_body(endpoint, "/v1/replicas")
+            answers.append(tuple(wire.decode(body, list[NodeAddress])))
+
+        endpoints = [item for item in self.directory.config.endpoints if item.name != excluded_name]
+        await request_all(endpoints, ask_replica, self.timeout_seconds)
+        return max(answers, key=answers.count, default=None)
+
+    async def get_head(self, known: Sequence[EncodedManifest] = ()) -> EncodedManifest:
+        """Return the newest manifest, never an older one than before. Works without a quorum.
+
+        `known` is a verified chain from version 0. Where it links a pin to the head, the
+        cluster's records of its versions are not read.
+        """
+        heads, pins = [], self.watermark.list_pins()
+
+        async def ask_replica(endpoint: Endpoint) -> None:
+            head = await self.get_replica_head(endpoint)
+            self._require_version(head.manifest.version, self.watermark.read_version())
+            heads.append(head)
+
+        await self._request_first(ask_replica)
+        await request_all(self._endpoints[1:], ask_replica, HEAD_GRACE_SECONDS)
+        head = max(heads, key=lambda head: head.manifest.version)
+        version = head.manifest.version
+        if any(other.manifest.version == version and other != head for other in heads):
+            raise ProtocolError(f"replicas disagree on version {version}; the chain is forked")
+        for pinned_version, digest in pins:
+            is_known = pinned_version < len(known) and known[pinned_version].digest == digest
+            if is_known and await self.has_ancestor(head, len(known) - 1, known[-1].digest):
+                continue
+            if not await self.has_ancestor(head, pinned_version, digest):
+                raise ProtocolError(
+                    f"version {pinned_version} differs from the one recorded in "
+                    f"{self.directory.data_directory}; the version chain is forked"
+                )
+        self.watermark.record_version(version, head.digest)
+        return head
+
+    async def has_ancestor(self, head: EncodedManifest, version: int, digest: bytes) -> bool:
+        """`head` counts as its own ancestor. The record of `version` itself may be unreadable."""
+        if version >= head.manifest.version:
+            return head.digest == digest
+        return (await self._list_manifests(version + 1, head))[0].manifest.previous_digest == digest
+
+    async def get_released_entry(self, min_version: int, leader_name: str | None) -> Entry:
+        """Return the newest ledger entry that a replica has released. Works without a quorum.
+
+        Its head is at least `min_version`. With `leader_name`, only that replica is asked, because
+        only the leader's entry is never behind a confirmed command.
+        """
+        entries: dict[str, Entry] = {}
+
+        async def ask_replica(endpoint: Endpoint) -> None:
+            body = await self._get_body(endpoint, "/v1/ledger", {"limit": 1})
+            entry = _parse_entries(body, None)[0]
+            version = wire.decode(entry.state, ClusterState).head_manifest.version
+            if entry.job_id == self.job and version < min_version:
+                raise UnavailableError(
+                    f"{endpoint.name} has released version {version}, expected {min_version}"
+                )
+            entries[endpoint.name] = entry
+
+        if leader_name:
+            leaders = [endpoint for endpoint in self._endpoints if endpoint.name == leader_name]
+            await request_first(leaders, ask_replica, self.timeout_seconds)
+            return entries[leader_name]
+        await self._request_first(ask_replica)
+        await request_all(self._endpoints[1:], ask_replica, HEAD_GRACE_SECONDS)
+        return max(entries.values(), key=lambda entry: entry.header.position)
+
+    async def list_entries(self, start: EntryId, stop: EntryId | None) -> list[Entry]:
+        """Return the ledger entry `start` and some of its predecessors, which end before `stop`."""
+        params = {"start": str(start)} | ({"stop": str(stop)} if stop else {})
+        return await self._get_document(
+            "/v1/ledger", lambda body: _parse_entries(body, start), params
+        )
+
+    async def _get_page(
+        self,
+        path: str,
+        start: int,
+        limit: int,
+        parse_item: Callable[[int, bytes], T],
+        *,
+        retry_missing: bool = True,
+    ) -> list[T]:
+        def parse_page(data: bytes) -> list[T]:
+            items = wire.decode(data, list[bytes])[:limit]
+            if not items:
+                raise UnavailableError(f"a replica does not have version {start} yet")
+            return [parse_item(version, item) for version, item in enumerate(items, start)]
+
+        return await self._get_document(
+            path, parse_page, {"start": start, "limit": limit}, retry_missing=retry_missing
+        )
+
+    async def _list_manifests(self, start: int, head: EncodedManifest) -> list[EncodedManifest]:
+        items: list[EncodedManifest] = []
+        while (missing_count := head.manifest.version - start - len(items)) > 0:
+            items += await self._get_page(
+                "/v1/versions",
+                start + len(items),
+                min(missing_count, MANIFEST_PAGE_SIZE),
+                lambda version, data: EncodedManifest(data),
+            )
+        items.append(head)
+        for version, (previous, item) in enumerate(itertools.pairwise(items), start):
+            chain.verify_link(version, previous.digest, item.manifest)
+        return items
+
+    async def list_manifests(self, start: int = 0) -> list[EncodedManifest]:
+        """Return the versions from `start` to the head, with their links verified."""
+        head = await self.get_head()
+        return await self._list_manifests(start, head) if start <= head.manifest.version else []
+
+    async def get_manifest(self, version: int | None = None) -> Manifest:
+        head = await self.get_head()
+        if version is None:
+            return head.manifest
+        if not 0 <= version <= head.manifest.version:
+            raise ConfigurationError(
+                f"version={version} is not published: expected 0 to {head.manifest.version}"
+            )
+        return (await self._list_manifests(version, head))[0].manifest
+
+    async def iterate_evidence(
+        self, manifests: list[EncodedManifest], *, retry_missing: bool = True
+    ) -> AsyncIterator[tuple[EncodedManifest, bytes]]:
+        """Yield the digest-verified evidence of consecutive versions. Version 0 has none."""
+        items = {item.manifest.version: item for item in manifests if item.manifest.version}
+
+        def verify_digest(version: int, data: bytes) -> tuple[EncodedManifest, bytes]:
+            blob = items[version].manifest.evidence
+            if blob is None or blob.digest != wire.compute_digest(data):
+                raise ProtocolError(f"evidence does not match the manifest of version {version}")
+            return items[version], data
+
+        start, stop = min(items, default=0), max(items, default=-1) + 1
+        while start < stop:
+            limit = min(stop - start, EVIDENCE_PAGE_SIZE)
+            page = await self._get_page(
+                "/v1/evidence", start, limit, verify_digest, retry_missing=retry_missing
+            )
+            start += len(page)
+            for pair in page:
+                yield pair
+
+    async def iterate_evidence_with_rosters(
+        self, manifests: list[EncodedManifest]
+    ) -> AsyncIterator[tuple[EncodedManifest, bytes, Roster]]:
+        """Omit the versions whose evidence or roster no reachable replica has."""
+        missing_digests: set[bytes] = set()
+        async for item, data in iterate_available_evidence(self, manifests):
+            if (digest := chain.get_roster_digest(data)) in missing_digests:
+                continue
+            try:
+                roster = await self.get_roster(digest)
+            except MissingFileError:
+                missing_digests.add(digest)
+            else:
+                yield item, data, roster
+
+    async def list_versions(
+        self, start: int = 0, report_progress: ProgressCallback = ignore_progress
+    ) -> list[Version]:
+        manifests = await self.list_manifests(start)
+        survivor_ids: dict[int, list[str]] = {} if start else {0: []}
+        async for item, data, roster in self.iterate_evidence_with_rosters(manifests):
+            evidence = wire.decode(data, Evidence)
+            survivor_ids[item.manifest.version] = chain.list_survivor_ids(evidence, roster)
+            report_progress(len(survivor_ids), len(manifests))
+        return [
+            Version(item.manifest, item.digest, survivor_ids.get(item.manifest.version, []))
+            for item in manifests
+        ]
+
+    async def _get_by_digest(self, path: str, digest: bytes, description: str) -> bytes:
+        def verify_digest(data: bytes) -> bytes:
+            wire.verify_digest(data, digest, description)
+            return data
+
+        return await self._get_document(f"{path}/{digest.hex()}", verify_digest)
+
+    async def list_rosters(self) -> list[wire.BlobRef]:
+        """Return every roster that the cluster has installed."""
+        return await self._get_document(
+            "/v1/rosters", lambda data: wire.decode(data, list[wire.BlobRef])
+        )
+
+    async def get_signed_roster(self, digest: bytes) -> bytes:
+        return await self._get_by_digest("/v1/rosters", digest, "roster")
+
+    async def get_signed_renewals(self, digest: bytes) -> bytes:
+        return await self._get_by_digest("/v1/renewals", digest, "the list of renewals")
+
+    async def get_roster(self, digest: bytes) -> Roster:
+        if digest not in self._rosters:
+            signed_roster = await self.get_signed_roster(digest)
+            self._rosters[digest] = verify_roster(
+                self.directory.config.authority_key, signed_roster
+            )
+        return self._rosters[digest]
+
+    async def list_attempts(self, start: int = 0, limit: int | None = None) -> list[AttemptRecord]:
+        """Return the newest 1,000 ended attempts from number `start` on, or the first `limit`."""
+        records = page = await self._get_attempt_page(start, limit or MAX_ATTEMPT_COUNT)
+        while limit is None and len(page) == MAX_ATTEMPT_COUNT:  # Those before a recovery remain.
+            page = await self._get_attempt_page(page[-1].attempt + 1, MAX_ATTEMPT_COUNT)
+            records = (records + page)[-MAX_ATTEMPT_COUNT:]
+        return records
+
+    async def _get_attempt_page(self, start: int, limit: int) -> list[AttemptRecord]:
+        def parse_records(data: bytes) -> list[AttemptRecord]:
+            return wire.decode(data, list[AttemptRecord])
+
+        return await self._get_document(
+            "/v1/attempts", parse_records, {"start": start, "limit": limit}
+        )
+
+    async def get_audit_log(self) -> AuditPage:
+        """Return all pages of the command log as one."""
+        start = 0
+
+        def parse_page(data: bytes) -> AuditPage:
+            page = wire.decode(data, AuditPage)
+            if page.records and page.records[-1].sequence_number < start:
+                raise ProtocolError(f"a page of the audit log ends before start={start}")
+            return page
+
+        records: list[AuditRecord] = []
+        corrupt_keys: set[str] = set()
+        while True:
+            page = await self._get_document("/v1/audit", parse_page, {"start": start})
+            corrupt_keys.update(page.corrupt_keys)
+            if not page.records:
+                return AuditPage(tuple(records), tuple(sorted(corrupt_keys)))
+            records += page.records
+            start = records[-1].sequence_number + 1
+
+    async def install_renewal(self) -> None:
+        """Install this directory's renewed certificate, if the cluster has one."""
+        credentials = await self._get_document(
+            "/v1/credentials", lambda data: wire.decode(data, Credentials)
+        )
+        await apply_credentials(self.directory, credentials)
+
+    async def send_command(self, command: OperatorCommand) -> None:
+        """Send `command` to one replica at a time, and only to one that has just answered.
+
+        The leader refuses a copy that arrives after a later command; see `Command.token`.
+        """
+        deadline = asyncio.get_running_loop().time() + self.timeout_seconds
+        while True:
+            status = await self.get_status()
+            try:
+                await self._client.request(
+                    self._endpoints[0],
+                    "POST",
+                    "/v1/commands",
+                    body=wire.encode(replace(command, token=status.command_token)),
+                    timeout_seconds=self.timeout_seconds,
+                )
+                return
+            except UnavailableError as error:
+                if asyncio.get_running_loop().time() > deadline:
+                    raise UnavailableError(
+                        f"the command may or may not have been applied: {error}"
+                    ) from None
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    async def upload_base(self, blob: wire.BlobRef, data: wire.BytesLike) -> None:
+        """Store a model on one replica, from which the leader fetches it for `ChangeBase`."""
+        deadline = asyncio.get_running_loop().time() + self.timeout_seconds
+        path = f"/v1/bases/{blob.digest.hex()}"
+        while True:
+            nodes, causes = (await self.get_status()).nodes, ""
+            lost_names = {node.name for node in nodes if node.degradation or not node.is_connected}
+            for endpoint in sorted(self._endpoints, key=lambda item: item.name in lost_names):
+                try:
+                    await self._client.request(
+                        endpoint, "PUT", path, body=data, timeout_seconds=self.timeout_seconds
+                    )
+                    return
+                except UnavailableError as error:
+                    causes += f"\n  {error}"
+            if asyncio.get_running_loop().time() > deadline:
+                raise UnavailableError(
+                    f"no replica could store the model, and nothing was changed:{causes}"
+                )
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    async def download_model(
+        self,
+        output_path: Path,
+        version: int | None = None,
+        report_progress: ProgressCallback = ignore_progress,
+    ) -> Manifest:
+        """Replace `output_path` atomically with the verified model of `version` or of the head."""
+        if output_path.is_symlink():
+            output_path = Path(os.path.realpath(output_path))
+        is_special = output_path.exists() and not output_path.is_file()
+        if is_special or not output_path.parent.is_dir():
+            raise ConfigurationError(
+                f"output={output_path} is invalid: expected a file in an existing directory"
+            )
+        manifest = await self.get_manifest(version)
+        temporary_path = output_path.with_name(f".{secrets.token_hex(8)}{TEMPORARY_SUFFIX}")
+        try:
+            with temporary_path.open("xb") as file:
+                await self._write_model(manifest, file, report_progress)
+                file.flush()
+                os.fsync(file.fileno())
+            temporary_path.replace(output_path)
+        finally:
+            temporary_path.unlink(missing_ok=True)
+        sync_directory(output_path.parent)
+        return manifest
+
+    async def _write_model(
+        self, manifest: Manifest, file: IO[bytes], report_progress: ProgressCallback
+    ) -> None:
+        version = manifest.version
+        if manifest.frozen is None:
+            return await self.download_blob(version, "model", manifest.model, file, report_progress)
+        trained, frozen = io.BytesIO(), io.BytesIO()
+        await self.download_blob(version, "model", manifest.model, trained)
+        await self.download_blob(version, "frozen", manifest.frozen, frozen, report_progress)
+        file.writelines(iterate_joined_chunks(trained.getbuffer(), frozen.getbuffer()))
+
+    async def download_blob(
+        self,
+        version: int,
+        kind: Literal["model", "delta", "base", "frozen"],
+        blob: wire.BlobRef,
+        file: IO[bytes] | None,
+        report_progress: ProgressCallback = ignore_progress,
+    ) -> None:
+        """Write a verified blob to `file`, or only verify it if `file` is None."""
+        path = f"/v1/versions/{version}/{kind}"
+        if kind == "frozen":
+            path = get_frozen_path(version, blob)
+        download = BlobDownload(self._client, path, blob, file, report_progress)
+        await download.run(self._endpoints, self.timeout_seconds)
+
+
+def _parse_entries(body: bytes, expected_id: EntryId | None) -> list[Entry]:
+    entries = [decode_entry(data) for data in wire.decode(body, list[bytes])]
+    if not entries or expected_id not in (None, entries[0].id):
+        raise ProtocolError(f"a page of the ledger does not begin with start={expected_id}")
+    return entries
+
+
+async def iterate_available_evidence(
+    client: ClusterClient, manifests: list[EncodedManifest], *, retry_missing: bool = True
+) -> AsyncIterator[tuple[EncodedManifest, bytes]]:
+    """Omit lost files. A page fails as a whole, so they are located by bisection.
+
+    Only the first failure waits for a replica that lags.
+    """
+    items, yielded_count = [item for item in manifests if item.manifest.version], 0
+    try:
+        async for pair in client.iterate_evidence(items, retry_missing=retry_missing):
+            yield pair
+            yielded_count += 1
+    except MissingFileError:
+        if len(items) == 1:
+            return
+        middle = (yielded_count + len(items)) // 2
+        for half in (items[yielded_count:middle], items[middle:]):
+            async for pair in iterate_available_evidence(client, half, retry_missing=False):
+                yield pair

@@ -1,0 +1,1 @@
+"""`recover` and `restore`, which continue a cluster from one stopped replica."""

@@ -1,0 +1,228 @@
+"""Selects the history from which `recover` continues, and names what the other sources lose.
+
+The position of an entry orders it only within one history. A cluster that has run on rolled-back
+disks reaches higher positions than a backup of the versions that it has lost, and a recovery that
+nobody has used outranks every source that it never saw. So the highest entry is only the first
+candidate, and the sources' heads are then compared by their versions and commands.
+"""
+
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+
+from secagg.administration.backups.chain_copy import AUDIT_PREFIX
+from secagg.administration.backups.losses import (
+    ReadEntry,
+    derive_lost_records,
+    describe_gap,
+    describe_lost_successor,
+)
+from secagg.administration.recovery.discarded_versions import is_version_discarded
+from secagg.administration.recovery.sources import EntryPool, Survey
+from secagg.cluster.rebuild_rules import (
+    LedgerSummary,
+    is_recovery_entry,
+    list_head_candidates,
+    list_rejected_entries,
+    plan_recovery,
+)
+from secagg.configuration import Genesis, NodeDirectory
+from secagg.errors import ConfigurationError
+from secagg.protocol import wire
+from secagg.protocol.operations import AuditRecord
+from secagg.protocol.rounds.state import (
+    ClusterState,
+    get_roster_key,
+    get_version_key,
+)
+from secagg.protocol.rounds.upgrade import upgrade_state
+from secagg.storage.ledger.chain import Chain, knows_recoveries, select_head
+from secagg.storage.ledger.directory import open_node_ledger
+from secagg.storage.ledger.entry import Entry, EntryHeader, EntryId
+from secagg.storage.ledger.genesis import create_genesis_entry
+from secagg.storage.ledger.index import RecordIndex, read_records
+
+_OWN_NAME = "this disk"
+
+
+@dataclass(frozen=True)
+class SourceHistory:
+    """A head, the surviving records of its chain, and a way to read that chain's entries."""
+
+    head: Entry
+    chain: Chain
+    records: dict[str, bytes]
+    read_entry: ReadEntry
+
+    @cached_property
+    def state(self) -> ClusterState:
+        return upgrade_state(self.head.state).state
+
+    @property
+    def version(self) -> int:
+        return self.state.head_manifest.version
+
+    @cached_property
+    def commands(self) -> dict[tuple[int, float], AuditRecord]:
+        """By sequence number and time, which no change of the format alters."""
+        values = (item for key, item in self.records.items() if key.startswith(AUDIT_PREFIX))
+        records = (wire.decode(value, AuditRecord) for value in values)
+        return {(record.sequence_number, record.time): record for record in records}
+
+    def list_commands_beyond(self, other: "SourceHistory") -> list[AuditRecord]:
+        return [record for key, record in self.commands.items() if key not in other.commands]
+
+    def has_versions_of(self, state: ClusterState) -> bool:
+        """A manifest that a gap has lost counts as equal, because the gap is reported anyway."""
+        version = state.head_manifest.version
+        manifest = self.records.get(get_version_key(version), state.head)
+        return version <= self.version and manifest == state.head
+
+    def can_replace(self, other: "SourceHistory") -> bool:
+        """Whether this extends `other` by commands, or by versions that it has not discarded."""
+        if not self.has_versions_of(other.state):
+            return False
+        if self.version == other.version:
+            return self.commands.keys() > other.commands.keys()
+        commands = other.list_commands_beyond(self)
+        return not any(is_version_discarded(record, self.version) for record in commands)
+
+
+@dataclass(frozen=True)
+class Choice:
+    history: SourceHistory
+    losses: list[str]
+    """One sentence for each thing that a source has or names, and that `history` lacks."""
+    signed_revocations: tuple[bytes, ...]
+    """Those of every source, which no choice may undo."""
+
+
+def read_genesis(node: NodeDirectory) -> Genesis:
+    return wire.decode(node.genesis_path.read_bytes(), Genesis)
+
+
+def read_source_history(
+    node: NodeDirectory, head: Entry, chain: Chain, read_entry: ReadEntry
+) -> SourceHistory:
+    records = dict(read_records(RecordIndex(chain.headers).list_locations(), read_entry))
+    if chain.gaps:
+        state = upgrade_state(head.state).state
+        genesis_entry = create_genesis_entry(read_genesis(node), ())
+        deleted_keys = {key for header in chain.headers for key in header.deleted_keys}
+        derived = genesis_entry.records | derive_lost_records(chain.gaps, read_entry)
+        records = {key: item for key, item in derived.items() if key not in deleted_keys} | records
+        records[get_version_key(state.head_manifest.version)] = state.head
+        records[get_roster_key(state.roster.digest)] = wire.encode(state.roster)
+    return SourceHistory(head, chain, records, read_entry)
+
+
+async def choose_history(
+    node: NodeDirectory,
+    pool: EntryPool,
+    survey: Survey,
+    offered_summaries: Mapping[str, LedgerSummary],
+    file_ids: Sequence[EntryId],
+) -> Choice:
+    """The keys of `offered_summaries` are paths. `file_ids` are those of all entry files."""
+
+    async def load_history(header: EntryHeader) -> SourceHistory:
+        head = await pool.load_entry(header.id)
+        return read_source_history(node, head, await pool.load_chain(header), pool.read_entry)
+
+    other_summaries = {**survey.peer_summaries, **offered_summaries}
+    summaries = {_OWN_NAME: survey.own_summary, **other_summaries}
+    plan = plan_recovery(survey.own_summary, other_summaries.values())
+    if plan.head is None:
+        raise ConfigurationError(
+            f"{node.data_directory} holds no cluster state; choose another replica, offer a disk "
+            "or a backup with --from, or run `secagg restore`"
+        )
+    highest = await load_history(plan.head)
+    rejected = list_rejected_entries(summaries.values())
+    ancestor_ids = {None, *(header.id for header in highest.chain.headers)}
+    histories: dict[str, SourceHistory] = {}
+    for name, summary in summaries.items():
+        head = select_head(set(list_head_candidates(summary)) - rejected)
+        if head == plan.head:
+            histories[name] = highest
+        elif head and (
+            head.chain_tip not in ancestor_ids or head.recovery_ids != plan.head.recovery_ids
+        ):
+            histories[name] = await load_history(head)
+    chosen = _select_longest(highest, histories, offered_summaries.keys())
+    _require_own_history(node, chosen)
+
+    losses = [describe_gap(gap, chosen.records, pool.read_entry) for gap in chosen.chain.gaps[::-1]]
+    # A file name and the file `released` each outlast damage to an entry's content.
+    named_ids = [*file_ids, *filter(None, (item.lost_id for item in summaries.values()))]
+    if lost_ids := [key for key in named_ids if key > chosen.head.id and not pool.read_entry(key)]:
+        losses.append(describe_lost_successor(max(lost_ids), chosen.head))
+    for header in plan.discarded_heads:
+        if not knows_recoveries(chosen.head.header, header):
+            losses.append(
+                "Another history, from a `recover` or `restore` of which this one does not know, "
+                f"ends with version {(await load_history(header)).version} in the entry "
+                f"{header.id}. It will be discarded."
+            )
+    losses += filter(None, (_describe_surplus(*item, chosen) for item in histories.items()))
+    revocations = (item for other in histories.values() for item in other.state.signed_revocations)
+    return Choice(chosen, losses, tuple(revocations))
+
+
+def _select_longest(
+    highest: SourceHistory, histories: Mapping[str, SourceHistory], offered_names: Collection[str]
+) -> SourceHistory:
+    """Return `highest`, or a history that has all of its versions and more.
+
+    A recovery that has taken effect is final for the replicas that missed it. Only later versions
+    that the operator offers override it.
+    """
+    regular = {
+        key: item for key, item in histories.items() if not is_recovery_entry(item.head.header)
+    }
+    longest = highest
+    if is_recovery_entry(highest.head.header):
+        longest = max(regular.values(), key=lambda item: item.head.header.position, default=highest)
+    for name, item in regular.items():
+        is_same_recovery = item.head.recovery_ids == longest.head.recovery_ids
+        is_offered_version = name in offered_names and item.version > longest.version
+        if (is_same_recovery or is_offered_version) and item.can_replace(longest):
+            longest = item
+    return longest if longest.can_replace(highest) else highest
+
+
+def _describe_surplus(name: str, other: SourceHistory, chosen: SourceHistory) -> str | None:
+    subject = name.capitalize() if name == _OWN_NAME else name
+    if not chosen.has_versions_of(other.state):
+        return (
+            f"{subject} has versions up to version {other.version} of a branch that this recovery "
+            "does not continue. `secagg restore` with a backup of that branch returns to them."
+        )
+    if command_count := len(other.list_commands_beyond(chosen)):
+        return (
+            f"{subject} has {command_count} command(s) of a branch that this recovery does not "
+            "continue. Check `secagg settings show` afterwards, and repeat them."
+        )
+    return None
+
+
+def _require_own_history(node: NodeDirectory, chosen: SourceHistory) -> None:
+    """A rollback or a second migration can fork a history without a recovery."""
+    ledger = open_node_ledger(node)
+    released_id = ledger.read_released()
+    released = ledger.read_entry(released_id) if released_id else None
+    if released is None or released.recovery_ids != chosen.head.recovery_ids:
+        return
+    if ledger.read_entry(chosen.head.id):  # This disk's own entries have only one history.
+        return
+    if released.header.chain_tip in {header.id for header in chosen.chain.headers}:
+        return
+    state = upgrade_state(released.state).state
+    version = state.head_manifest.version
+    if chosen.has_versions_of(state) and (chosen.chain.gaps or chosen.version > version):
+        return
+    raise ConfigurationError(
+        f"nothing was changed, because the entry {chosen.head.id} of another source does not "
+        f"continue this disk's history, which has version {version}. To keep this disk's history, "
+        "repeat the command without that source. To replace it, run `secagg restore`"
+    )

@@ -1,0 +1,262 @@
+"""Restarts a cluster from a backup, on one stopped replica.
+
+The backup's blobs are added to the replica's, and its records become a new chain. Only the last
+step, which `recover` shares, takes effect, so a command that refuses or is killed loses nothing.
+"""
+
+import contextlib
+import shutil
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+from dataclasses import replace as replace_fields
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from secagg.administration.authority.renewals import select_latest_renewals
+from secagg.administration.backups.blob_copy import find_data_directory
+from secagg.administration.backups.chain_copy import AUDIT_PREFIX
+from secagg.administration.backups.directory import Backup, BackupIndex
+from secagg.administration.backups.history import create_aggregator_records, create_released_state
+from secagg.administration.backups.verification import VerifiedBackup, verify_backup
+from secagg.administration.progress import ProgressCallback, ignore_progress
+from secagg.administration.queries.client import EncodedManifest
+from secagg.administration.recovery.discarded_versions import DiscardVersions
+from secagg.administration.recovery.recover import (
+    RestoreReport,
+    check_replica,
+    install_chain,
+    select_version,
+)
+from secagg.administration.recovery.sources import Survey, survey_replicas
+from secagg.cluster.data_replacement import (
+    finish_replacement,
+    lock_node_directory,
+)
+from secagg.cluster.migration.files import has_released_store
+from secagg.cluster.migration.single_replica import migrate_stopped_replica
+from secagg.configuration import Genesis, NodeDirectory
+from secagg.errors import ConfigurationError
+from secagg.protocol import wire
+from secagg.protocol.operations import AuditRecord
+from secagg.protocol.rounds.state import get_roster_key
+from secagg.protocol.rounds.upgrade import upgrade_state
+from secagg.storage.blobs import BlobStore
+from secagg.storage.history import read_intact_blob
+from secagg.storage.ledger.directory import LedgerDirectory, open_node_ledger
+from secagg.storage.ledger.entry import Entry, create_import_entries
+from secagg.storage.parity import correct_blob
+
+
+@dataclass(frozen=True)
+class RestorePlan:
+    """What a restore will lose. The operator confirms it before anything is changed."""
+
+    backup_damage: Sequence[str]
+    """Sentences that name the damaged files, and what they cost."""
+    later_data: str | None
+    """Describes what the replica's own disk has beyond the backup, and `recover` would keep."""
+
+
+def open_backup(path: Path, sources: Sequence[Path], node: NodeDirectory | None = None) -> Backup:
+    """Return the backup, which takes the files that it lacks from other backups or disks."""
+    directories = [find_data_directory(source) for source in sources]
+    directories += [node.data_directory] if node else []
+    genesis = wire.decode(node.genesis_path.read_bytes(), Genesis) if node else None
+    stores = [BlobStore(directory / "blobs") for directory in directories]
+    ledgers = [LedgerDirectory(directory / "ledger") for directory in directories]
+
+    def read_fallback_blob(blob: wire.BlobRef) -> bytes | None:
+        if genesis and blob.digest == wire.compute_digest(genesis.signed_roster):
+            return genesis.signed_roster
+        copies = (read_intact_blob(store, blob) or correct_blob(store, blob) for store in stores)
+        return next(filter(None, copies), None)
+
+    return Backup(path, read_fallback_blob, [*ledgers, *(ledger.forks for ledger in ledgers)])
+
+
+async def restore_backup(
+    path: Path,
+    node: NodeDirectory,
+    report_progress: ProgressCallback = ignore_progress,
+    version: int | None = None,
+    confirm_plan: Callable[[RestorePlan], None] = lambda _: None,
+    sources: Sequence[Path] = (),
+    *,
+    accepts_disclosure: bool = False,
+) -> RestoreReport:
+    """Make the backup, up to `version` or its newest, the state of the cluster.
+
+    `confirm_plan` may raise to keep everything. `sources` are further backups or node directories.
+    """
+    genesis, _ = check_replica(node)
+    index = Backup(path).read_index()
+    version = select_version(version, index.head_version, path)
+    config = node.config
+    if (index.federation_id, index.authority_key) != (config.federation_id, config.authority_key):
+        raise ConfigurationError(f"{path} is a backup of another federation than {node.path}")
+    if path.resolve().is_relative_to(node.data_directory.resolve()):
+        raise ConfigurationError(f"{path} is inside {node.data_directory}; move it out first")
+    with lock_node_directory(node):
+        finish_replacement(node)
+        with contextlib.suppress(ConfigurationError):  # The plan names a store that remains.
+            migrate_stopped_replica(node)
+        backup = open_backup(path, sources, node)
+        verified = verify_backup(backup, index, version, report_progress)
+        if verified.history.manifests[0].data != genesis.manifest:
+            raise ConfigurationError(f"version 0 of {path} differs from {node.genesis_path}")
+        survey = await survey_replicas(node)
+        lost_versions = _describe_lost_versions(index, verified.history.manifests, survey)
+        _refuse_later_peer(lost_versions, survey)
+        later_data = _describe_released_store(node, index) or lost_versions.get(config.name)
+        discard = _find_discard(node, index, survey, version, lost_versions, accepts_disclosure)
+        if discard:
+            rosters = (backup.read_blob(blob) for blob in reversed(index.rosters))
+            discard.require_acceptance(
+                config,
+                index.signed_policy or genesis.signed_policy,
+                next(filter(None, rosters), genesis.signed_roster),
+            )
+        confirm_plan(RestorePlan(verified.damage, later_data))
+        _copy_blobs(backup, verified, version, node, report_progress)
+        entries = _create_entries(index, verified, node, genesis)
+        report = await install_chain(node, entries, survey, version, discard)
+    return replace_fields(report, backup_damage=verified.damage)
+
+
+def _describe_lost_versions(
+    index: BackupIndex, items: Sequence[EncodedManifest], survey: Survey
+) -> dict[str, str]:
+    """Return a description for each surveyed disk that has a version which the backup lacks."""
+    descriptions = {}
+    for name, state in survey.states.items():
+        version = state.head_manifest.version
+        if version > index.head_version:
+            count = version - index.head_version
+            finding = f"{count} version(s) after the backup's version {index.head_version}"
+        elif version < len(items) and items[version].data != state.head:
+            finding = f"another version {version} than the backup"
+        else:
+            continue
+        descriptions[name] = f"{name} has {finding}, which `secagg coordinator recover` keeps"
+    return descriptions
+
+
+def _find_discard(
+    node: NodeDirectory,
+    index: BackupIndex,
+    survey: Survey,
+    version: int,
+    lost_versions: Mapping[str, str],
+    accepts_disclosure: bool,
+) -> DiscardVersions | None:
+    """Only the backup, this disk and the running peers can show that other versions exist."""
+    if has_released_store(node):
+        return DiscardVersions(version, None, accepts_disclosure)
+    if version == index.head_version and not lost_versions:
+        return None
+    versions = (state.head_manifest.version for state in survey.states.values())
+    return DiscardVersions(version, max([index.head_version, *versions]), accepts_disclosure)
+
+
+def _refuse_later_peer(lost_versions: Mapping[str, str], survey: Survey) -> None:
+    """Versions are discarded only after the operator has stopped every replica."""
+    if survey.peer_summaries and lost_versions:
+        raise ConfigurationError(
+            f"nothing was changed, because {'; '.join(lost_versions.values())}. If that fails, "
+            "or to discard them, repeat this command while every replica is stopped"
+        )
+
+
+def _describe_released_store(node: NodeDirectory, index: BackupIndex) -> str | None:
+    if not has_released_store(node):
+        return None
+    return (
+        f"{node.config.name} has a store of the previous release, which may have versions "
+        f"after the backup's version {index.head_version}. Starting every replica keeps them"
+    )
+
+
+def _copy_blobs(
+    backup: Backup,
+    verified: VerifiedBackup,
+    version: int,
+    node: NodeDirectory,
+    report_progress: ProgressCallback,
+) -> None:
+    """Also copy the next version's certificate, which names a known sum on `version`."""
+    store, items = BlobStore(node.blob_directory), verified.history.manifests
+    node.data_directory.mkdir(mode=0o700, exist_ok=True)
+    model = items[version].manifest.model
+    blobs = [blob for blob in verified.blobs if read_intact_blob(store, blob) is None]
+    required_bytes = sum(blob.size for blob in (*blobs, model))
+    if (free_bytes := shutil.disk_usage(node.data_directory).free) < required_bytes:
+        raise ConfigurationError(
+            f"{node.data_directory} has {free_bytes} free bytes, expected at least {required_bytes}"
+        )
+    store.write_known_blob(model, verified.model)
+    for count, blob in enumerate(blobs, 1):
+        if (data := backup.read_blob(blob)) is None:
+            raise ConfigurationError(
+                f"blob {blob.digest.hex()} of {backup.path} became unreadable after it was "
+                "verified, and nothing was changed; repeat the command"
+            )
+        store.write_known_blob(blob, data)
+        report_progress(count, len(blobs))
+    for item in items[version + 1 : version + 2]:
+        if (evidence := item.manifest.evidence) and (data := backup.read_blob(evidence)):
+            store.write_known_blob(evidence, data)
+
+
+def _create_entries(
+    index: BackupIndex, verified: VerifiedBackup, node: NodeDirectory, genesis: Genesis
+) -> list[Entry]:
+    """Return a whole chain with the backup's records, whose last entry has the state.
+
+    The replica's own command log and certificates stay, although the commands lose their effect.
+    """
+    history, store = verified.history, BlobStore(node.blob_directory)
+    head = history.head or Entry(generation=0, offset=1)
+    state = (
+        upgrade_state(head.state).state
+        if head.state
+        else create_released_state(index, history.manifests, genesis)
+    )
+    first_roster = store.write_blob(0, genesis.signed_roster)
+    rosters = [first_roster, *(blob for blob in index.rosters if blob in verified.blobs)]
+    signed_renewals = select_latest_renewals(index.authority_key, index.signed_renewals, store)
+    records = {get_roster_key(blob.digest): wire.encode(blob) for blob in rosters}
+    records |= _read_own_commands(node) | history.records
+    records |= create_aggregator_records(index, signed_renewals)
+    commands = (value for key, value in records.items() if key.startswith(AUDIT_PREFIX))
+    command_numbers = (wire.decode(value, AuditRecord).sequence_number + 1 for value in commands)
+    state = replace(
+        state,
+        signed_base=verified.signed_base,
+        # The index has a further copy of these, in case the newest entry is lost.
+        signed_policy=index.signed_policy or state.signed_policy,
+        settings=index.settings or state.settings,
+        roster=rosters[-1],
+        renewals=store.write_blob(0, signed_renewals) if signed_renewals else None,
+        signed_revocations=tuple(
+            dict.fromkeys((*state.signed_revocations, *index.signed_revocations))
+        ),
+        sequence_number=max([state.sequence_number, *command_numbers]),
+        attempt_count=max([state.attempt_count, *store.list_attempts()]),
+    )
+    entries = list(create_import_entries(sorted(records.items())))
+    head = replace(
+        head, previous=entries[-1].id, state=wire.encode(state), records={}, deleted_keys=()
+    )
+    return [*entries, head]
+
+
+def _read_own_commands(node: NodeDirectory) -> dict[str, bytes]:
+    """Return the command records of every intact entry, also beyond a gap of the chain."""
+    ledger = open_node_ledger(node)
+    return {
+        key: value
+        for entry in filter(None, map(ledger.read_entry, ledger.list_ids()))
+        for key, value in entry.records.items()
+        if key.startswith(AUDIT_PREFIX)
+    }
