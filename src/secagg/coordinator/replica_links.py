@@ -122,6 +122,12 @@ class ReplicaLinks:
         return min(settings, key=lambda item: item.round_seconds, default=Settings())
 
     @property
+    def longest_liveness_seconds(self) -> float:
+        """For a wait that must outlast the liveness timeout of any job."""
+        settings = [state.current_settings for state in self.states.values()] or [Settings()]
+        return max(item.liveness_timeout_seconds for item in settings)
+
+    @property
     def view(self) -> StateView | None:
         """A view of any job, preferably one that has loaded the newest roster."""
         roster = self.federation.roster if self.federation else None

@@ -48,6 +48,7 @@ class Node:
         self.services = SimpleNamespace(
             config=SimpleNamespace(name="replica-1"),
             follower=self.follower,
+            links=Mock(clock=self.follower.clock, longest_liveness_seconds=15.0),
             staging=Staging(path),
             blobs=self,
             health=SimpleNamespace(report_failure=self.failures.append),
@@ -79,7 +80,7 @@ class Node:
             self.services, self.rounds.run, BandwidthBudget(), self.owner._corruptions
         )
         await self.ingest.load_files()
-        self.owner._ingest = self.ingest
+        self.owner._ingests[self.ingest.digest] = self.ingest
         self.owner._ingest_changed.notify()
         async with asyncio.TaskGroup() as group:
             task = group.create_task(self.ingest.run())

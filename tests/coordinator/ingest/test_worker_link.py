@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 from aiohttp import web
 
 from secagg.coordinator.health_reporter import HealthReporter
 from secagg.coordinator.ingest.client import IngestClient
 from secagg.coordinator.ingest.owner import IngestOwner
+from secagg.coordinator.replica_links import ReplicaLinks
 from secagg.identity.tls import create_client_context
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.settings import Settings
@@ -24,7 +26,8 @@ FAST_RATE = 125_000_000
 def create_services(peers=None):
     state = SimpleNamespace(current_settings=Settings(), attempt=None)
     follower = SimpleNamespace(get_loaded_state=lambda: state, health=HealthReporter())
-    return SimpleNamespace(follower=follower, peers=peers)
+    links, job = ReplicaLinks(Mock(), is_worker=True), SimpleNamespace(follower=follower)
+    return SimpleNamespace(links=links, follower=follower, get_job=lambda _: job, peers=peers)
 
 
 @contextlib.asynccontextmanager

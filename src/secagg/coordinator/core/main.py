@@ -28,7 +28,7 @@ from secagg.storage.store import Store
 async def run_core(services: ProcessServices, store: Store | None, worker_count: int) -> None:
     """`store` is None on an aggregator."""
     services.health.set_measurements(worker_count=worker_count)
-    config, ingest = services.config, IngestOwner(services.default_job)
+    config, ingest = services.config, IngestOwner(services)
     routes = ingest.list_routes()
     metrics = CoreMetrics(services.default_job)
     routes.append(web.get("/v1/metrics", metrics.send_metrics))

@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.wire import Count, Digest, Document
 from secagg.transport.errors import ErrorCode
 
@@ -50,6 +51,7 @@ class ReserveDownload(_Call, frozen=True):
     rate: int
     is_background: bool = False
     model: ModelDownload | None = None
+    job: str = DEFAULT_JOB
 
 
 class CancelCall(Document, frozen=True, tag=True):

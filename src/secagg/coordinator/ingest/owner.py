@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+from collections import defaultdict
 from collections.abc import Hashable
 from typing import NoReturn
 
@@ -27,7 +28,7 @@ from secagg.coordinator.ingest.messages import Reply, UploadId
 from secagg.coordinator.ingest.mirroring import read_batch
 from secagg.coordinator.ingest.run_ingest import RunIngest
 from secagg.coordinator.ingest.transfer_queue import TransferQueue, TransferRequest
-from secagg.coordinator.services import NodeServices
+from secagg.coordinator.services import NodeServices, ProcessServices
 from secagg.errors import UnavailableError
 from secagg.protocol.rounds.view import RunView
 from secagg.protocol.wire import decode, encode
@@ -39,13 +40,21 @@ _RETAINED_ROUND_COUNT = 2
 """The upload memory returns its pages after this many `round_seconds` without an upload phase."""
 
 
+def _get_upload_run(services: NodeServices) -> RunView | None:
+    run = view.run if (view := services.follower.view) else None
+    return run if run and run.open_slots.any() else None
+
+
 class IngestOwner:
-    def __init__(self, services: NodeServices) -> None:
-        self._services, self._follower = services, services.follower
+    """Each job has its own uploads and its own pacer. All share the budgets and the disk."""
+
+    def __init__(self, services: ProcessServices) -> None:
+        self._services, self._links = services, services.links
         self._upload_budget = BandwidthBudget()
         self._download_budget = BandwidthBudget()
         self._download_queue = TransferQueue(self._download_budget)
-        self._download_pacer = DownloadPacer()
+        self._download_pacers: defaultdict[str, DownloadPacer] = defaultdict(DownloadPacer)
+        """By job."""
         self._paced_downloads: dict[Hashable, asyncio.Event] = {}
         """The event is set when the pacer lets the download start."""
         self._transfers_changed = Notifier()
@@ -53,9 +62,10 @@ class IngestOwner:
         self._link_numbers = itertools.count()
         self._worker_cpu_loads: dict[int, float] = {}
         """By link number, of the workers that have reported since the last adjustment."""
-        self._ingest: RunIngest | None = None
+        self._ingests: dict[bytes, RunIngest] = {}
+        """By run digest. Each job has at most one."""
         self._ingest_changed = Notifier()
-        self._follower.on_attached = self._report_uploads
+        self._links.attachment_callbacks.append(self._report_uploads)
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -65,7 +75,7 @@ class IngestOwner:
 
     async def run(self) -> NoReturn:
         await run_until_first_raises(
-            self._follow_runs(),
+            self._services.run_for_each_job(self._follow_runs),
             self._adjust_budgets(),
             self._pace_downloads(),
             self._report_corruption(),
@@ -75,19 +85,19 @@ class IngestOwner:
         while True:
             await self._transfers_changed.wait_until(lambda: self._paced_downloads)
             await asyncio.sleep(SAMPLE_SECONDS)
-            if (view := self._follower.view) is not None:
-                now = self._follower.clock.get_time()
-                for key in self._download_pacer.select_downloads(view, now):
+            for job, view in self._links.views.items():
+                now = self._links.clock.get_time()
+                for key in self._download_pacers[job].select_downloads(view, now):
                     self._paced_downloads[key].set()
 
     async def _wait_for_pacer(
         self, key: Hashable, call: messages.ReserveDownload, timeout_seconds: float
     ) -> None:
         """Raise RequestError with the code BUSY if the site must ask again."""
-        if call.model is None or (view := self._follower.view) is None:
+        if call.model is None or (view := self._links.views.get(call.job)) is None:
             return
-        pacer = self._download_pacer
-        if not pacer.add_request(key, call.model, call.rate, view, self._follower.clock.get_time()):
+        pacer = self._download_pacers[call.job]
+        if not pacer.add_request(key, call.model, call.rate, view, self._links.clock.get_time()):
             return
         may_start = self._paced_downloads[key] = asyncio.Event()
         self._transfers_changed.notify()
@@ -101,52 +111,54 @@ class IngestOwner:
 
     async def _report_corruption(self) -> NoReturn:
         def is_faulty() -> bool:
-            return self._corruptions.is_node_faulty(self._follower.clock.get_time())
+            return self._corruptions.is_node_faulty(self._links.clock.get_time())
 
         while True:
-            await self._ingest_changed.wait_until(lambda: self._ingest or is_faulty())
+            await self._ingest_changed.wait_until(lambda: self._ingests or is_faulty())
             await asyncio.sleep(SAMPLE_SECONDS)
             if is_faulty():
                 self._services.health.report_failure("it corrupts the uploads that it stages")
 
     def _report_uploads(self) -> None:
-        if self._ingest is not None:
-            self._ingest.report_uploads()
+        for ingest in self._ingests.values():
+            ingest.report_uploads()
 
-    def _get_upload_run(self) -> RunView | None:
-        run = view.run if (view := self._follower.view) else None
-        return run if run and run.open_slots.any() else None
-
-    async def _follow_runs(self) -> NoReturn:
+    async def _follow_runs(self, services: NodeServices) -> NoReturn:
         retention_seconds: float | None = 0.0
         while True:
-            await self._follower.changed.wait_until(self._get_upload_run, retention_seconds)
-            if (run := self._get_upload_run()) is None:
+            await self._links.changed.wait_until(
+                lambda: _get_upload_run(services), retention_seconds
+            )
+            if (run := _get_upload_run(services)) is None:
                 retention_seconds = None
-                await asyncio.to_thread(self._services.staging.memory.release_free_pages)
+                await asyncio.to_thread(services.staging.memory.release_free_pages)
             else:
                 retention_seconds = _RETAINED_ROUND_COUNT * run.attempt.settings.round_seconds
-                await self._ingest_run(run)
+                await self._ingest_run(services, run)
             del run  # It holds the base model, which the next version replaces.
 
-    async def _ingest_run(self, run: RunView) -> None:
-        ingest = RunIngest(self._services, run, self._upload_budget, self._corruptions)
+    async def _ingest_run(self, services: NodeServices, run: RunView) -> None:
+        ingest = RunIngest(
+            services, run, self._upload_budget, self._corruptions, self._ingests.keys()
+        )
 
         async def wait_until_closed() -> None:
-            while (current := self._get_upload_run()) and current.state.digest == run.state.digest:
+            while (
+                current := _get_upload_run(services)
+            ) and current.state.digest == run.state.digest:
                 ingest.changed.notify()
-                await self._follower.changed.wait()
+                await self._links.changed.wait()
 
         async def serve_uploads() -> None:
             await ingest.load_files()
-            self._ingest = ingest
+            self._ingests[ingest.digest] = ingest
             self._ingest_changed.notify()
             await ingest.run()
 
         try:
             await run_until_first_returns(wait_until_closed(), serve_uploads())
         finally:
-            self._ingest = None
+            self._ingests.pop(ingest.digest, None)
             ingest.close()
         await ingest.delete_files()
 
@@ -171,15 +183,11 @@ class IngestOwner:
                 budget.adjust_rate(get_monotonic_time(), idle_fraction, is_link_full=is_link_full)
             self._download_queue.start_transfers()
 
-    def _find_ingest(self, run: bytes) -> RunIngest | None:
-        return self._ingest if self._ingest and self._ingest.digest == run else None
-
     async def _wait_for_ingest(self, run: bytes) -> RunIngest:
         """The sender's view may be ahead of this process's."""
-        state = self._follower.state
-        timeout_seconds = state.current_settings.liveness_timeout_seconds if state else 0.0
-        await self._ingest_changed.wait_until(lambda: self._find_ingest(run), timeout_seconds)
-        if (ingest := self._find_ingest(run)) is None:
+        timeout_seconds = self._links.longest_liveness_seconds if self._links.states else 0.0
+        await self._ingest_changed.wait_until(lambda: self._ingests.get(run), timeout_seconds)
+        if (ingest := self._ingests.get(run)) is None:
             raise UnavailableError("the core of this node does not accept the run's uploads")
         return ingest
 
@@ -243,12 +251,10 @@ class IngestOwner:
             return Reply(call.number, error=(ErrorCode.UNAVAILABLE, type(error).__name__))
 
     async def _reserve_download(self, key: Hashable, call: messages.ReserveDownload) -> None:
-        state = self._follower.get_loaded_state()
+        state = self._services.get_job(call.job).follower.get_loaded_state()
         settings, requested_at = state.current_settings, get_monotonic_time()
         await self._wait_for_pacer(key, call, settings.liveness_timeout_seconds)
-        age_seconds = (
-            self._follower.clock.get_time() - state.attempt.opened_at if state.attempt else 0
-        )
+        age_seconds = self._links.clock.get_time() - state.attempt.opened_at if state.attempt else 0
         request = TransferRequest(
             key=key,
             size=call.size,
@@ -262,23 +268,22 @@ class IngestOwner:
     def _record_progress(
         self, link_number: int, transfers: list[messages.TransferProgress]
     ) -> None:
-        now, cluster_time = get_monotonic_time(), self._follower.clock.get_time()
+        now, cluster_time = get_monotonic_time(), self._links.clock.get_time()
         for item in transfers:
             key: Hashable = (link_number, item.transfer)
             budget = self._download_budget
             if isinstance(item.transfer, UploadId):
                 key, budget = item.transfer, self._upload_budget
-                if (ingest := self._find_ingest(item.transfer.run)) is not None:
+                if (ingest := self._ingests.get(item.transfer.run)) is not None:
                     slot = item.transfer.slot
                     ingest.state.record_progress(slot, item.offset, item.byte_count, cluster_time)
             elif item.byte_count or item.has_ended:
-                self._download_pacer.record_progress(
-                    key, item.offset, cluster_time, has_ended=item.has_ended
-                )
+                for pacer in self._download_pacers.values():  # Only one knows the key.
+                    pacer.record_progress(key, item.offset, cluster_time, has_ended=item.has_ended)
             budget.record_progress(key, item.byte_count, now)
             if item.has_ended:
                 budget.end_transfer(key)
         self._transfers_changed.notify()
         self._download_queue.start_transfers()
-        if self._ingest is not None:
-            self._ingest.queue.start_transfers()
+        for ingest in self._ingests.values():
+            ingest.queue.start_transfers()

@@ -1,7 +1,7 @@
 """Connects the state of one run's uploads to the node's files, queue, sum and mirrors."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import NoReturn, TypeVar
 
 from secagg.concurrency import (
@@ -36,7 +36,10 @@ class RunIngest:
         run: RunView,
         budget: BandwidthBudget,
         corruptions: CorruptionHistory,
+        open_runs: Collection[bytes] = (),
     ) -> None:
+        """`open_runs` are the digests of all jobs' runs with uploads. It changes with them."""
+        self._open_runs = open_runs
         self._corruptions = corruptions
         self._services, self._get_time = services, services.follower.clock.get_time
         self._files, self._settings = services.staging.get_run(run), run.attempt.settings
@@ -172,7 +175,9 @@ class RunIngest:
                 self._files.delete_file(slot)
             return self._services.staging.get_free_size()
 
-        self.state.set_free_size(await self._access_staging(delete_files))
+        # Each run gets an equal part of the free space, so that together they stay in one budget.
+        run_count = len({self.digest, *self._open_runs})
+        self.state.set_free_size(await self._access_staging(delete_files) // run_count)
 
     def _is_open(self, slot: int) -> bool:
         return not self._is_closed and self.state.is_open(slot)

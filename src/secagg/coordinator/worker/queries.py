@@ -62,7 +62,7 @@ class QueryHandlers:
         self._ingest = ingest
         self._models = ModelReader(services)
         self._catch_ups = CatchUpCache(
-            services.blobs, self._catalog, services.follower, services.directory.catch_up_directory
+            services.blobs, self._catalog, services.follower, services.job_directory / "catch-ups"
         )
 
     def list_routes(self) -> list[web.RouteDef]:
@@ -239,7 +239,7 @@ class QueryHandlers:
         self, request: web.Request, blob: BlobRef, description: str
     ) -> web.StreamResponse:
         try:
-            data = await self._services.blobs.load_blob(blob)
+            data = await self._services.blobs.federation_blobs.load_blob(blob)
         except UnavailableError:
             message = f"no reachable replica has {description}"
             raise RequestError(ErrorCode.NOT_FOUND, message) from None
@@ -249,7 +249,9 @@ class QueryHandlers:
         start = parse_integer(request, "start", default=0)
         limit = parse_integer(request, "limit", default=MAX_PAGE_SIZE, maximum=MAX_PAGE_SIZE)
         records = await self._catalog.list_records(
-            get_attempt_key(start), get_attempt_key(10**12 - 1), max(limit, 1)
+            get_attempt_key(start, self._services.job),
+            get_attempt_key(10**12 - 1, self._services.job),
+            max(limit, 1),
         )
         return create_response([decode(record, AttemptRecord) for record in records[:limit]])
 
