@@ -7,6 +7,7 @@ from collections.abc import AsyncGenerator
 
 from aiohttp import web
 
+from secagg.concurrency import get_aligned_delay
 from secagg.protocol.wire import BytesLike
 from secagg.transport.tls_records import allocate_buffer
 from secagg.transport.tls_server import TlsTransport
@@ -26,12 +27,13 @@ async def close_after_bypass(request: web.Request, response: web.StreamResponse)
 
 
 async def iterate_body(
-    request: web.Request, max_delay_seconds: float
+    request: web.Request, interval_seconds: float
 ) -> AsyncGenerator[BytesLike, None]:
     """Yield the body in chunks, each valid until the next. The caller must close the generator.
 
     A large body bypasses aiohttp's parser and its copies. The bytes of an incomplete chunk then
-    wait in the socket for up to `max_delay_seconds`.
+    wait in the socket until a multiple of `interval_seconds`, at most 1.5 intervals, so that all
+    slow bodies of a process share one wake-up.
     """
     remaining_size, transport = request.content_length or 0, request.transport
     if remaining_size < _MIN_BYPASSED_BYTES or not isinstance(transport, TlsTransport):
@@ -50,6 +52,9 @@ async def iterate_body(
             yield parsed
         del parsed
         while remaining_size:
-            if size := await transport.receive_into(buffer[:remaining_size], max_delay_seconds):
+            delay_seconds = get_aligned_delay(interval_seconds)
+            if delay_seconds < interval_seconds / 2:  # A fast body then still fills its chunk.
+                delay_seconds += interval_seconds
+            if size := await transport.receive_into(buffer[:remaining_size], delay_seconds):
                 remaining_size -= size
                 yield buffer[:size]

@@ -16,7 +16,7 @@ from dataclasses import dataclass
 logger = logging.getLogger(__name__)
 
 SAMPLE_SECONDS = 0.5
-"""Workers report their transfers at this interval."""
+"""The shortest interval of a worker's reports. The longest is three times this."""
 ADJUSTMENT_SECONDS = 4 * SAMPLE_SECONDS
 """Also the time constant of a transfer's measured rate."""
 _ADJUSTMENT_FACTOR = 1.125

@@ -10,17 +10,26 @@ from typing import NoReturn
 
 import aiohttp
 
-from secagg.concurrency import Notifier, run_until_first_returns
+from secagg.concurrency import Notifier, get_aligned_delay, run_until_first_returns
 from secagg.coordinator.ingest import messages
 from secagg.coordinator.ingest.bandwidth import SAMPLE_SECONDS
 from secagg.coordinator.ingest.messages import Reply, Reservation, UploadId
 from secagg.coordinator.services import NodeServices
 from secagg.errors import ProtocolError, UnavailableError
+from secagg.protocol.settings import Settings
 from secagg.protocol.wire import decode, encode
 from secagg.transport.client import MAX_RESPONSE_BYTES, translate_network_errors
 from secagg.transport.errors import ErrorCode, RequestError
 
 logger = logging.getLogger(__name__)
+
+_WRITE_SECONDS = 0.05
+"""A report follows the chunks of the slow uploads by this time, so that it includes them."""
+
+
+def get_chunk_seconds(settings: Settings) -> float:
+    """Return the interval at which a worker reads its slow uploads, and reports its transfers."""
+    return settings.heartbeat_seconds / 2
 
 
 @dataclass(eq=False)
@@ -152,7 +161,9 @@ class IngestClient:
         async def report_progress() -> None:
             while True:
                 await self._transfer_started.wait_until(lambda: self._transfers)
-                await asyncio.sleep(SAMPLE_SECONDS)
+                settings = self._follower.get_loaded_state().current_settings
+                interval_seconds = max(SAMPLE_SECONDS, get_chunk_seconds(settings))
+                await asyncio.sleep(get_aligned_delay(interval_seconds) + _WRITE_SECONDS)
                 if reports := [item.create_report(has_ended=False) for item in self._transfers]:
                     self._send_progress(reports)
 

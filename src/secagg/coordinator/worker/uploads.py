@@ -12,7 +12,7 @@ from secagg.coordinator.http import (
     parse_integer,
     read_body,
 )
-from secagg.coordinator.ingest.client import IngestClient, Transfer
+from secagg.coordinator.ingest.client import IngestClient, Transfer, get_chunk_seconds
 from secagg.coordinator.ingest.messages import UploadId
 from secagg.coordinator.ingest.mirror_recovery import MirrorRecovery
 from secagg.coordinator.ingest.open_run import find_open_run, wait_for_open_run
@@ -100,7 +100,7 @@ class UploadHandlers:
         append_bytes: Appender,
     ) -> None:
         loop, stall_seconds = asyncio.get_running_loop(), get_stall_seconds(run)
-        chunks = iterate_body(request, run.attempt.settings.heartbeat_seconds / 2)
+        chunks = iterate_body(request, get_chunk_seconds(run.attempt.settings))
         async with asyncio.timeout(stall_seconds) as timeout, contextlib.aclosing(chunks):
             async for chunk in chunks:
                 timeout.reschedule(loop.time() + stall_seconds)
