@@ -293,6 +293,22 @@ def test_recover_after_a_restore_omits_the_settings_that_it_discarded(node, back
     assert get_audit_key(COMMAND_NUMBER + 5) in read_all_records(node)
 
 
+@pytest.mark.parametrize("command", ["recover", "restore"])
+def test_lost_entry_of_a_recovery_restores_no_discarded_version(client, node, tmp_path, command):
+    run_recover(node, 19, accepts_disclosure=True)
+    recovery_id = read_head(node).id
+    write_records(node, {})
+    expected_keys = {key for key in read_all_records(node) if "/audit/" not in key}
+    del client.items[20:]
+    run_backup(client, backup := Backup(tmp_path / "later-backup"))
+    for ledger in (open_node_ledger(node), backup.ledger):
+        destroy_files(ledger.list_paths(recovery_id))
+
+    run_recover(node) if command == "recover" else run_restore(backup, node)
+
+    assert {key for key in read_all_records(node) if "/audit/" not in key} == expected_keys
+
+
 def test_repair_from_a_backup_restores_no_discarded_version(node, backup):
     run_recover(node, 19, accepts_disclosure=True)
     expected = read_content(node)

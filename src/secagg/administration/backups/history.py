@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from secagg.administration.authority.renewals import list_node_and_operator_certificates
 from secagg.administration.backups.directory import REPAIR_REMEDY, Backup, BackupIndex
 from secagg.administration.backups.losses import (
+    delete_discarded_records,
     derive_lost_records,
     describe_gap,
     describe_lost_successor,
@@ -76,6 +77,8 @@ def read_history(backup: Backup, index: BackupIndex) -> History:
     states = read_job_states(head, chain.headers, read_entry)
     for job, state in states.items():
         records[get_version_key(state.head_manifest.version, job)] = state.head
+        if chain.gaps:
+            delete_discarded_records(records, state)
     losses += (describe_gap(gap, records, read_entry) for gap in reversed(chain.gaps))
     return History(list_manifests(records), records, head, tuple(losses), states)
 

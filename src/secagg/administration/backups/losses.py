@@ -5,6 +5,8 @@ from datetime import UTC, datetime
 
 from secagg.protocol import wire
 from secagg.protocol.jobs import format_job_suffix
+from secagg.protocol.manifest import Manifest
+from secagg.protocol.operations import AttemptRecord
 from secagg.protocol.rounds.state import (
     ClusterState,
     get_attempt_key,
@@ -35,6 +37,28 @@ def derive_lost_records(gaps: Iterable[Gap], read_entry: ReadEntry) -> dict[str,
                 state.last_attempt
             )
     return records
+
+
+def delete_discarded_records(records: dict[str, bytes], state: ClusterState) -> None:
+    """Repeat the deletions of a `recover --version` whose entry lies in a gap.
+
+    `state` is the newest of its job. No version follows its head, and no attempt has published a
+    version that the records lack.
+    """
+    job, head_version = state.job, state.head_manifest.version
+    version_prefix = get_version_key(0, job).rstrip("0")
+    attempt_prefix = get_attempt_key(0, job).rstrip("0")
+    for key, value in list(records.items()):
+        if key.startswith(version_prefix) and key > get_version_key(head_version, job):
+            del records[key]
+        elif key.startswith(attempt_prefix):
+            record = wire.decode(value, AttemptRecord)
+            manifest = records.get(get_version_key(record.base_version + 1, job))
+            is_replaced = (
+                manifest and wire.decode(manifest, Manifest).model.attempt != record.attempt
+            )
+            if record.abort_reason is None and (record.base_version >= head_version or is_replaced):
+                del records[key]
 
 
 def _describe_commit(state: ClusterState) -> str:

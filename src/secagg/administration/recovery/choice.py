@@ -13,6 +13,7 @@ from functools import cached_property
 from secagg.administration.backups.chain_copy import AUDIT_PREFIX
 from secagg.administration.backups.losses import (
     ReadEntry,
+    delete_discarded_records,
     derive_lost_records,
     describe_gap,
     describe_lost_successor,
@@ -113,6 +114,7 @@ def read_source_history(
         records = {key: item for key, item in derived.items() if key not in deleted_keys} | records
         records[get_version_key(state.head_manifest.version)] = state.head
         records[get_roster_key(state.roster.digest)] = wire.encode(state.roster)
+        delete_discarded_records(records, state)
     return SourceHistory(head, chain, records, read_entry)
 
 
