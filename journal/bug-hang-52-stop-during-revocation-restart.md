@@ -15,3 +15,7 @@ after a pause. The return to a short election timeout had the same race, and use
 `test_revocation_restart_on_a_truncated_log_needs_admission` and the unchanged `test_replica_replacement`.
 
 **Cost.** One write for each restart. Without a quorum, open connections of a revoked key last until the quorum returns (SEC-36).
+
+**With the ledger.** The fault returned, because etcd no longer restarts on its directory. Two supervisors that have verified their
+disks now rebuild without the third ([rebuild.md](rebuild.md#the-guards-guarantees)). The first test above passes again, and
+`test_peer_fails_for_good_during_a_revocation_restart` runs it in the deterministic simulation.

@@ -7,6 +7,7 @@
 
 Debian trixie has 3.5.16, and forky and sid have 3.5.30; both were unpacked with `dpkg -x` and selected with `SECAGG_ETCD`. Debian
 experimental has no `etcd-server`, and the newest conda-forge build on offer was 3.4.16. So 3.6 and 3.7 were not run.
+A second look found conda-forge unchanged. This machine's registries include no Go module proxy, so etcd cannot be built here from its modules either.
 
 ## Runs
 

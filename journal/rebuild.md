@@ -30,21 +30,45 @@ no data was lost (HANG-48, 49, 78). With the ledger, etcd holds nothing that a c
   entry that outranks all later versions. A majority records the rejection.
 - **Two clusters from one configuration.** The first start entry adds a random ID, which replaces the guard's history ID.
 
-### Planned restarts
+## The guard's guarantees
 
-A revocation restarts each etcd, to close the open connections of the revoked key. The guard restarted on the same directory after
-it had found a fresh entry in the log. A peer could therefore fail during that restart (HANG-52). Now that is "two members are down",
-and the cluster waits for the peer or its successor. Nothing is lost. Three ways to keep the guarantee were rejected:
+The first rebuild was weaker than the guard in four cases. All four hold again.
 
-| Option | Why not |
+| Case | Mechanism |
+| --- | --- |
+| A peer fails while a revocation restarts another's etcd (HANG-52) | Verified disks |
+| One of five restarts beside a removed replica and an absent member | Verified disks |
+| A full disk is intact | A removal takes two entries, and a start entry needs a majority of the head's voters |
+| Two rolled-back disks are noticed | Replicas record their peers' acknowledgements within a second, and the identity of one file |
+
+**Verified disks.** A rebuild needed every member, because any participant's disk may have lost what it acknowledged. Memory has not.
+A core writes each entry's ID to a memory file of its supervisor before it acknowledges it. What an earlier run of the supervisor
+acknowledged is at most the tail that its first etcd member reads. A disk that still has both, and the start entries that it stored, is verified.
+An absent member is then harmless if the unverified members are no majority. For four members of five, that is the guard's own rule.
+
+| Option for the revocation's restart | Why not |
 | --- | --- |
 | Restart on the same directory, unchecked | A truncated log lets etcd commit two entries at one offset, and a rebuild could select the unreleased one. |
 | Check the log, or let a second etcd check a copy | That keeps the parser, or `--force-new-cluster` and its defects. |
-| Let two replicas that have run without a break rebuild without the third | The absent one may hold an unreleased entry that removes one of the two. Later it and one rolled-back disk rebuild from that entry, and miss the newer generation. |
+| Close etcd's sockets with `pidfd_getfd` | It needs ptrace rights, which containers often lack, so the restart would stay as a second mechanism. Not built. |
+| Relay etcd's ports through the supervisor | Every Raft message would pass through Python. Not built. |
+| Take the floor from the join's copy of the peers' disks | With five replicas, two faulty disks and a late acknowledgement hide an entry. Only etcd's tail covers that. |
 
-The third is also why one of five replicas can restart beside two absent ones only after both have been removed. The window is
-kept small instead: one replica restarts at a time, only while all members answer, and a successor joins only afterwards, because
-that is when an operator stops the next replica.
+**Two entries for a removal.** Verified disks had been rejected before, for this counterexample: the absent member holds an unreleased
+entry that removes one of the two. Later it and one rolled-back disk rebuild from that entry, and miss the newer generation. The full disk
+failed for the same reason. The cause was that one unreleased entry could shrink the set that a rebuild needs. Now a replica first stops
+voting, and stops being a member only in the next entry, which exists only once the first is released. Each voter is thus a member of both
+neighbors, so a start entry on a majority of the head's voters is visible from whichever of the three a later rebuild begins. The cost is one
+more commit for each removal. The wrong guess was that this had "no fix short of waiting for the full disk".
+
+**Evidence** is not part of the proof, and it is as incomplete as the guard's: two block snapshots go unnoticed if the third replica
+stopped within a second of them. Its cost is also the guard's: a majority that is copied to other file systems at once waits for `recover`.
+
+**A destroyed entry still blocks a restart.** It takes damage to six files on three disks, and the guard also waited for the operator
+after evidence against a majority. A restart that skips the gap, or a leader that rewrites the chain, would accept the loss of a record
+unasked, although a backup may hold it. So the replicas name the entry, and `copy-files` or `recover` ends the wait.
+
+**SEC-19 stays.** Its remaining cases need a proxy in front of etcd, or a new CA.
 
 ## The model check
 
@@ -71,8 +95,7 @@ The search found four mistakes in the first rules:
    later, it and the full disk rebuild from it.
 4. The same holds if the head itself is unreleased, or if a leftover etcd commits during the rebuild.
 
-The last two have no fix short of waiting for the full disk. The rule stays, because it covers the plain case of a released head and
-one rolled-back disk. A disk that could not store a start entry counts as faulty, and the manual says so.
+The last two were fixed later, by the two entries for a removal.
 
 The model omits etcd's internals, blobs, single replicas and gaps during `recover`. It tolerates two outcomes. A rejection that a
 rebuild has missed can undo a recovery until its first release. And after two recoveries on different replicas, the first one can

@@ -5,22 +5,21 @@ Names omit `test_`. `L` is `test_lost_disks.py`, `O` is `test_override.py`, `R` 
 
 The harness changed. A replica's child was `sleep`, and values went straight to etcd. The child is now
 `tests/support/ledger_child.py`, which commits through the production ledger. Removal had a timeout patched to 3 s, and now
-follows a version. A file copy and a block snapshot are one fault, because nothing reads inodes. `assert_all_are_voters` also
+follows a version. `restore_disk` is a block snapshot unless a test asks for a file copy. `assert_all_are_voters` also
 requires ledger membership and a whole chain on each disk.
 
 ## Weaker outcomes
 
 | Old | New | Difference |
 | --- | --- | --- |
-| E `revocation_restart_completes_although_a_peer_fails_during_it` | E `..._during_which_a_peer_fails_completes_once_its_successor_runs`, `successor_serves_only_after_the_restarts...` | The cluster now waits for that peer or its successor, and loses nothing. [rebuild.md](rebuild.md#planned-restarts) says why. |
-| R `one_of_five_restarts_while_two_are_down` | The same | The second absent replica must have been removed too: a version or 10 s, where the first took 60 s. |
 | R `returning_replica_waits_for_the_peer_that_failed_meanwhile` | The same | The survivor's child no longer outlives the outage, because a rebuild restarts it. |
-| `test_admission.py`: `evidence_against_a_majority_of_disks_waits_for_the_operator` | O `wiped_majority_waits_for_the_recovery`, L `rebuild_waits_while_no_disk_has_a_released_entry` | Two rolled-back disks leave no evidence now. The third ledger is still merged in. |
 
 ## Equal or better outcomes
 
 | Old | New |
 | --- | --- |
+| E `revocation_restart_completes_although_a_peer_fails_during_it`, R `one_of_five_restarts_while_two_are_down` | The same, with their original triggers. Both were weaker until disks could be verified. |
+| `test_admission.py`: `evidence_against_a_majority_of_disks_waits_for_the_operator` | O `wiped_majority_waits_for_the_recovery`, L `two_rolled_back_disks_wait_for_the_operator`, `rebuild_waits_while_no_disk_has_a_released_entry` |
 | `test_disk_guard.py`: `staged_loss_*`, `two_wiped_*`, `wiped_replica_*`, `data_directory_replaced_*`, `rollback_to_before_*`, `five_replicas_keep_*` | L, with the same or nearly the same names |
 | `damaged_replica_rejoins_under_a_new_member_id` (wipe, copy, snapshot, log, database, value, guard) | L `damaged_replica_catches_up` (eight kinds, beside a quorum and at a cold start) |
 | `log_that_is_truncated_under_a_running_supervisor_does_not_vote` | L `ledger_that_is_truncated_under_a_running_supervisor_does_not_vouch` |
@@ -37,7 +36,7 @@ requires ledger membership and a whole chain on each disk.
 | O: the other five process tests | O, with "recovery" for "override" |
 | `test_admission.py` and `admission_model.py` | `test_rebuild_model.py`, `test_rebuild_rules.py`; L `disk_of_an_unrelated_cluster_is_outvoted` |
 | xfail HANG-49 | L `five_replicas_resume_after_a_removal_and_two_lost_disks` |
-| xfail HANG-50 (`upgraded_replica_resumes_while_another_is_absent`) | It tested the guard's record. The migration has the same limit. |
+| xfail HANG-50 (`upgraded_replica_resumes_while_another_is_absent`) | `tests/upgrade/test_etcd_migration.py::test_upgrade_completes_without_a_replica_that_the_previous_release_has_removed` |
 | R `last_voter_*`, `test_mounted_store.py` | R `cluster_resumes_after_a_removal_*`, `recovered_cluster_resumes_*`. Nothing renames `data/consensus` any more. |
 | R `killed_replicas_resume_with_their_member_ids` | R `killed_replicas_resume`; every start has a new member ID |
 | R xfail PROM-30 | R `survivor_answers_local_reads_after_a_restart_without_a_quorum` |
@@ -52,3 +51,7 @@ requires ledger membership and a whole chain on each disk.
 | `test_log_position_reader.py`; the parser tests of `test_etcd_wal.py` | The parsers are deleted. |
 
 `test_random_faults.py` keeps its seeds, faults and checks.
+
+Changed with the two-entry removal: `test_only_members_of_both_entries_vote` expects the further entry. In `test_rebuild_model.py`, the
+first seeds moved with the model. The mutation of `list_required_groups` became one of `is_group_covered`, which yields a loss instead of a
+wait, and that of `has_enough_ledgers` starts with a removed replica. Four mutations are new.
