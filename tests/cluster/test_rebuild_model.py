@@ -84,6 +84,12 @@ MUTATIONS = [
         Bounds(3, 3, 0, False),
         7227,
     ),
+    (
+        "get_head_voters",
+        rules.get_head_members,
+        Bounds(3, 4, 0, False, has_all_members=False),
+        12342,
+    ),
     ("list_verified_names", lambda _, summaries: set(summaries), Bounds(3, 4, **PLAIN), 65),
     ("is_group_covered", accept_one_more_unverified_member, Bounds(5, 4, **PLAIN), 131),
     ("compute_next_generation", lambda _: 2, Bounds(3, 5, **PLAIN), 13219),

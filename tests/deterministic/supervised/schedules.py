@@ -6,7 +6,7 @@ from secagg.errors import SecaggError
 from tests.deterministic import faults
 from tests.deterministic.checker import require
 from tests.deterministic.federation import Layout
-from tests.deterministic.schedules import inject_fault
+from tests.deterministic.schedules import FOREVER_SECONDS, inject_fault
 from tests.deterministic.supervised import faults as node_faults
 from tests.deterministic.supervised import procedures
 from tests.deterministic.supervised.faults import StepCrash
@@ -90,6 +90,13 @@ class FaultInjector:
         for node in generator.sample(world.nodes, count):
             self.inject_fault(self.draw_fault(node), node, generator.choice(_DURATIONS))
 
+    def inject_bursts(self, burst_count):
+        for _ in range(burst_count):
+            self.inject_random_faults()
+            seconds = self._generator.choice([0.05, 0.3, 1.0, 3.0])
+            self._world.run_for(seconds * self._generator.uniform(0.5, 1.5))
+        self.wait_for_end()
+
     def wait_for_end(self):
         self._world.on_step = lambda host, step: None
         self._world.run_for(max(0.0, self._end_time - self._world.now))
@@ -102,15 +109,68 @@ def require_progress(world):
 
 def run_rebuilds(world):
     """No operator is needed, and nothing that was released is lost."""
-    generator, injector = world.generator, FaultInjector(world)
+    generator = world.generator
     allow_lost_attempts(world)
     world.network.loss_rate = generator.choice([0, 0, 0, 0.02])
     if generator.random() < 0.9:  # Otherwise the faults interrupt the first boot.
         train_briefly(world)
-    for _ in range(generator.randint(2, 8)):
-        injector.inject_random_faults()
-        world.run_for(generator.choice([0.05, 0.3, 1.0, 3.0]) * generator.uniform(0.5, 1.5))
-    injector.wait_for_end()
+    FaultInjector(world).inject_bursts(generator.randint(2, 8))
+    if generator.random() < 0.3:  # Once every disk has caught up, any minority may fail.
+        procedures.wait_until_healed(world)
+        FaultInjector(world).inject_bursts(generator.randint(1, 4))
+    require_progress(world)
+
+
+def run_lost_replicas(world):
+    """A minority is lost for good. After 15 s, or a version, the others restart unaided."""
+    generator = world.generator
+    allow_lost_attempts(world)
+    train_briefly(world)
+    nodes = generator.sample(world.nodes, len(world.nodes))
+    for _ in range(len(nodes) // 2):
+        node = nodes.pop()
+        inject_fault(
+            world,
+            generator.choice([*STEP_FAULTS, faults.pause, faults.isolate]),
+            node,
+            FOREVER_SECONDS,
+        )
+        # The first version may have been acknowledged before the fault.
+        version = world.checker.head_version + 2
+        world.run_for(15.0, lambda version=version: world.checker.head_version >= version)
+    for _ in range(generator.randint(1, 4)):
+        if generator.random() < 0.4:
+            _draw_step_crash(world, 8)
+        for node in generator.sample(nodes, generator.randint(1, len(nodes))):
+            inject_fault(
+                world, generator.choice(RESTARTS), node, generator.choice([0.05, 0.5, 2.0])
+            )
+        world.run_for(generator.choice([0.3, 1.0, 3.0]))
+    procedures.wait_for_next_version(world)
+    world.on_step = lambda host, step: None
+    procedures.wait_until_healed(world, nodes)
+
+
+def run_rejected_recovery(world):
+    """`recover` runs on a replica that is cut off from a serving majority, without effect."""
+    generator = world.generator
+    allow_lost_attempts(world)
+    train_briefly(world)
+    procedures.wait_until_healed(world)
+    injector = FaultInjector(world)
+    node = injector.fragile_nodes[0]
+    procedures.stop_replica(world, node)
+    node.isolate(FOREVER_SECONDS)
+    procedures.repeat_command(world, node, "coordinator", "recover", node.directory.path, "--yes")
+    node.take_snapshot()
+    procedures.wait_for_next_version(world)
+    node.isolated_until = 0.0
+    crash = StepCrash(world, generator.randrange(40), generator.choice(STEP_FAULTS))
+    node.start_service()
+    procedures.wait_until_healed(world)
+    crash.disarm()
+    injector.inject_fault(node_faults.roll_back_disk, node, 0.5)
+    injector.inject_bursts(generator.randint(1, 3))
     require_progress(world)
 
 
@@ -137,18 +197,22 @@ def _draw_step_crash(world, max_step_count):
 
 
 def _finish_recovery(world):
+    generator, injector = world.generator, FaultInjector(world)
+    for _ in range(generator.choice([0, 0, 2, 4]) * (len(world.nodes) > 1)):
+        fault, node = generator.choice(RESTARTS + OUTAGES), generator.choice(world.nodes)
+        arguments = (fault, node, generator.choice(_DURATIONS))
+        world.scheduler.call_later(generator.uniform(0.0, 1.5), injector.inject_fault, *arguments)
     procedures.resume_after_recovery(world)
-    injector = FaultInjector(world)
     world.on_step = lambda host, step: None
     procedures.wait_until_healed(world)
     world.ledger.min_recovered_version = None
     procedures.wait_for_next_version(world)
     for node in injector.fragile_nodes:  # Its snapshot is from the discarded history.
         injector.inject_fault(node_faults.roll_back_disk, node, 0.5)
-    if world.generator.random() < 0.5:
+    if generator.random() < 0.5:
         for node in world.nodes:
             injector.inject_fault(faults.lose_power, node, 0.5)
-    injector.wait_for_end()
+    injector.inject_bursts(generator.randint(0, 2))
     require_progress(world)
 
 
@@ -285,6 +349,8 @@ def run_step_crash(procedure, replica_count, step_index, fault, *, is_total, log
 KINDS = {
     "rebuilds": (run_rebuilds, (1, 3, 3, 3, 3, 5, 5)),
     "rejoins": (run_rejoins, (3, 3, 5)),
+    "lost_replicas": (run_lost_replicas, (3, 3, 5)),
+    "rejected_recovery": (run_rejected_recovery, (3, 3, 5)),
     "recover": (run_recovery, (1, 3, 3, 5)),
     "restore": (run_restore, (1, 3, 3, 5)),
     "credentials": (run_credential_changes, (3, 3, 5)),
