@@ -177,6 +177,16 @@ def test_later_recovery_restores_no_discarded_version(node, backup, is_used):
     assert read_version(node) == EARLIER_VERSION
 
 
+def test_versions_that_follow_a_discarded_one_stay_discarded(node, backup):
+    roll_back_ledger(node)
+    run_recover(node, 10, accepts_disclosure=True)
+    write_records(node, {})
+
+    assert f"up to version {HEAD_VERSION} " in run_recover(node, None, [backup.path])
+
+    assert read_version(node) == 10
+
+
 def test_restore_treats_another_branch_as_discarded_versions(node, backup):
     roll_back_ledger(node)
     publish_other_version(node)

@@ -86,7 +86,7 @@ class SourceHistory:
         if self.version == other.version:
             return self.commands.keys() > other.commands.keys()
         commands = other.list_commands_beyond(self)
-        return not any(is_version_discarded(record, self.version) for record in commands)
+        return not any(is_version_discarded(record, other.version + 1) for record in commands)
 
 
 @dataclass(frozen=True)
