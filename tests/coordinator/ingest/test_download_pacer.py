@@ -83,12 +83,14 @@ def create_view(sites):
     )
 
 
-def run_downloads(sites, *, has_prefetch=True):
+def run_downloads(sites, *, has_prefetch=True, earlier_training_seconds=0.0):
     view = create_view(sites)
     for node_index in range(3):
         pacer, node_sites = DownloadPacer(), {site.index: site for site in sites[node_index::3]}
         if has_prefetch:
-            request = Site(-1, SLOW_RATE, 10, False).create_request(is_sampled=False)
+            request = Site(-1, SLOW_RATE, earlier_training_seconds, True).create_request(
+                is_sampled=False
+            )
             assert not pacer.add_request(-1, request, SLOW_RATE, view, -60.0)
         now = 0.0
         while any(site.started_at is None for site in node_sites.values()):
@@ -152,6 +154,12 @@ def test_long_trainers_and_sites_that_may_be_like_them_start_at_once():
     assert get_longest_wait(sites[:3]) <= STEP_SECONDS
     assert get_longest_wait([site for site in sites if not site.has_trained]) <= 5
     assert get_longest_wait(sites) > 20
+
+
+def test_long_trainer_outside_the_sample_protects_the_sites_that_have_never_trained():
+    sites = run_downloads(create_sites(), earlier_training_seconds=250.0)
+
+    assert get_longest_wait([site for site in sites if not site.has_trained]) <= 5
 
 
 @pytest.mark.parametrize(

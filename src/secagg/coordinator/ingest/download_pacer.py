@@ -10,7 +10,7 @@ as the longest of those. journal/download-pacing.md has the alternatives.
 
 import math
 from collections.abc import Hashable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from secagg.coordinator.ingest.messages import ModelDownload
 from secagg.coordinator.ingest.rate_reservations import RateReservations
@@ -23,6 +23,7 @@ _TRAINING_MARGIN = 1.25
 """Of a waiting site's stated training time."""
 _MIN_STATED_COUNT = 8
 """Fewer training times say too little about a site that states none."""
+_MAX_STATED_COUNT = 1000
 _MIN_RATE = 40e6
 """In bytes a second. A lower peak would relieve no node's link."""
 _SOCKET_BUFFER_BYTES = 4 * 2**20
@@ -52,17 +53,11 @@ class _WaitingDownload:
         return report_time - seconds - RATE_VARIATION * self.duration_seconds
 
 
-@dataclass
-class _AttemptState:
-    number: int = 0
-    training_seconds: dict[int, float] = field(default_factory=dict)
-    """By roster index, of the sampled sites that have stated theirs to this node."""
-    reservations: RateReservations = field(default_factory=RateReservations)
-
-
 class DownloadPacer:
     def __init__(self) -> None:
-        self._attempt = _AttemptState()
+        self._training_seconds: dict[int, float] = {}
+        """By roster index, as stated to this node in any attempt, the newest last."""
+        self._reservations = RateReservations()
         self._waiting: dict[Hashable, _WaitingDownload] = {}
         self._slow_downloads: dict[Hashable, _SlowDownload] = {}
         """They include prefetches, because their sites may be sampled before they end."""
@@ -71,10 +66,8 @@ class DownloadPacer:
         self, key: Hashable, request: ModelDownload, rate: int, view: StateView, now: float
     ) -> bool:
         """Return whether the download must wait until `select_downloads` returns its key."""
-        if (attempt := view.state.attempt) is not None and attempt.number != self._attempt.number:
-            self._attempt = _AttemptState(attempt.number)
-        if request.is_sampled and request.training_seconds:
-            self._attempt.training_seconds[request.site_index] = request.training_seconds
+        self._record_training_time(request)
+        attempt = view.state.attempt
         settings, download = view.state.current_settings, _WaitingDownload(request, rate)
         self._slow_downloads = {
             item_key: item
@@ -94,6 +87,13 @@ class DownloadPacer:
             return False
         self._waiting[key] = download
         return True
+
+    def _record_training_time(self, request: ModelDownload) -> None:
+        if request.training_seconds:
+            self._training_seconds.pop(request.site_index, None)
+            self._training_seconds[request.site_index] = request.training_seconds
+            if len(self._training_seconds) > _MAX_STATED_COUNT:
+                del self._training_seconds[next(iter(self._training_seconds))]
 
     def remove_request(self, key: Hashable) -> None:
         self._waiting.pop(key, None)
@@ -127,7 +127,7 @@ class DownloadPacer:
         if view.run is None:
             return now
         attempt, positions = view.run.attempt, view.run.context.position_by_index
-        stated_seconds = sorted(self._attempt.training_seconds.values()) or [0.0]
+        stated_seconds = sorted(self._training_seconds.values()) or [0.0]
         stall_seconds = 2 * attempt.settings.liveness_timeout_seconds
         last_report_time, unstated_count = now, 0
         for download in sorted(self._slow_downloads.values(), key=lambda item: -item.ends_at):
@@ -153,7 +153,7 @@ class DownloadPacer:
     def select_downloads(self, view: StateView, now: float) -> list[Hashable]:
         """Return the keys of the waiting downloads that start now."""
         last_report_time = self._estimate_last_report(view, now)
-        stated_seconds = self._attempt.training_seconds.values()
+        stated_seconds = self._training_seconds.values()
         assumed_seconds = (
             max(stated_seconds) if len(stated_seconds) >= _MIN_STATED_COUNT else math.inf
         )
@@ -162,7 +162,7 @@ class DownloadPacer:
             return download.get_latest_start(last_report_time, assumed_seconds)
 
         waiting = sorted(self._waiting.items(), key=lambda item: get_latest_start(item[1]))
-        reservations, node_rate, due_count = self._attempt.reservations, _MIN_RATE, 0
+        reservations, node_rate, due_count = self._reservations, _MIN_RATE, 0
         if not self._awaits_requests(view, now):
             # The lowest constant rate at which each download starts by its latest start.
             due_count = sum(get_latest_start(download) <= now for _, download in waiting)
