@@ -1,8 +1,6 @@
 """Replication to distant replicas, over real TLS connections: pulls, ranges and rebuilt models."""
 
 import asyncio
-import socket
-import struct
 from collections import Counter
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -15,7 +13,7 @@ from aiohttp import web
 from secagg.coordinator import blob_pull
 from secagg.coordinator.blob_pull import PULL_PATH
 from secagg.coordinator.blob_stream import BlobStream
-from secagg.coordinator.distances import MAX_STREAM_COUNT, Distances, read_round_trip_seconds
+from secagg.coordinator.distances import MAX_STREAM_COUNT, Distances
 from secagg.coordinator.peers import Peers
 from secagg.coordinator.range_download import RANGE_BYTES
 from secagg.protocol.vector.delta import create_delta
@@ -35,14 +33,10 @@ BASE_BLOB, MODEL_BLOB = create_blob_ref(0, BASE), create_blob_ref(ATTEMPT, MODEL
 DELTA_BLOB = create_blob_ref(ATTEMPT, DELTA)
 
 
-def create_connection(round_trip_seconds):
-    return Mock(getsockopt=lambda *_: struct.pack("148xI", round(round_trip_seconds * 1e6)))
-
-
 def create_distances(seconds_by_name):
     distances = Distances()
     for name, seconds in seconds_by_name.items():
-        distances._connections[name] = create_connection(seconds)
+        distances.set_round_trip_seconds(name, seconds)
     return distances
 
 
@@ -194,16 +188,39 @@ def test_stream_count_follows_the_round_trip(seconds, expected_count):
     assert create_distances({"peer": seconds}).get_stream_count("peer") == expected_count
 
 
-def test_kernel_reports_the_round_trip_of_an_open_connection():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        with socket.create_connection(listener.getsockname()) as connection:
-            assert 0 < read_round_trip_seconds(connection) < 1
-        assert read_round_trip_seconds(connection) == read_round_trip_seconds(listener) == 0
+def exchange_pings(monkeypatch, round_trips):
+    """Return the measured round trip after each pong, and the time of the last one."""
+    distances, clock, results = Distances(), SimpleNamespace(now=0.0), []
+    monkeypatch.setattr("secagg.coordinator.distances.get_monotonic_time", lambda: clock.now)
+    for seconds in round_trips:
+        while (payload := distances.create_ping("peer")) is None:
+            clock.now += 0.5
+        clock.now += seconds
+        distances.record_pong("peer", payload)
+        distances.record_pong("peer", b"")
+        results.append(distances.get_round_trip_seconds("peer"))
+    return results, clock.now
+
+
+def test_first_pings_follow_each_other_at_once(monkeypatch):
+    results, seconds = exchange_pings(monkeypatch, [0.09, 0.08, 0.1, 0.2])
+
+    assert results == pytest.approx([0, 0, 0, 0.08])
+    assert seconds < 0.5
+
+
+def test_minutes_of_load_make_no_replica_distant_but_a_longer_route_does(monkeypatch):
+    results, seconds = exchange_pings(monkeypatch, [0.001] * 4 + [0.05] * 64)
+
+    assert results == pytest.approx([0] * 67 + [0.05])
+    assert 900 < seconds < 1800
 
 
 def test_nearest_replica_precedes_the_other_followers():
     replicas = [SimpleNamespace(name=name) for name in "abc"]
     peers = Peers(SimpleNamespace(name="a", replicas=replicas), None)
-    with peers.distances.track_connection("b", create_connection(0.15)):
-        assert [node.name for node in peers.list_replicas()] == ["a", "c", "b"]
     assert [node.name for node in peers.list_replicas()] == ["a", "b", "c"]
+
+    peers.distances.set_round_trip_seconds("b", 0.15)
+
+    assert [node.name for node in peers.list_replicas()] == ["a", "c", "b"]

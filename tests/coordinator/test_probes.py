@@ -82,8 +82,10 @@ def create_disk_services(data_directory):
     return SimpleNamespace(
         directory=SimpleNamespace(data_directory=data_directory),
         follower=SimpleNamespace(state=None),
+        links=None,
+        peers=None,
         staging=Staging(data_directory / "staging"),
-        health=Mock(report=SimpleNamespace(disk_seconds=0.0)),
+        health=Mock(report=SimpleNamespace(disk_seconds=0.0, failure="")),
     )
 
 
@@ -106,55 +108,6 @@ def test_disk_probe_includes_a_stall_of_the_staging_directory(tmp_path):
     asyncio.run(node_probes._time_probe("disk_seconds", node_probes._write_disk()))
 
     assert outcomes == [True]
-
-
-def run_idle_day(monkeypatch, path, distance_seconds=0.0):
-    """Return the results of one path of three replicas, and the bytes of all six with overhead."""
-    clock = SimpleNamespace(now=0.0)
-    monkeypatch.setattr(probes, "get_monotonic_time", lambda: clock.now)
-
-    async def measure_rates():
-        rates = []
-        while clock.now < 86_400:
-            rates.append(
-                await path._probe.measure_rate(
-                    REQUIRED_RATE, distance_seconds=distance_seconds, idle_period_seconds=360.0
-                )
-            )
-            clock.now += 2.0
-        return rates
-
-    return asyncio.run(measure_rates()), 6 * sum(size + 600 for size in path.sizes)
-
-
-@pytest.mark.parametrize("latency_seconds", [0.001, 0.4])
-def test_idle_probes_send_less_than_one_gigabyte_a_day(monkeypatch, latency_seconds):
-    rates, byte_count = run_idle_day(monkeypatch, SimulatedPath(100e6, latency_seconds))
-
-    assert min(rates) >= REQUIRED_RATE
-    assert byte_count < 0.5e9
-
-
-def test_idle_path_that_stays_slow_is_measured_at_the_idle_period(monkeypatch):
-    path = SimulatedPath(1.25e6, 0.001)
-
-    rates, _ = run_idle_day(monkeypatch, path)
-
-    assert max(rates) < REQUIRED_RATE
-    assert 240 <= path.sizes.count(REQUIRED_RATE * PROBE_SECONDS) < 300
-
-
-def test_idle_probe_notices_a_silent_peer_and_its_return_at_once():
-    path = SimulatedPath(100e6, 0.001)
-
-    def measure_rate():
-        return asyncio.run(path._probe.measure_rate(REQUIRED_RATE, idle_period_seconds=360.0))
-
-    assert measure_rate() >= REQUIRED_RATE
-    path.latency_seconds = PROBE_SECONDS
-    assert measure_rate() == 0
-    path.latency_seconds = 0.001
-    assert measure_rate() >= REQUIRED_RATE
 
 
 @pytest.mark.parametrize(("link_rate", "is_sufficient"), [(37e6, True), (1.25e6, False)])

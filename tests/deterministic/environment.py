@@ -165,7 +165,8 @@ class ProcessGlobal:
 
 
 def _replace_traffic_counters(patch):
-    patch.setattr(health_reporter, "server_traffic", ProcessGlobal("server_traffic"))
+    for module in (health_reporter, http):
+        patch.setattr(module, "server_traffic", ProcessGlobal("server_traffic"))
     for module in (health_reporter, client):
         patch.setattr(module, "client_traffic", ProcessGlobal("client_traffic"))
 

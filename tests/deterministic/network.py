@@ -141,7 +141,7 @@ class Transport(asyncio.Transport):
         self._create_protocol, self._protocol, self._handshake = create_protocol, None, None
         self._user_timeout_seconds = user_timeout_seconds
         self._unsent, self._unread = deque(), deque()
-        self._unsent_size = self._window_size = 0
+        self._unsent_size = self._window_size = self._uncounted_size = 0
         self._free_at = self._last_arrival_at = self._blocked_seconds = 0.0
         self._is_sending = self._is_writing_paused = self._is_reading_paused = False
         self._is_closed = self._is_reset = False
@@ -216,7 +216,8 @@ class Transport(asyncio.Transport):
         self._unsent_size -= len(segment)
         self._window_size += len(segment)
         if self._handshake is None:
-            self.loop.server_traffic.sent_bytes += len(segment)
+            self.loop.server_traffic.sent_bytes += max(0, len(segment) - self._uncounted_size)
+            self._uncounted_size = max(0, self._uncounted_size - len(segment))
         return segment
 
     def _resume_writing(self):
@@ -235,6 +236,9 @@ class Transport(asyncio.Transport):
             self.loop.call_soon(self._read_segments)
         else:
             self.loop.call_later(self._batcher.get_delay_seconds(), self._read_segments)
+
+    def exclude_from_traffic(self, size):
+        self._uncounted_size = size
 
     def set_read_batcher(self, batcher):
         self._batcher = batcher

@@ -7,9 +7,10 @@ import pytest
 from secagg.coordinator import blob_pull, range_download, replication
 from secagg.coordinator.distances import Distances
 from secagg.coordinator.probes import Probes
+from tests.deterministic import faults
 from tests.deterministic.environment import get_process_loop
 from tests.deterministic.federation import Layout
-from tests.deterministic.schedules import run_schedule
+from tests.deterministic.schedules import inject_fault, run_schedule, select_node
 from tests.deterministic.world import open_world
 
 
@@ -53,5 +54,30 @@ def test_idle_cluster_sends_few_probe_bytes_and_degrades_no_node(monkeypatch):
 
         assert world.phase == "idle"
         assert not world.degraded_names
-    assert len(sizes) >= 500
-    assert sum(size > 1 for size in sizes) <= 6
+    assert len(sizes) <= 6
+
+
+@pytest.mark.parametrize("fault", [faults.slow_down_disk, faults.fill_disk, faults.cut_off_peers])
+def test_idle_cluster_finds_a_fault_and_its_end(fault):
+    with open_world(0, Layout(round_seconds=600, back_to_back=False)) as world:
+        world.wait_for_version(1, 600)
+        world.run_for(20)
+        node = select_node(world, is_leader=False)
+        inject_fault(world, fault, node, 80)
+
+        assert world.run_for(75, lambda: node not in world.nodes_by_site.values())
+        assert world.degraded_names <= {node.name}
+        assert world.run_for(200, lambda: node in world.nodes_by_site.values())
+        assert world.phase == "idle"
+
+
+def test_link_that_slows_down_between_attempts_is_found_before_the_next():
+    layout = Layout(round_seconds=120, back_to_back=False, parameter_count=2**17)
+    with open_world(0, layout) as world:
+        world.wait_for_version(1, 120)
+        world.run_for(20)
+        leader = world.leader
+        inject_fault(world, faults.slow_down_link, leader, 600)
+
+        assert world.run_for(120, lambda: world.phase != "idle")
+        assert world.leader is not leader

@@ -146,6 +146,15 @@ def test_load_and_common_faults_make_no_node_slow(faults):
     assert find_slow_nodes(create_samples(THREE, **faults), THREE) == {}
 
 
+@pytest.mark.parametrize(("receiver_name", "is_slow"), [("b", False), ("a", True)])
+def test_blobs_that_a_peer_receives_show_that_their_sender_is_busy(receiver_name, is_slow):
+    samples = create_samples(THREE, **throttle(a=10))
+    worker = HealthReport(body_rates={"a": WORKLOAD.node_rate})
+    samples[receiver_name] = NodeSample(samples[receiver_name].core, [worker])
+
+    assert bool(find_slow_nodes(samples, THREE)) is is_slow
+
+
 def test_one_broken_path_implicates_neither_end():
     samples = create_samples(THREE)
     samples["a"].core.probe_rates["b"] = samples["b"].core.probe_rates["a"] = 0.0

@@ -152,12 +152,32 @@ def test_site_that_has_left_the_failed_node_gets_no_second_failover(
 @pytest.mark.parametrize(("is_stall", "expected_time"), [(False, 16.5), (True, 25.0)])
 def test_second_failure_extends_the_lease_of_a_moving_site(is_stall, expected_time):
     presence = create_presence(Phase.UPLOAD)
+    presence.connect_site("other", SITE + 1, 0.0)
     presence.suspend_link("link", 1.0)
     presence.disconnect_site("link", SITE, Departure.MOVED, 2.0)
 
-    presence.suspend_all_links(8.0) if is_stall else presence.disconnect_link("other", 8.0)
+    if is_stall:
+        presence.suspend_all_links(8.0)
+    for now in () if is_stall else (8.0, 12.0):  # Only the first loss of a link counts.
+        presence.disconnect_link("other", now)
+        presence.connect_site("other", SITE + 1, now)
 
-    assert_lease_expires_at(presence, expected_time)
+    assert presence.is_awaited(SITE, expected_time - 0.01)
+    assert not presence.is_awaited(SITE, expected_time + 0.01)
+
+
+@pytest.mark.parametrize(("has_unlinked_node", "expected_time"), [(False, 9.0), (True, 17.0)])
+def test_handover_awaits_only_sites_that_are_reconnecting(has_unlinked_node, expected_time):
+    presence = Presence(create_state(Phase.UPLOAD, attempt_count=1), 0.0)
+    if has_unlinked_node:
+        presence.expect_unreported_sites(0.0)
+    presence.connect_site("link", SITE + 1, 0.1)
+    presence.disconnect_site("link", SITE + 1, Departure.MOVED, 0.5)
+    presence.complete_handover(0.5)
+
+    for index in (SITE, SITE + 1):
+        assert presence.is_awaited(index, expected_time - 0.01)
+        assert not presence.is_awaited(index, expected_time + 0.01)
 
 
 def test_site_that_keeps_moving_extends_a_failover_once():

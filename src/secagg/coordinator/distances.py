@@ -1,14 +1,15 @@
 """The round-trip time to each replica, and what follows from it for transfers and probes.
 
-The kernel measures it on this process's link to the replica, so neither a busy process nor a short
-queue changes it. `journal/regions.md` has the measurements behind the constants.
+Each process sends WebSocket pings on its link to the replica, because the kernel's measurement
+would end at a TCP proxy. The smallest of many samples excludes busy processes and short queues.
+`journal/regions.md` has the measurements behind the constants.
 """
 
-import contextlib
 import math
-import socket
 import struct
-from collections.abc import Iterator
+from collections import defaultdict, deque
+
+from secagg.concurrency import get_monotonic_time
 
 MAX_STREAM_COUNT = 32
 _STREAM_WINDOW_BYTES = 56_000
@@ -18,35 +19,47 @@ _MIN_DISTANT_SECONDS = 0.005
 """Data centers of one region are closer, and their links lose almost no packets."""
 _MAX_ROUND_TRIP_SECONDS = 0.4
 """More is a standing queue, not distance."""
-_MIN_RTT_FIELD = struct.Struct("148xI")
-"""`tcpi_min_rtt` of Linux's `struct tcp_info`: microseconds, the minimum of the last 300 s."""
-
-
-def read_round_trip_seconds(connection: socket.socket | None) -> float:
-    """Return 0 if the kernel has no measurement."""
-    if connection is not None:
-        with contextlib.suppress(OSError, ValueError, struct.error):
-            info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _MIN_RTT_FIELD.size)
-            microseconds: int = _MIN_RTT_FIELD.unpack(info)[0]
-            return 0.0 if microseconds == 2**32 - 1 else microseconds / 1e6
-    return 0.0
+_MIN_SAMPLE_COUNT = 4
+"""These pings follow each other at once. Fewer samples say too little about a busy process."""
+_MAX_SAMPLE_COUNT = 64
+_PING_INTERVAL_STEP_SECONDS = 0.5
+"""Each sample lengthens the interval by this much, so the samples finally span half an hour."""
+_PING_FORMAT = struct.Struct("d")
 
 
 class Distances:
     def __init__(self) -> None:
-        self._connections: dict[str, socket.socket | None] = {}
+        self._samples: dict[str, deque[float]] = defaultdict(
+            lambda: deque(maxlen=_MAX_SAMPLE_COUNT)
+        )
+        """They outlast a link, whose replacement may begin in a queue."""
+        self._seconds_by_name: dict[str, float] = {}
+        self._next_ping_times: dict[str, float] = {}
 
-    @contextlib.contextmanager
-    def track_connection(self, name: str, connection: socket.socket | None) -> Iterator[None]:
-        self._connections[name] = connection
-        try:
-            yield
-        finally:
-            del self._connections[name]
+    def create_ping(self, name: str) -> bytes | None:
+        """Return the payload of a ping to the replica, if one is due."""
+        if (now := get_monotonic_time()) < self._next_ping_times.get(name, now):
+            return None
+        sample_count = max(len(self._samples[name]), 1)
+        self._next_ping_times[name] = now + _PING_INTERVAL_STEP_SECONDS * sample_count
+        return _PING_FORMAT.pack(now)
+
+    def record_pong(self, name: str, payload: bytes) -> None:
+        if len(payload) != _PING_FORMAT.size:
+            return  # RFC 6455 allows unsolicited pongs.
+        samples = self._samples[name]
+        samples.append(get_monotonic_time() - _PING_FORMAT.unpack(payload)[0])
+        if len(samples) >= _MIN_SAMPLE_COUNT:
+            self.set_round_trip_seconds(name, min(samples))
+        else:
+            self._next_ping_times.pop(name, None)
+
+    def set_round_trip_seconds(self, name: str, seconds: float) -> None:
+        self._seconds_by_name[name] = seconds
 
     def get_round_trip_seconds(self, name: str) -> float:
-        """Return 0 unless the node is a distant replica to which this process has a link."""
-        seconds = read_round_trip_seconds(self._connections.get(name))
+        """Return 0 unless the node is a distant replica."""
+        seconds = self._seconds_by_name.get(name, 0.0)
         return min(seconds, _MAX_ROUND_TRIP_SECONDS) if seconds >= _MIN_DISTANT_SECONDS else 0.0
 
     def is_distant(self, name: str) -> bool:

@@ -1,6 +1,7 @@
 """One process's measurements, which its links carry to the judge on every replica."""
 
 import time
+from collections.abc import Collection
 from typing import Any
 
 from msgspec.structs import replace
@@ -8,17 +9,21 @@ from msgspec.structs import replace
 from secagg.concurrency import get_monotonic_time
 from secagg.coordinator.path_latencies import PathLatencies
 from secagg.protocol.health import HealthReport
-from secagg.transport.traffic import TrafficCounter, client_traffic, server_traffic
+from secagg.transport.traffic import client_traffic, server_traffic
 
 
 class HealthReporter:
     def __init__(self) -> None:
         self.report = HealthReport()
         self.latencies = PathLatencies()
-        self.probe_traffic = TrafficCounter()
+        self.received_probe_bytes = 0
         """Probes are no evidence that a node is busy with the round."""
+        self.suspected_names: Collection[str] = ()
+        """The nodes that this replica's judge suspects, or counts as lost."""
+        self._is_idle = False
         self._failed_at = self._sampled_at = get_monotonic_time()
         self._totals = self._read_totals()
+        self._body_bytes = server_traffic.count_body_bytes()
 
     def report_failure(self, cause: str) -> None:
         """Repeat the call while the failure lasts. Each one counts for one probe interval."""
@@ -28,12 +33,20 @@ class HealthReporter:
     def set_measurements(self, **values: Any) -> None:
         self.report = replace(self.report, **values)
 
+    def set_idle(self, is_idle: bool) -> None:
+        """Only a slow probe needs the rates, so an idle core's report stays unchanged."""
+        if is_idle != self._is_idle:
+            self._is_idle = is_idle
+            self._totals, self._sampled_at = self._read_totals(), get_monotonic_time()
+            self._body_bytes = server_traffic.count_body_bytes()
+            self.set_measurements(**dict.fromkeys(self._totals, 0.0), body_rates={})
+
     def _read_totals(self) -> dict[str, float]:
         """Return the completed work, by the field of `HealthReport` that holds its rate."""
-        server, client, probes = server_traffic, client_traffic, self.probe_traffic
+        received_bytes = server_traffic.received_bytes + client_traffic.received_bytes
         return {
-            "received_rate": server.received_bytes + client.received_bytes - probes.received_bytes,
-            "sent_rate": server.sent_bytes + client.sent_bytes - probes.sent_bytes,
+            "received_rate": received_bytes - self.received_probe_bytes,
+            "sent_rate": server_traffic.sent_bytes,
             "cpu_load": time.process_time(),
         }
 
@@ -41,9 +54,12 @@ class HealthReporter:
         now = get_monotonic_time()
         if self.report.failure and now - self._failed_at > 1.5 * interval_seconds:
             self.set_measurements(failure="")
-        if (seconds := now - self._sampled_at) >= interval_seconds:
+        if not self._is_idle and (seconds := now - self._sampled_at) >= interval_seconds:
             previous, self._totals, self._sampled_at = self._totals, self._read_totals(), now
+            previous_bodies, self._body_bytes = self._body_bytes, server_traffic.count_body_bytes()
+            new_bytes = self._body_bytes - previous_bodies
             self.set_measurements(
-                **{key: max(0, self._totals[key] - previous[key]) / seconds for key in previous}
+                **{key: max(0, self._totals[key] - previous[key]) / seconds for key in previous},
+                body_rates={name: count / seconds for name, count in new_bytes.items()},
             )
         return self.report

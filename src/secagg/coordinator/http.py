@@ -1,6 +1,7 @@
 """The HTTP server of every port: error responses, parameter parsing and ranged bodies."""
 
 import asyncio
+import functools
 import logging
 from collections.abc import Awaitable, Callable, Iterable
 from operator import methodcaller
@@ -10,10 +11,12 @@ import aiohttp
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
+from cryptography import x509
 
 from secagg.concurrency import open_in_thread
 from secagg.coordinator.request_body import close_after_bypass
 from secagg.errors import ConfigurationError, SecaggError, UnavailableError
+from secagg.identity.certificates import parse_subject
 from secagg.identity.revocations import RevocationSet
 from secagg.identity.server_tls import ServerCredentials
 from secagg.protocol.wire import DIGEST_BYTES, BytesLike, encode
@@ -23,6 +26,7 @@ from secagg.transport.client import CHUNK_BYTES, read_limited
 from secagg.transport.errors import HTTP_STATUS_BY_CODE, ErrorBody, ErrorCode, RequestError
 from secagg.transport.listeners import create_listener
 from secagg.transport.tls_server import accept_forever
+from secagg.transport.traffic import server_traffic
 
 logger = logging.getLogger(__name__)
 
@@ -83,6 +87,23 @@ def _create_revocation_check(revocations: RevocationSet) -> Middleware:
     return refuse_revoked_key
 
 
+@functools.lru_cache(maxsize=64)
+def _find_node_name(certificate: bytes) -> str | None:
+    role, name = parse_subject(x509.load_der_x509_certificate(certificate).subject)
+    return name if role == "node" else None
+
+
+@web.middleware
+async def _count_peer_bodies(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """A large body shows that its sender is busy, which only the receiver can measure."""
+    certificate = request.get_extra_info("peer_certificate")
+    is_arriving = certificate and not request.content.is_eof()
+    if not (is_arriving and (name := _find_node_name(certificate))):
+        return await handler(request)
+    with server_traffic.track_body(name, request.content):
+        return await handler(request)
+
+
 async def serve_forever(
     routes: Iterable[web.AbstractRouteDef],
     host: str,
@@ -97,6 +118,7 @@ async def serve_forever(
         middlewares=[
             _render_errors,
             _create_revocation_check(credentials.revocations),
+            _count_peer_bodies,
             *middlewares,
         ]
     )

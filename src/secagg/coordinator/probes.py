@@ -9,7 +9,7 @@ import functools
 import math
 import time
 from collections.abc import Awaitable, Callable, Coroutine
-from typing import Any, NoReturn
+from typing import Any, NoReturn, cast
 
 from aiohttp import web
 
@@ -22,20 +22,22 @@ from secagg.concurrency import (
 from secagg.configuration import NodeAddress
 from secagg.coordinator.health_reporter import HealthReporter
 from secagg.coordinator.http import parse_integer, send_bytes
+from secagg.coordinator.probe_schedule import ProbeSchedule
 from secagg.coordinator.services import NodeServices
 from secagg.errors import SecaggError
 from secagg.protocol.health import CPU_STEP_SECONDS, MAX_PROBE_BYTES, PROBE_SECONDS
 from secagg.protocol.vector.model import split_range
 from secagg.storage.files import sync_probe_file
 from secagg.storage.store import Store
+from secagg.transport.tls_server import TlsTransport
 
 _PROBE_PATH = "/v1/probe"
 _SHORT_PROBE_BYTES = 128 * 1024
 _STEP_SECONDS = PROBE_SECONDS / 8
 _FULL_PROBE_VALID_SECONDS = 60.0
-_PING_BYTES = 1
-_IDLE_SECONDS_PER_PATH = 60.0
-"""An idle cluster as a whole sends one short download in this time: 190 MB a day."""
+_IDLE_PERIOD_SECONDS = 60.0
+_IDLE_SECONDS_PER_PATH = 180.0
+"""An idle cluster as a whole sends one short download in this time: 63 MB a day."""
 _IDLE_FULL_PROBE_VALID_SECONDS = 86_400.0
 _SLOW_PATH_BACKOFF_FRACTION = 0.1
 _DISTANCE_ROUND_TRIP_COUNT = 12
@@ -48,7 +50,8 @@ def create_probe_route(health: HealthReporter) -> web.RouteDef:
 
     async def send_probe(request: web.Request) -> web.StreamResponse:
         size = parse_integer(request, "size", maximum=MAX_PROBE_BYTES)
-        health.probe_traffic.sent_bytes += size
+        if request.transport is not None:
+            cast(TlsTransport, request.transport).exclude_from_traffic(size)
         return await send_bytes(request, zeros[:size])
 
     return web.get(_PROBE_PATH, send_probe)
@@ -78,53 +81,19 @@ class PathProbe:
     """Measures one peer's rate. `measure_download` returns the rate of a download of a given size.
 
     A short download understates the rate of a long path. A full one then corrects it, and its
-    result stands for as long as the short one takes about the same time. Without an open attempt,
-    most probes only check that the peer answers.
+    result stands for as long as the short one takes about the same time.
     """
 
     def __init__(self, measure_download: Callable[[int], Awaitable[float]]) -> None:
         self._measure_download = measure_download
-        self._short_seconds = self._full_rate = self._last_rate = 0.0
-        self._full_measured_at = self._measured_at = -math.inf
-        self._slow_since: float | None = None
-        """The first of the consecutive measurements below the required rate."""
+        self._short_seconds = self._full_rate = 0.0
+        self._full_measured_at = -math.inf
 
     async def measure_rate(
-        self,
-        required_rate: float,
-        *,
-        distance_seconds: float = 0.0,
-        idle_period_seconds: float | None = None,
+        self, required_rate: float, *, distance_seconds: float = 0.0, is_idle: bool = False
     ) -> float:
-        """A download may take `distance_seconds` longer than `PROBE_SECONDS`.
-
-        `idle_period_seconds` is the most time between downloads, or None in an open attempt.
-        """
-        now, is_idle = get_monotonic_time(), idle_period_seconds is not None
-        if idle_period_seconds is not None and not self._is_due(idle_period_seconds, now):
-            if await self._measure_download(_PING_BYTES) > 0:
-                return self._last_rate
-            rate = 0.0
-        else:
-            valid_seconds = _IDLE_FULL_PROBE_VALID_SECONDS if is_idle else _FULL_PROBE_VALID_SECONDS
-            rate = await self._measure_transfers(required_rate, distance_seconds, valid_seconds)
-        if rate >= required_rate or rate == 0:
-            self._slow_since = None
-        elif self._slow_since is None:
-            self._slow_since = now
-        self._last_rate, self._measured_at = rate, now
-        return rate
-
-    def _is_due(self, idle_period_seconds: float, now: float) -> bool:
-        """A silent path costs no bytes. One that stays slow is measured ever more rarely."""
-        if self._slow_since is not None:
-            backoff_seconds = _SLOW_PATH_BACKOFF_FRACTION * (now - self._slow_since)
-            idle_period_seconds = min(idle_period_seconds, backoff_seconds)
-        return self._last_rate == 0 or now >= self._measured_at + idle_period_seconds
-
-    async def _measure_transfers(
-        self, required_rate: float, distance_seconds: float, valid_seconds: float
-    ) -> float:
+        """A download may take `distance_seconds` longer than `PROBE_SECONDS`."""
+        valid_seconds = _IDLE_FULL_PROBE_VALID_SECONDS if is_idle else _FULL_PROBE_VALID_SECONDS
         full_size = int(required_rate * PROBE_SECONDS)
         short_size = min(_SHORT_PROBE_BYTES, full_size)
         distance_factor = 1 + distance_seconds / PROBE_SECONDS
@@ -148,39 +117,36 @@ class Probes:
         self._services, self._store = services, store
         self._health = services.health
         self._paths: dict[NodeAddress, PathProbe] = {}
+        self._degraded_since: dict[str, float] = {}
         self._replication_stall_seconds = 0.0
+        self._schedule = ProbeSchedule(services.links, services.peers)
 
     async def run(self) -> NoReturn:
         probes = [
             self._probe_cpu,
-            self._probe_paths,
             self._check_replication,
             lambda: self._time_probe("disk_seconds", self._write_disk()),
         ]
         if (store := self._store) is not None:
             probes.append(lambda: self._time_probe("store_seconds", self._read_store(store)))
-        await run_until_first_raises(*map(self._repeat_probe, probes))
+        schedule, replica_count = self._schedule, len(self._services.config.replicas)
+        await run_until_first_raises(
+            schedule.run(),
+            *(schedule.repeat_probe(probe, lambda: _IDLE_PERIOD_SECONDS) for probe in probes),
+            schedule.repeat_probe(
+                self._probe_paths,
+                lambda: _IDLE_SECONDS_PER_PATH * max(len(self._paths), 1) * replica_count,
+                _SLOW_PATH_BACKOFF_FRACTION,
+            ),
+        )
 
-    async def _repeat_probe(self, probe: Callable[[], Awaitable[None]]) -> NoReturn:
-        follower = self._services.follower
-
-        def has_new_interval() -> bool:
-            """The judge would count one old result as several."""
-            return follower.workload.interval_seconds != interval_seconds
-
-        await follower.changed.wait_until(lambda: follower.state)
-        while True:
-            interval_seconds = follower.workload.interval_seconds
-            next_time = get_monotonic_time() + interval_seconds
-            await probe()
-            await follower.changed.wait_until(has_new_interval, next_time - get_monotonic_time())
-
-    async def _probe_cpu(self) -> None:
+    async def _probe_cpu(self) -> bool:
         seconds, cpu_seconds = await measure_cpu_step()
         self._health.set_measurements(step_seconds=seconds, step_cpu_seconds=cpu_seconds)
+        return seconds <= CPU_STEP_SECONDS
 
-    async def _check_replication(self) -> None:
-        services, workload = self._services, self._services.follower.workload
+    async def _check_replication(self) -> bool:
+        services, workload = self._services, self._services.links.workload
         blocked_count = len(services.blobs.progress.take_blocked_names())
         if len(services.config.replicas) - blocked_count < services.peers.majority_size:
             self._replication_stall_seconds += workload.interval_seconds
@@ -188,8 +154,9 @@ class Probes:
             self._replication_stall_seconds = 0.0
         is_stalled = self._replication_stall_seconds > workload.stall_seconds
         self._health.set_measurements(is_replication_stalled=is_stalled)
+        return not self._replication_stall_seconds
 
-    async def _time_probe(self, field_name: str, probe: Coroutine[Any, Any, bool]) -> None:
+    async def _time_probe(self, field_name: str, probe: Coroutine[Any, Any, bool]) -> bool:
         """A probe that is still running counts once it has outlasted the previous one."""
         seconds = 0.0
 
@@ -203,6 +170,7 @@ class Probes:
 
         has_succeeded = await run_until_first_returns(probe, count_steps())
         self._health.set_measurements(**{field_name: seconds if has_succeeded else math.inf})
+        return has_succeeded and seconds <= PROBE_SECONDS and not self._health.report.failure
 
     async def _write_disk(self) -> bool:
         path = self._services.directory.data_directory / "fsync-probe"
@@ -233,8 +201,8 @@ class Probes:
             return True
         return False
 
-    async def _probe_paths(self) -> None:
-        config, required_rate = self._services.config, self._services.follower.workload.flow_rate
+    async def _probe_paths(self) -> bool:
+        config, required_rate = self._services.config, self._services.links.workload.flow_rate
         linked_nodes = self._services.peers.linked_nodes if config.is_replica else ()
         self._paths = {
             node: self._paths.get(node) or PathProbe(functools.partial(self._download, node))
@@ -242,14 +210,14 @@ class Probes:
             if node.name != config.name
         }
         self._health.latencies.keep_paths({node.name for node in self._paths})
-        state, path_count = self._services.follower.state, len(self._paths) * len(config.replicas)
-        is_idle = state is not None and state.attempt is None
 
-        async def probe_path(peer: NodeAddress, path: PathProbe) -> None:
+        async def probe_path(peer: NodeAddress, path: PathProbe) -> bool:
+            if self._has_new_verdict(peer.name) or self._has_new_verdict(config.name):
+                return False
             rate = await path.measure_rate(
                 required_rate,
                 distance_seconds=self._get_distance_seconds(peer),
-                idle_period_seconds=_IDLE_SECONDS_PER_PATH * path_count if is_idle else None,
+                is_idle=not self._schedule.is_attempt_open,
             )
             rates = self._health.report.probe_rates | {peer.name: rate}
             self._health.set_measurements(
@@ -257,8 +225,17 @@ class Probes:
                     node.name: rates[node.name] for node in self._paths if node.name in rates
                 }
             )
+            return rate >= required_rate
 
-        await asyncio.gather(*(probe_path(node, path) for node, path in self._paths.items()))
+        return all(await asyncio.gather(*(probe_path(*item) for item in self._paths.items())))
+
+    def _has_new_verdict(self, name: str) -> bool:
+        """A slow link needs all of its rate to tell the node's sites, so its probes pause."""
+        if name not in self._services.peers.degradations:
+            self._degraded_since.pop(name, None)
+            return False
+        now, workload = get_monotonic_time(), self._services.links.workload
+        return now < self._degraded_since.setdefault(name, now) + workload.confirmation_seconds
 
     def _get_distance_seconds(self, node: NodeAddress) -> float:
         round_trip_seconds = self._services.peers.distances.get_round_trip_seconds(node.name)
@@ -282,7 +259,7 @@ class Probes:
                     latency_seconds = min(latency_seconds, get_monotonic_time() - started_at)
                     async for chunk in response.content.iter_any():
                         byte_count += len(chunk)
-                        self._health.probe_traffic.received_bytes += len(chunk)
+                        self._health.received_probe_bytes += len(chunk)
 
         async def receive_parts() -> None:
             parts = split_range(size, math.ceil(size / stream_count))

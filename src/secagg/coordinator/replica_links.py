@@ -47,6 +47,7 @@ logger = logging.getLogger(__name__)
 
 _RECONNECT_SECONDS = 0.1
 _START_UP_SECONDS = 15.0
+_ELECTION_SECONDS = 2.0
 
 
 @dataclass(eq=False)
@@ -174,7 +175,9 @@ class ReplicaLinks:
         # Without a majority, this node can commit no upload, even if it hears a leader.
         if not self.reaches_majority:
             return False
-        grace_seconds = max(2.0, self.settings.liveness_timeout_seconds / 2)
+        grace_seconds = self.settings.liveness_timeout_seconds / 2
+        if not any(self._followed_epochs.values()):  # Otherwise only this node lacks the leader.
+            grace_seconds = max(grace_seconds, _ELECTION_SECONDS)
         return self.has_leader or get_monotonic_time() < self._leader_lost_at + grace_seconds
 
     async def wait_for_first_leader(self) -> None:
@@ -235,14 +238,14 @@ class ReplicaLinks:
             endpoint = self._peers.get_core_endpoint(replica)
             try:
                 websocket = await self._peers.client.connect_websocket(
-                    endpoint, LINK_PATH, timeout_seconds=3, max_message_bytes=MAX_LINK_MESSAGE_BYTES
+                    endpoint,
+                    LINK_PATH,
+                    timeout_seconds=3,
+                    max_message_bytes=MAX_LINK_MESSAGE_BYTES,
+                    receives_pongs=True,
                 )
                 failure_count = 0
-                connection = websocket.get_extra_info("socket")
-                with (
-                    self._peers.distances.track_connection(replica.name, connection),
-                    translate_network_errors(endpoint),
-                ):
+                with translate_network_errors(endpoint):
                     await self._use_link(_Link(replica, websocket))
             except (UnavailableError, RequestError) as error:
                 logger.debug("link failed: %s", error)
@@ -256,6 +259,10 @@ class ReplicaLinks:
 
         async def receive_updates() -> None:
             async for frame in link.websocket:
+                if frame.type is aiohttp.WSMsgType.PONG:
+                    self._peers.distances.record_pong(link.replica.name, frame.data)
+                    await self._send_ping(link)
+                    continue
                 if frame.type is not aiohttp.WSMsgType.BINARY:
                     return
                 self._apply_update(link, decode(frame.data, LeaderUpdate))
@@ -280,6 +287,7 @@ class ReplicaLinks:
                 batch = EventBatch(self.epoch, events, None if report == sent_report else report)
                 sent_report = report
                 await link.websocket.send_bytes(encode(batch))
+                await self._send_ping(link)
 
         self._links.add(link)
         try:
@@ -292,6 +300,12 @@ class ReplicaLinks:
             self._set_verdicts(link.replica.name, {})
             self._detach(link)
             await link.websocket.close()
+
+    async def _send_ping(self, link: _Link) -> None:
+        """A ping follows another message, so that it wakes no process by itself."""
+        name = link.replica.name
+        if name != self._peers.config.name and (ping := self._peers.distances.create_ping(name)):
+            await link.websocket.ping(ping)
 
     def _apply_update(self, link: _Link, update: LeaderUpdate) -> None:
         link.should_send.set()

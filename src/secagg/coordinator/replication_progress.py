@@ -28,6 +28,10 @@ class ReplicationProgress:
         self._succeeded_names: set[str] = set()
         self._failed_names: set[str] = set()
 
+    @property
+    def has_transfers(self) -> bool:
+        return bool(self._transfers)
+
     @contextlib.contextmanager
     def track_transfer(self, replica_name: str) -> Iterator[BlobTransfer]:
         self._transfers.append(transfer := BlobTransfer(replica_name))

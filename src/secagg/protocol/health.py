@@ -10,7 +10,7 @@ import math
 import statistics
 from collections import defaultdict, deque
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Self
 
 from secagg.protocol.settings import Settings
@@ -43,6 +43,9 @@ class HealthReport(Document, frozen=True, kw_only=True):
 
     received_rate: float = 0.0
     sent_rate: float = 0.0
+    """Of responses. The receivers of this process's requests report those in `body_rates`."""
+    body_rates: dict[str, float] = {}  # noqa: RUF012 - msgspec copies the default
+    """Of the request bodies that this process receives, by the name of the sending node."""
     cpu_load: float = 0.0
     """CPU seconds for each second."""
     failure: str = ""
@@ -69,6 +72,8 @@ class NodeSample:
 
     core: HealthReport | None = None
     workers: Sequence[HealthReport] = ()
+    delivered_rate: float = 0.0
+    """The sum of all nodes' `body_rates` for this node."""
 
     @property
     def reports(self) -> list[HealthReport]:
@@ -79,7 +84,7 @@ class NodeSample:
         """Of all connections, in the busier direction."""
         return max(
             sum(report.received_rate for report in self.reports),
-            sum(report.sent_rate for report in self.reports),
+            sum(report.sent_rate for report in self.reports) + self.delivered_rate,
         )
 
     def find_missing_process(self) -> str | None:
@@ -203,6 +208,15 @@ def _measure_tasks(
     ]
 
 
+def _credit_senders(samples: Mapping[str, NodeSample]) -> dict[str, NodeSample]:
+    rates: dict[str, float] = defaultdict(float)
+    for receiver_name, sample in samples.items():
+        for report in sample.reports:
+            for name, rate in report.body_rates.items():
+                rates[name] += rate * (name != receiver_name)
+    return {name: replace(item, delivered_rate=rates[name]) for name, item in samples.items()}
+
+
 class _RecentMaximum:
     def __init__(self) -> None:
         self.value = 0.0
@@ -231,6 +245,7 @@ class PeerComparison:
         self, samples: Mapping[str, NodeSample], workload: Workload, now: float
     ) -> Degradations:
         """A node that lacks a process is neither compared nor a reference."""
+        samples = _credit_senders(samples)
         busy_rate = self._get_busy_rate(samples, workload)
         tasks_by_name = {
             name: _measure_tasks(name, samples, self._replica_names, workload, busy_rate)

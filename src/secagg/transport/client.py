@@ -135,7 +135,6 @@ async def _limit_write_time(
         if timeout.expired():
             return
         timeout.reschedule(None)
-        client_traffic.sent_bytes += len(chunk)
 
 
 async def _refuse_redirect(
@@ -293,6 +292,7 @@ class HttpClient:
         *,
         timeout_seconds: float | None,
         max_message_bytes: int,
+        receives_pongs: bool = False,
     ) -> aiohttp.ClientWebSocketResponse:
         with translate_network_errors(endpoint):
             try:
@@ -303,6 +303,7 @@ class HttpClient:
                         ssl=self._select_context(endpoint),
                         server_hostname=_get_server_hostname(endpoint),
                         max_msg_size=max_message_bytes,
+                        autoping=not receives_pongs,
                         timeout=aiohttp.ClientWSTimeout(ws_close=0.1),
                     )
             except aiohttp.WSServerHandshakeError as error:

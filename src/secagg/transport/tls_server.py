@@ -78,6 +78,7 @@ class TlsTransport(asyncio.Transport):
         self._protocol: asyncio.Protocol | None = None
         self._unsent: deque[memoryview] = deque()
         self._unsent_size = 0
+        self._uncounted_size = 0
         self._batcher: ReadBatcher | None = None
         self._readable: asyncio.Future[None] | None = None
         self._is_reading = self._is_writing_paused = self._is_closing = self._is_closed = False
@@ -205,6 +206,10 @@ class TlsTransport(asyncio.Transport):
             (self._batcher or self._loop).add_reader(self._descriptor, self._read_records)
             self._is_reading = True
 
+    def exclude_from_traffic(self, size: int) -> None:
+        """Do not count the next `size` bytes that are sent. An abort may leave some unsent."""
+        self._uncounted_size = size
+
     def set_read_batcher(self, batcher: ReadBatcher | None) -> None:
         """With None, the protocol gets bytes as soon as they arrive."""
         if batcher is not self._batcher:
@@ -236,7 +241,8 @@ class TlsTransport(asyncio.Transport):
             while self._unsent:
                 size = self._tls.send(self._unsent[0])
                 self._unsent_size -= size
-                server_traffic.sent_bytes += size
+                server_traffic.sent_bytes += max(0, size - self._uncounted_size)
+                self._uncounted_size = max(0, self._uncounted_size - size)
                 if size == len(self._unsent[0]):
                     self._unsent.popleft()
                 else:

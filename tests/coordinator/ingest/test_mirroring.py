@@ -71,11 +71,13 @@ class Node:
         }
 
 
-def test_copies_are_exact_although_a_target_hangs_and_a_file_shrinks(tmp_path):
+@pytest.mark.parametrize("round_trip_seconds", [0, 0.006, 0.15])
+def test_copies_are_exact_although_a_target_hangs_and_a_file_shrinks(tmp_path, round_trip_seconds):
     async def check():
         generator = random.Random(1)
         prefixes = dict(enumerate(map(generator.randbytes, (1, 7_000_000, 300_000, 2**20, 70_000))))
         sender, hung, receiver = (Node(tmp_path / name) for name in "abc")
+        sender.distances.set_round_trip_seconds(receiver.name, round_trip_seconds)
         sender.stage_prefixes(prefixes)
         receiver.stage_prefixes({1: prefixes[1][:5_000_000]})
         os.truncate(tmp_path / "a" / "2.part", 100)

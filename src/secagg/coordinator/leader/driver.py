@@ -67,6 +67,8 @@ class Driver:
         self.leader = Leader(view, random.Random(), self._get_time())
         if view.run is not None and view.run.state.digest == previous_hints.run:
             self.leader.presence.adopt_leases(previous_hints.lease_ends, self._get_time())
+        if hub.has_unlinked_node:
+            self.leader.presence.expect_unreported_sites(self._get_time())
         self._lease_ends: dict[int, float] = {}
         self._leases_read_at = -math.inf
         self._changes: deque[_Submission] = deque()
@@ -174,6 +176,8 @@ class Driver:
                 presence.suspend_link(
                     link.name, min(now, link.heartbeat.expected_at - tick_seconds)
                 )
+        if hub.is_handover_complete:
+            presence.complete_handover(now)
         while self._inbox.closed_links:
             self.leader.disconnect_link(self._inbox.closed_links.pop().name, now)
         has_worker = any(link.hello.is_worker for link in hub.links)

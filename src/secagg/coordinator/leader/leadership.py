@@ -174,7 +174,9 @@ class Leadership:
             # An aggregator that has no link to this replica is known only from the leader.
             absent = {node.name: NodeSample() for node in self._services.peers.linked_nodes}
             self._judge.update(absent | hub.collect_samples(), links.workload, judge_time)
-            hub.suspected_names = self._judge.suspected_names
+            if hub.suspected_names != (names := self._judge.suspected_names):
+                hub.suspected_names = links.health.suspected_names = names
+                links.changed.notify()
             hub.set_verdicts(self._judge.verdicts)
             hub.tick()
 
@@ -286,6 +288,7 @@ class Leadership:
         for job, other_record in records.items():
             self._hub.set_state(job, other_record.encoded)
         self._hub.set_epoch(term.federation.epoch)
+        self._hub.begin_takeover(self._services.peers)
         await self._aggregators.load_records(writer)
         self._term = term
         await run_until_first_raises(

@@ -12,7 +12,7 @@ from typing import TypeVar
 from aiohttp import WSMsgType, web
 
 from secagg.configuration import NodeAddress
-from secagg.coordinator.link_heartbeats import LinkHeartbeat, get_interval_ticks
+from secagg.coordinator.link_heartbeats import MAX_MISSED_TICKS, LinkHeartbeat, get_interval_ticks
 from secagg.coordinator.link_messages import (
     MAX_LINK_MESSAGE_BYTES,
     EventBatch,
@@ -21,6 +21,7 @@ from secagg.coordinator.link_messages import (
     LeaderUpdate,
     SiteEvent,
 )
+from secagg.coordinator.peers import Peers
 from secagg.coordinator.replica_links import ReplicaLinks
 from secagg.errors import FormatVersionError
 from secagg.logs import warn_once
@@ -40,6 +41,8 @@ class Link:
     health: HealthReport = field(default_factory=HealthReport)
     name: str = field(default_factory=lambda: secrets.token_hex(8))
     should_send: asyncio.Event = field(default_factory=asyncio.Event)
+    epoch: int = 0
+    """The one that the process follows. Its first batch in an epoch names all of its sites."""
     events: dict[str, list[SiteEvent]] = field(default_factory=dict)
     """By job: those of the current epoch that its driver has not yet taken."""
 
@@ -71,6 +74,9 @@ class LinkHub:
         self._silent_names: frozenset[str] = frozenset()
         self._nodes: tuple[NodeAddress, ...] = ()
         self._tick_number = 0
+        self.has_unlinked_node = False
+        """Whether a node that may accept sites had no link to this replica at its takeover."""
+        self._handover_links: list[Link] = []
 
     def list_nodes(self) -> tuple[NodeAddress, ...]:
         """Return the nodes that have both a core and a worker."""
@@ -79,8 +85,11 @@ class LinkHub:
         return tuple(sorted(cores & workers, key=lambda node: node.name))
 
     def collect_samples(self) -> dict[str, NodeSample]:
+        """A process that has fallen silent counts as missing before its link is dropped."""
         samples: dict[str, NodeSample] = {}
         for link in self.links:
+            if link.heartbeat.unanswered_tick_count >= MAX_MISSED_TICKS:
+                continue
             sample = samples.get(link.hello.address.name, NodeSample())
             samples[link.hello.address.name] = (
                 NodeSample(sample.core, [*sample.workers, link.health])
@@ -99,6 +108,19 @@ class LinkHub:
             link.events.clear()
             link.heartbeat.unanswered_tick_count = 0
         self._wake_senders()
+
+    def begin_takeover(self, peers: Peers) -> None:
+        """A takeover is a handover if the previous leader is degraded, and every node is linked."""
+        unlinked_nodes = set(peers.linked_nodes).difference(self.list_nodes())
+        self.has_unlinked_node = any(node.name not in peers.degradations for node in unlinked_nodes)
+        is_handover = peers.leader_name in peers.degradations and not unlinked_nodes
+        self._handover_links = list(self.links) if is_handover else []
+
+    @property
+    def is_handover_complete(self) -> bool:
+        """Whether every process of a handover has named its sites."""
+        links = self._handover_links
+        return bool(links) and all(link.epoch == self._epoch for link in links)
 
     def set_followed_epoch(self, epoch: int) -> None:
         if epoch != self._followed_epoch:
@@ -210,6 +232,7 @@ class LinkHub:
                 link.heartbeat.record_reply(self._clock.get_time(), self._own_links.tick_seconds)
                 batch = decode(frame.data, EventBatch)
                 link.health = batch.health or link.health
+                link.epoch = batch.epoch
                 for job, events in batch.events.items() if batch.epoch == self._epoch else ():
                     link.events.setdefault(job, []).extend(events)
                     self.inboxes[job].should_wake.set()

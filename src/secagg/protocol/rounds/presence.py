@@ -63,6 +63,7 @@ class _Failover:
     ends_at: float
     """Half a failover after the last arrival."""
     arrived_sites: set[int] = field(default_factory=set)
+    has_lost_link: bool = False
 
 
 @dataclass
@@ -108,8 +109,8 @@ class Presence:
         """The sites that have changed nodes in the current keys or shares phase."""
         # Every site that a new leader has not seen yet departed when the previous leader failed.
         self._all_suspended_at = now if state.attempt_count else _NEVER
-        self._stalled_at = _NEVER
-        """The time of the last call of `suspend_all_links`."""
+        self._unreported_at = _NEVER
+        """When a site may last have reached a node that could not report its arrival."""
         self._failover = _Failover(_NEVER)
         self._unknown_site_lease = _Lease(self._all_suspended_at, _NEVER)
         self._extend_for_failover(self._unknown_site_lease, self._all_suspended_at, now)
@@ -223,7 +224,7 @@ class Presence:
             if is_failing_over:
                 elapsed_seconds = max(0.0, self._failover_seconds - _MAX_CONNECT_SECONDS)
                 self._extend_for_failover(lease, now - elapsed_seconds, now)
-            self._extend_for_failover(lease, self._stalled_at, now)
+            self._extend_for_failover(lease, self._unreported_at, now)
 
     def _extend_for_failover(self, lease: _Lease, suspended_at: float, now: float) -> None:
         if now < (ends_at := suspended_at + self._failover_seconds):
@@ -252,8 +253,11 @@ class Presence:
 
     def disconnect_link(self, link: str, now: float) -> None:
         self.suspend_link(link, now)
-        if now < self._failover.ends_at:  # Sites may have arrived on that node unreported.
-            self._failover.ends_at = now + self._failover_seconds / 2
+        failover = self._failover
+        # Sites may have arrived on that node unreported. One that fails repeatedly counts once.
+        if now < failover.ends_at and self.count_sites(link) and not failover.has_lost_link:
+            failover.ends_at = now + self._failover_seconds / 2
+            failover.has_lost_link = True
         for index in sorted(self._sites_by_link.get(link, ())):
             self.disconnect_site(link, index, Departure.LOST, now)
         self._sites_by_link.pop(link, None)
@@ -265,9 +269,19 @@ class Presence:
             self._suspended_at_by_link[link] = time
             self._suspended_at_by_site |= dict.fromkeys(self._sites_by_link.get(link, ()), time)
 
+    def expect_unreported_sites(self, now: float) -> None:
+        """A node that still accepts sites may have no link to this leader."""
+        self._unreported_at = now
+
+    def complete_handover(self, now: float) -> None:
+        """Every node has reported its sites, so each of the others is already reconnecting."""
+        lease = self._unknown_site_lease
+        if self._unreported_at == _NEVER:
+            lease.expires_at = min(lease.expires_at, now + _MAX_CONNECT_SECONDS)
+
     def suspend_all_links(self, now: float) -> None:
         """The leader was stalled, or no node accepts connections."""
-        self._all_suspended_at = self._stalled_at = now
+        self._all_suspended_at = self._unreported_at = now
         for lease in (self._unknown_site_lease, *self._leases.values()):
             if now < lease.ends_at:
                 self._extend_for_failover(lease, now, now)

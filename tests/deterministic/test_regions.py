@@ -1,0 +1,97 @@
+"""Three regions, each with one replica and a third of the sites. The leader's region is lost."""
+
+import pytest
+
+from secagg.coordinator import blob_pull
+from secagg.protocol.descriptor import Descriptor
+from secagg.protocol.operations import AbortReason
+from secagg.protocol.wire import decode
+from tests.deterministic import faults
+from tests.deterministic.checker import parse_indexes
+from tests.deterministic.federation import Layout
+from tests.deterministic.schedules import FOREVER_SECONDS, inject_fault
+from tests.deterministic.world import open_world
+
+REPLICA_LATENCIES = (0.004, 0.008, 0.045)
+"""With the network's jitter, the round trips are about 35, 150 and 160 ms."""
+PARAMETER_COUNT = 2**17
+UPLOAD_SECONDS = 20
+MAX_PUBLICATION_SECONDS = 10
+
+
+def create_layout(site_count, min_survivors):
+    return Layout(
+        site_count=site_count,
+        sample_size=9,
+        min_survivors=min_survivors,
+        parameter_count=PARAMETER_COUNT,
+        round_seconds=600,
+    )
+
+
+def start_regions(world):
+    latencies = world.generator.sample(REPLICA_LATENCIES, 3)
+    for node, latency in zip(world.nodes, latencies, strict=True):
+        node.latency = latency
+    for site in world.sites:
+        site.uplink.bytes_per_second = 4 * PARAMETER_COUNT / UPLOAD_SECONDS
+    world.network.loss_rate = 0.001
+    world.checker.max_error = 2e-4
+    world.wait_for_version(1, world.layout.round_seconds)
+
+
+def lose_region(world, phase, site_indexes):
+    assert world.run_for(world.layout.round_seconds, lambda: world.phase == phase)
+    if phase == "upload":
+        world.run_for(world.generator.uniform(0.2, 0.6) * UPLOAD_SECONDS)
+    assert world.phase == phase
+    world.checker.faulty_sites.update(site_indexes)
+    for machine in (world.leader, *(world.sites[index] for index in site_indexes)):
+        inject_fault(world, faults.lose_power, machine, FOREVER_SECONDS)
+
+
+def measure_publication_seconds(world):
+    """Return the time from the next survivor set to its version."""
+    assert world.run_for(world.layout.round_seconds, lambda: world.phase == "confirm")
+    started_at = world.now
+    world.wait_for_version(world.checker.head_version + 1, world.layout.round_seconds)
+    return world.now - started_at
+
+
+@pytest.mark.parametrize(
+    ("phase", "seed"), [("upload", 0), ("upload", 1), ("upload", 2), ("report", 3), ("reveal", 4)]
+)
+def test_lost_region_costs_no_attempt_while_min_survivors_remain(monkeypatch, phase, seed):
+    rebuilt_models, rebuild = [], blob_pull.rebuild_from_delta
+
+    def record_rebuild(store, base, delta, model):
+        rebuilt_models.append(model)
+        return rebuild(store, base, delta, model)
+
+    monkeypatch.setattr(blob_pull, "rebuild_from_delta", record_rebuild)
+    with open_world(seed, create_layout(9, min_survivors=6)) as world:
+        start_regions(world)
+        lose_region(world, phase, world.generator.sample(range(9), 3))
+
+        assert measure_publication_seconds(world) < MAX_PUBLICATION_SECONDS
+
+    assert not any(record.abort_reason for record in world.checker.attempts)
+    assert len(world.checker.survivor_sets[1]) == (9 if phase == "reveal" else 6)
+    assert rebuilt_models, "no replica measured its distance"
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_lost_region_costs_one_attempt_if_too_few_sampled_sites_remain(seed):
+    with open_world(seed, create_layout(15, min_survivors=7)) as world:
+        start_regions(world)
+        assert world.run_for(600, lambda: world.phase == "upload")
+        descriptor = decode(world.checker.state.attempt.run.descriptor, Descriptor)
+        sample = parse_indexes(descriptor.sample)
+        others = sorted(set(range(15)).difference(sample))
+        world.checker.is_abort_allowed = True
+        lose_region(world, "upload", [*sample[:3], *others[:2]])
+
+        assert measure_publication_seconds(world) < MAX_PUBLICATION_SECONDS
+
+    reasons = [record.abort_reason for record in world.checker.attempts]
+    assert reasons == [None, AbortReason.TOO_FEW_SURVIVORS, None]
