@@ -1,6 +1,6 @@
 """When the leader closes a phase of an 8 s round, on a simulated clock.
 
-A setup phase has 0.96 s, and the upload deadline is at 4.8 s.
+A setup phase ends 0.96 s after its last answer, but lasts 1.6 s. The upload deadline is at 4.8 s.
 """
 
 import random
@@ -92,7 +92,7 @@ def test_unresponsive_site_holds_a_setup_phase_only_until_its_deadline():
     round_ = Round()
     round_.start_keys(range(4))
 
-    assert round_.find_closing_time() == 0.96
+    assert round_.find_closing_time() == 1.6
 
 
 @pytest.mark.parametrize("expected", [Exclusion.MISSED_DEADLINE, Exclusion.DISCONNECTED])
@@ -102,7 +102,7 @@ def test_only_a_connected_site_misses_the_deadline(expected):
     if expected is Exclusion.DISCONNECTED:
         round_.leader.presence.disconnect_site("other", LATE_SITE, Departure.CLOSED, 0.0)
 
-    assert round_.find_closing_time() == 0.96
+    assert round_.find_closing_time() == 1.6
     assert round_.leader.collection.list_exclusions(round_.now) == {LATE_SITE: expected}
 
 
@@ -115,7 +115,7 @@ def test_arriving_answers_extend_a_setup_phase():
     assert round_.find_closing_time() == 0.8 + 0.96
 
 
-@pytest.mark.parametrize(("link", "expected_time"), [("other", 4.8 - 2 * 0.96), ("own", 0.96)])
+@pytest.mark.parametrize(("link", "expected_time"), [("other", 4.8 - 2 * 0.96), ("own", 1.6)])
 def test_silent_link_of_a_missing_site_extends_a_setup_phase(link, expected_time):
     round_ = Round()
     round_.start_keys(range(4))

@@ -95,6 +95,7 @@ class Connection:
         self._endpoint = self._nodes.endpoints[0]
         self._websocket: aiohttp.ClientWebSocketResponse | None = None
         self._move_count = 0
+        self._has_session_broken = False
         self._is_reply_due = False
         self._missed_reply_count = 0
         self._suspicion: str | None = None
@@ -226,6 +227,7 @@ class Connection:
                 # A connection that merely broke is tried again first, to keep the staged upload.
                 has_lasted = get_monotonic_time() - started_at > self.heartbeat_seconds / 5
                 if has_lasted and not self._suspicion:
+                    self._has_session_broken = move_count == self._move_count
                     failure_count = refusal_count = 0
                     continue
                 cause = self._suspicion or f"{self._endpoint.name} closed the connection"
@@ -258,7 +260,10 @@ class Connection:
             await asyncio.sleep(delay_seconds * random.uniform(0.5, 1.0))
 
     async def _connect(self) -> aiohttp.ClientWebSocketResponse:
-        endpoint, websocket = self._next_session or await self._open_session(self._endpoint)
+        try:
+            endpoint, websocket = self._next_session or await self._open_session(self._endpoint)
+        finally:
+            self._has_session_broken = False
         self._next_session = None
         if endpoint != self._endpoint:
             self._move_to(endpoint)
@@ -272,6 +277,7 @@ class Connection:
             [first, *others],
             self._reply_seconds if self.status else None,
             lambda hedge: self._nodes.record_failure(hedge.name, get_monotonic_time()),
+            is_reconnection=self._has_session_broken,
         )
         if endpoint != first:
             self._nodes.record_failure(first.name, get_monotonic_time())

@@ -19,6 +19,7 @@ from secagg.transport.errors import RequestError
 Session = tuple[Endpoint, aiohttp.ClientWebSocketResponse]
 
 _FIRST_HEDGE_SECONDS = 0.5
+_RECONNECTION_LEAD_FRACTION = 1 / 2
 _RESTART_TIMEOUT_FACTOR = 3
 _MAX_TIMEOUT_FACTOR = 4
 
@@ -47,11 +48,17 @@ class SessionOpener:
         endpoints: Sequence[Endpoint],
         reply_seconds: float | None,
         on_silent_hedge: Callable[[Endpoint], None],
+        *,
+        is_reconnection: bool = False,
     ) -> Session:
-        """The first answer wins. `reply_seconds` is None until a node has stated the settings."""
+        """The first answer wins. `reply_seconds` is None until a node has stated the settings.
+
+        A reconnection is hedged sooner, because a degraded node also ends sessions by a reset.
+        """
         first, *others = endpoints
         hedge_seconds = reply_seconds or _FIRST_HEDGE_SECONDS
         timeout_seconds = max(5.0, 3 * reply_seconds) if reply_seconds else 15.0
+        lead_seconds = _RECONNECTION_LEAD_FRACTION * hedge_seconds * is_reconnection
         if self._unhedged_attempt_count >= len(endpoints):
             # Every node refused promptly, so all sites will return at once. Hedging against the
             # resulting queue would multiply it.
@@ -70,9 +77,12 @@ class SessionOpener:
             )
             sessions.append((endpoint, websocket))
 
-        async def connect_later(endpoint: Endpoint, delay_seconds: float) -> None:
+        async def connect_later(
+            endpoint: Endpoint, delay_seconds: float, lead_seconds: float
+        ) -> None:
             while True:
-                await sleep_excluding_stalls(delay_seconds)
+                await sleep_excluding_stalls(delay_seconds - lead_seconds)
+                lead_seconds = 0.0
                 self._unhedged_attempt_count = 0
                 with contextlib.suppress(UnavailableError, RequestError):
                     return await connect_node(endpoint)
@@ -90,7 +100,7 @@ class SessionOpener:
             await run_until_first_returns(
                 connect_node(first),
                 *(
-                    connect_later(item, index * hedge_seconds)
+                    connect_later(item, index * hedge_seconds, lead_seconds)
                     for index, item in enumerate(others, 1)
                 ),
                 raise_on_timeout(),

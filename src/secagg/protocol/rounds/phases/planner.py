@@ -17,6 +17,8 @@ AnswerT = TypeVar("AnswerT")
 
 _BUSY_TIMEOUT_FACTOR = 2.0
 """In units of `liveness_timeout_seconds`: how long a phase may last while answers keep arriving."""
+_MIN_TIMEOUT_FACTOR = 0.8
+"""Likewise: how long a site needs to leave a node whose failure only the sites can see."""
 
 
 @dataclass(frozen=True)
@@ -65,7 +67,10 @@ class PhasePlanner:
             return False
         if now >= latest_end:
             return True
-        max_seconds = _BUSY_TIMEOUT_FACTOR * run.attempt.settings.liveness_timeout_seconds
+        liveness_timeout_seconds = run.attempt.settings.liveness_timeout_seconds
+        if now < collection.started_at + _MIN_TIMEOUT_FACTOR * liveness_timeout_seconds:
+            return False
+        max_seconds = _BUSY_TIMEOUT_FACTOR * liveness_timeout_seconds
         if now < min(self._answered_at + timeout_seconds, collection.started_at + max_seconds):
             return False
         return not any(
