@@ -1,4 +1,4 @@
-# HANG-50: an upgrade stops a cluster that has one replica down (open)
+# HANG-50: an upgrade stops a cluster that has one replica down (fixed for 0.3.0; impossible for earlier releases)
 
 **Found by.** An independent test of the disk guard, run by a model.
 
@@ -12,9 +12,11 @@
 B and C are intact in the second, where a quorum of A and B loses the write. The `active_names` of 0.2.0 are the same in both, because
 etcd does not enforce them. So A must wait in the first too. Only a removal of C before A stops would differ, and 0.2.0 runs until then.
 
-**Change.** docs/upgrade.md no longer says that any upgraded majority resumes. The reason already names the step: start C or its successor.
+**Fix.** 0.3.0 removes a replica after 60 s and records that in `guard.json`. The migration now needs only the members of the most recent
+record, as a restart of 0.3.0 does. Before that removal, and from 0.1.0 and 0.2.0, the argument above holds, so it waits and names the step.
 
-**Test.** `test_upgraded_replica_resumes_while_another_is_absent` is expected to fail.
+**Tests.** `test_upgrade_completes_without_a_replica_that_the_previous_release_has_removed`. One run with 3f62261 itself, whose first
+replica stayed down, kept all five versions and trained on. That replica later joined, and then stood in for another.
 
 **Review.** A second model checked the two histories. B's own observations do not separate them either: in the second, B is cut off only
 for the interval in which A restarts in the first. Only a bound on time could exclude a commit in that interval.

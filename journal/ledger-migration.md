@@ -10,7 +10,7 @@ Formats 1 to 3 keep their records in etcd or SQLite. The new release must open t
 | --- | --- |
 | Each replica starts `--force-new-cluster` on its own copy | Needs no coordination, but drops every entry above the stored commit index. etcd does not fsync a change of that index alone, so after a kill the last acknowledged write can be above it on every disk. 3f62261 edited the log for that reason. Rejected by reasoning; not built. |
 | Read from the running old cluster during a rolling upgrade | The export races with the old leader's writes, and a copy that votes and is later discarded is a member with amnesia. Rejected. |
-| **Restart the old cluster on copies, once every replica runs the new release** | Raft decides the tail, and nobody writes. Chosen. The cost: the cluster resumes with the last upgraded replica, and not with the majority. |
+| **Restart the old cluster on copies, once every replica runs the new release** | Raft decides the tail, and nobody writes. Chosen. The cost: the cluster resumes with the last upgraded member, and not with the majority. |
 
 Every replica could export for itself, but two runs of the old cluster may decide an unacknowledged tail differently. So one replica
 exports, and the others copy its ledger. The exporter reads every member and merges their intact records, which covers a flipped bit in a key, whose
@@ -21,6 +21,19 @@ would otherwise serve their outdated versions. `data_replacement.py` could have 
 
 The migration repairs nothing. The previous release's `recover` still can, since a refusal changes no file. The exception is the attempt log:
 SQLite has one copy of it, and 0.3.0 skips a corrupt record there instead of repairing it, so a refusal would have been permanent.
+
+## A ledger from an earlier upgrade
+
+An independent test by a model lost three versions with one outdated disk. That disk kept the ledger of an interrupted or reverted
+upgrade, while 0.3.0 served on with the other two. At the next upgrade, they gave up their stores for any peer's ledger.
+
+| Option | Assessment |
+| --- | --- |
+| Compare the ledger with the own store only | Not enough. A lagging store matches, copies the ledger, and so makes it a majority. |
+| Wait for the operator | Safe, but the advice on the outdated replica is `recover`, which then discards the versions. |
+| **Record each store's position in the export; export again if one has advanced** | Chosen. The new export has a further recovery ID, so the outdated replica rejoins unaided. It is refused if it lacks the outdated ledger's newest version. |
+
+A ledger is still adopted without that comparison if a majority has ledgers, or if it is an unused `recover` or `restore`.
 
 ## Measured
 

@@ -17,9 +17,15 @@ from secagg.cluster.etcd_process import (
     get_local_gateway_url,
     start_etcd,
 )
+from secagg.cluster.membership import list_members, remove_member
 from secagg.cluster.migration.export import DamagedStoreError
 from secagg.cluster.migration.files import get_etcd_directory, get_guard_path, has_released_store
-from secagg.cluster.migration.guards import Guard, select_current_guards, verify_progress
+from secagg.cluster.migration.guards import (
+    Guard,
+    select_current_guards,
+    select_member_names,
+    verify_progress,
+)
 from secagg.cluster.migration.log_position import read_log_position
 from secagg.cluster.migration.peer_ledgers import require_ledger_version
 from secagg.cluster.status import read_supervisor_status
@@ -182,10 +188,14 @@ def test_loss_on_every_replica_is_refused(extract_federation, damage, expected_r
 
 
 async def commit_released_record(nodes, key, value):
-    """Commit a record with the released etcd directories of `nodes`. No `guard.json` changes."""
     stored_key = b"data/" + key.encode()
     checksum = zlib.crc32(value, zlib.crc32(stored_key))
     request = {"key": stored_key, "value": b"\x01" + checksum.to_bytes(4) + value}
+    await call_released_cluster(nodes, lambda gateway: gateway.call_with_resend("kv/put", request))
+
+
+async def call_released_cluster(nodes, operation):
+    """Run etcd on the released directories of `nodes`. No `guard.json` changes."""
     async with contextlib.AsyncExitStack() as stack, asyncio.timeout(120):
         for node in nodes:
             command = build_etcd_command(node, get_etcd_directory(node), ())
@@ -196,7 +206,7 @@ async def commit_released_record(nodes, key, value):
         stack.push_async_callback(gateway.close)
         while True:
             with contextlib.suppress(UnavailableError):
-                return await gateway.call_with_resend("kv/put", request)
+                return await operation(gateway)
             await asyncio.sleep(0.2)
 
 
@@ -252,6 +262,50 @@ def test_ledger_of_an_earlier_upgrade_does_not_replace_later_stores(extract_fede
                 ),
                 f"{node.config.name} has the write",
             )
+
+
+def test_upgrade_completes_without_a_replica_that_the_previous_release_has_removed(
+    extract_federation,
+):
+    async def remove_first_replica(gateway):
+        for member in await list_members(gateway):
+            if member.name == "replica-1":
+                await remove_member(gateway, member.id)
+
+    deployment = extract_federation(3, 3)
+    removed, *members = deployment.cluster.nodes.values()
+    asyncio.run(call_released_cluster(members, remove_first_replica))
+    for node in members:
+        guard = json.loads(read_state_file(path := get_guard_path(node)))
+        guard |= {"member_names": ["replica-2", "replica-3"], "barrier_position": [99, 9999]}
+        write_state_file(path, json.dumps(guard).encode())
+
+    deployment.cluster.start_nodes("replica-2", "replica-3")
+
+    assert_whole_history(deployment)
+    with deployment:
+        wait_until(
+            lambda: not has_released_store(removed) and open_node_ledger(removed).read_released(),
+            "replica-1 has joined",
+        )
+
+
+@pytest.mark.parametrize(
+    ("records", "expected_names"),
+    [
+        pytest.param([("ab", 5), ("abc", 4)], "ab", id="removed"),
+        pytest.param([("ab", 5), ("abc", 6)], "abc", id="rolled_back_to_before_its_return"),
+        pytest.param([("a", 5), ("a", 5)], "abc", id="unfinished_recovery"),
+        pytest.param([("", 0), ("", 0)], "abc", id="format_2"),
+    ],
+)
+def test_most_recent_record_names_the_required_replicas(records, expected_names):
+    guards = {
+        name: Guard(member_names=frozenset(names), barrier_position=(1, index))
+        for name, (names, index) in zip("ab", records, strict=True)
+    }
+
+    assert select_member_names(guards, "abc") == set(expected_names)
 
 
 def test_export_never_discards_a_version_of_another_ledger(extract_federation):

@@ -2,7 +2,7 @@
 
 import contextlib
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 import msgspec
 
@@ -29,6 +29,9 @@ class Guard(msgspec.Struct, frozen=True, kw_only=True):
     """The same for each peer."""
     version_count: int = 0
     """A lower bound of the published versions. Formats 1 and 2 did not record it."""
+    member_names: frozenset[str] = frozenset()
+    """etcd's members around the write at `barrier_position`. Formats 1 and 2 recorded none."""
+    barrier_position: tuple[int, int] = (0, 0)
 
 
 def read_guard(node: NodeDirectory) -> Guard:
@@ -52,6 +55,20 @@ def select_current_guards(guards: Mapping[str, Guard], replica_count: int) -> di
     if count <= replica_count // 2:
         raise DamagedStoreError(f"the replicas hold unrelated histories {sorted(counts)}")
     return {name: guard for name, guard in current.items() if guard.history_id == history_id}
+
+
+def select_member_names(guards: Mapping[str, Guard], replica_names: Collection[str]) -> set[str]:
+    """Return the replicas without which the released cluster would not have restarted either.
+
+    The most recent record omits a replica only if the others hold all that it acknowledged. A
+    quorum recorded its return before it voted again, so an intact disk would name it.
+    """
+    current = select_current_guards(guards, len(replica_names)).values()
+    position = max((guard.barrier_position for guard in current), default=None)
+    newest = (guard for guard in current if guard.barrier_position == position)
+    names = {name for guard in newest for name in guard.member_names or replica_names}
+    names.intersection_update(replica_names)
+    return names if 2 * len(names) > len(replica_names) else set(replica_names)
 
 
 def verify_progress(

@@ -35,13 +35,14 @@ class StorePosition(NamedTuple):
 
 
 def is_current_export(head: Entry, positions: Mapping[str, StorePosition]) -> bool:
-    """`positions` must include every replica that still has a released store."""
+    """`positions` must include every member of `head` that still has a released store."""
     if head.generation != 0:
         return False
     exported = msgspec.msgpack.decode(head.nonce or b"\x80", type=dict[str, StorePosition])
     return not any(
         position.has_advanced_from(exported.get(name, StorePosition()))
         for name, position in positions.items()
+        if name in head.members
     )
 
 

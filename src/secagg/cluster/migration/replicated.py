@@ -2,7 +2,7 @@
 
 One disk cannot show which of its last log entries were committed, so the replicas start their
 released etcd cluster once more, each on a copy of its directory. They first wait until every
-replica runs this release: a copy must never vote in a cluster that still accepts writes.
+member runs this release: a copy must never vote in a cluster that still accepts writes.
 A rolled-back disk would vote for a log that lacks the last writes, so only the most recent logs
 campaign.
 
@@ -42,6 +42,7 @@ from secagg.cluster.migration.guards import (
     Guard,
     read_guard,
     select_current_guards,
+    select_member_names,
     verify_progress,
 )
 from secagg.cluster.migration.log_position import read_log_position
@@ -157,23 +158,26 @@ class ReplicatedMigration:
             reports, summaries = await self._survey_peers()
             ledgers = _select_ledgers(summaries)
             head = await self._fetch_head(ledgers)
-            absent_names = sorted(set(self._replica_names) - reports.keys() - summaries.keys())
-            if head is not None and (
-                len(ledgers) >= get_majority_size(len(self._replica_names))
-                or is_recovery_entry(head.header)
-                or (not absent_names and is_current_export(head, _get_positions(reports)))
-            ):
+            has_majority = len(ledgers) >= get_majority_size(len(self._replica_names))
+            if head is not None and (has_majority or is_recovery_entry(head.header)):
                 return await self._copy_chain(head, ledgers)
-            if absent_names:
+            required_names = self._select_members(reports).union(head.members if head else ())
+            if absent_names := sorted(required_names - reports.keys() - summaries.keys()):
                 self._status.set_status(
                     SupervisorState.WAITING,
-                    "the store of the previous release is converted once every replica runs this "
+                    "the store of the previous release is converted once every member runs this "
                     f"release. Upgrade and start {', '.join(absent_names)}. If one is lost for "
                     "good, start its successor from `secagg coordinator replace`",
                 )
                 await asyncio.sleep(_POLL_SECONDS)
+            elif head is not None and is_current_export(head, _get_positions(reports)):
+                return await self._copy_chain(head, ledgers)
             elif entries := await self._run_released_cluster(reports, summaries):
                 return complete_export(entries, _get_positions(reports), ledgers.values())
+
+    def _select_members(self, reports: Mapping[str, MigrationReport]) -> set[str]:
+        guards = {name: report.guard for name, report in reports.items()}
+        return select_member_names(guards, self._replica_names)
 
     async def _fetch_head(self, ledgers: Mapping[str, LedgerSummary]) -> Entry | None:
         head = select_head(header for item in ledgers.values() for header in item.headers)
@@ -201,7 +205,9 @@ class ReplicatedMigration:
         is_lagging = any(
             reports[name].log_position > self._report.log_position for name in member_names
         )
-        is_exporter = self._name == min(reports)
+        is_exporter = self._name == min(
+            self._select_members(reports).intersection(reports), default=None
+        )
 
         async def wait_for_change() -> None:
             while True:
@@ -258,7 +264,8 @@ class ReplicatedMigration:
                     require_ledger_version(records, head, outdated_ledgers)
                 if not records and files.has_only_initial_blobs(self._node):
                     return create_initial_entries(self._node)
-                return await asyncio.to_thread(create_entries, records, self._replica_names)
+                names = select_member_names(guards, self._replica_names)
+                return await asyncio.to_thread(create_entries, records, names)
             except (DamagedStoreError, UnavailableError) as error:
                 self._report_wait(str(error))
                 await asyncio.sleep(_RETRY_SECONDS)
