@@ -301,7 +301,7 @@ class LedgerReplica:
             [item for item in self._unwritten.values() if item.id <= entry.id]
         )
         if is_pending:
-            if self._acknowledged_entry is not None:
+            if self._acknowledged_entry is not None and not entry.header.is_start:
                 self._acknowledged_entry.record_id(entry.id)
             self.stored_id = entry.id
             self.changed.notify()
