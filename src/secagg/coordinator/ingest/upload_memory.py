@@ -12,6 +12,7 @@ can damage the buffer's next upload. That is detected like any corruption, by th
 
 import contextlib
 import ctypes
+import math
 import mmap
 import os
 import struct
@@ -152,8 +153,11 @@ class UploadMemory:
         self._lock = threading.Lock()
 
     def _iterate_entries(self) -> Iterator[_Entry]:
+        """Of the buffers after the last one in use or with pages, only the first is included."""
         if self._descriptor is not None:
             table = os.pread(self._descriptor, _BUFFER_COUNT * _ENTRY.size, _TABLE_OFFSET)
+            used_count = math.ceil(len(table.rstrip(b"\0")) / _ENTRY.size)
+            table = table[: (used_count + 1) * _ENTRY.size]
             for index, (*key, allocated_size, _) in enumerate(_ENTRY.iter_unpack(table)):
                 yield _Entry(index, BufferKey(*key), allocated_size)
 
