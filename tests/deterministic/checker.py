@@ -57,15 +57,15 @@ class ShareChecker:
         self.revealed_count = 0
         self._keys_by_site, self._origins_by_share, self._revealed_kinds = {}, {}, {}
 
-    def record_shares(self, site, secret, shares):
-        keys = self._keys_by_site[site]
+    def record_shares(self, site, run, secret, shares):
+        keys = self._keys_by_site[site, run]
         public_key = X25519PrivateKey.from_private_bytes(secret.ljust(32)[:32]).public_key()
         is_mask_key = public_key.public_bytes_raw() == keys.mask_key
         self._origins_by_share.update(dict.fromkeys(shares, ((site, keys.run), is_mask_key)))
 
     def check_message(self, site, message):
         if isinstance(message, KeysAnswer):
-            self._keys_by_site[site] = message
+            self._keys_by_site[site, message.run] = message
         for data in msgspec.structs.astuple(message):
             if isinstance(data, bytes) and len(data) % SHARE_BYTES == 0:
                 for start in range(0, len(data), SHARE_BYTES):
@@ -131,7 +131,8 @@ class SumChecker:
 
 
 class Checker:
-    def __init__(self, replicas, workload, min_survivors):
+    def __init__(self, replicas, workload, min_survivors, job="default"):
+        self.job = job
         self.state, self.manifests, self.attempts, self.survivor_sets = None, [], [], []
         self.shares, self.sums = ShareChecker(), SumChecker(min_survivors)
         self.is_abort_allowed, self.is_exclusion_allowed = False, False
@@ -167,7 +168,7 @@ class Checker:
             require(self.is_on_majority(state.signed_base.model), "P6: a base is not stored")
             self._values = self._read_values(state.signed_base.model)
         if previous.attempt and not state.attempt:
-            is_recorded = get_attempt_key(previous.attempt.number) in puts
+            is_recorded = get_attempt_key(previous.attempt.number, self.job) in puts
             require(is_recorded, "P4: an attempt ended without a record")
             self._check_outcome(state.last_attempt)
         if state.attempt and state.attempt.run.phase is Phase.PUBLISH:
@@ -257,7 +258,7 @@ class Checker:
         require(manifest.version == len(self.manifests), "P1: a version is skipped or replaced")
         is_linked = manifest.previous_digest == blake3(self.manifests[-1]).digest()
         require(is_linked, "P1: the version chain is forked")
-        is_recorded = puts.get(get_version_key(manifest.version)) == state.head
+        is_recorded = puts.get(get_version_key(manifest.version, self.job)) == state.head
         for blob in (manifest.model, _get_origin(manifest), manifest.evidence):
             require(self.is_on_majority(blob), "P1: a version was published before it was stored")
         require(is_recorded, "P1: a version was published without its record")
@@ -301,7 +302,8 @@ class Checker:
         return safetensors.numpy.load(self._read_blob(blob))["weight"]
 
     def _get_path(self, replica, blob):
-        return replica.directory.blob_directory / str(blob.attempt) / blob.digest.hex()
+        directory = replica.directory.get_job_directory(self.job) / "blobs"
+        return directory / str(blob.attempt) / blob.digest.hex()
 
     def is_on_majority(self, blob):
         """A copy also counts if an injected fault destroyed it afterward."""

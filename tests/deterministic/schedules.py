@@ -73,7 +73,7 @@ def select_node(world, is_leader):
     return world.leader if is_leader or not followers else world.generator.choice(followers)
 
 
-class _FaultInjector:
+class FaultInjector:
     """Injects faults just after commits and uploads, so that even a short phase gets them."""
 
     def __init__(self, world, node_faults, *, is_minority_only):
@@ -146,7 +146,7 @@ def _draw_layout(generator, **changes):
 
 def _run_transient_faults(world, node_faults, *, is_minority_only):
     """Inject faults until a version is published or time is up; then require one more."""
-    injector = _FaultInjector(world, node_faults, is_minority_only=is_minority_only)
+    injector = FaultInjector(world, node_faults, is_minority_only=is_minority_only)
     world.is_refusal_allowed = False
     world.workload.max_training_seconds = world.generator.choice([0.05, 0.05, 0.5, 4.0])
     last_version = world.generator.choice([1, 1, 2])

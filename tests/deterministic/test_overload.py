@@ -4,7 +4,7 @@ import pytest
 
 from tests.deterministic import faults
 from tests.deterministic.federation import Layout
-from tests.deterministic.world import _SiteMonitor, open_world
+from tests.deterministic.world import SiteMonitor, open_world
 
 LAYOUT = Layout(site_count=9, sample_size=6, min_survivors=4, round_seconds=300, back_to_back=False)
 
@@ -19,13 +19,13 @@ def world():
 
 @pytest.fixture
 def reconnected_sites(world, monkeypatch):
-    sites, record_connection = [], _SiteMonitor.on_connected
+    sites, record_connection = [], SiteMonitor.on_connected
 
     def record_site(monitor, node_name):
         sites.append(monitor._machine)
         record_connection(monitor, node_name)
 
-    monkeypatch.setattr(_SiteMonitor, "on_connected", record_site)
+    monkeypatch.setattr(SiteMonitor, "on_connected", record_site)
     return sites
 
 

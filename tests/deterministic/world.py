@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import gc
+import inspect
 import logging
 import random
 import shutil
@@ -45,9 +46,9 @@ SITE_BYTES_PER_SECOND = 12.5e6
 _READ_INTERVAL_SECONDS = 2.0
 
 
-class _SiteMonitor(SiteObserver):
-    def __init__(self, world, machine):
-        self._world, self._checker, self._machine = world, world.checker, machine
+class SiteMonitor(SiteObserver):
+    def __init__(self, world, machine, checker=None):
+        self._world, self._checker, self._machine = world, checker or world.checker, machine
         self._connection = None
 
     def on_connected(self, node_name):
@@ -216,7 +217,7 @@ class World:
         await SiteAgent(
             machine.directory,
             functools.partial(self.workload.produce_update, index),
-            observer=_SiteMonitor(self, machine),
+            observer=SiteMonitor(self, machine),
             verification_cache=self._verification_cache,
         ).run()
 
@@ -302,7 +303,8 @@ def open_world(seed, layout, *, log_level=None, world_type=World):
 
         def record_shares(secret, *arguments):
             values = split_secret(secret, *arguments)
-            world.checker.shares.record_shares(get_process_loop().machine, secret, values)
+            run = inspect.currentframe().f_back.f_locals["context"].digest
+            world.checker.shares.record_shares(get_process_loop().machine, run, secret, values)
             return values
 
         def record_report_shares(elements, parameters, run):

@@ -23,6 +23,7 @@ from secagg.cli.options import (
 from secagg.cli.output import print_json, print_line, print_notes, print_table, quote_path
 from secagg.cli.session import run_with_client
 from secagg.errors import ConfigurationError, UnavailableError
+from secagg.protocol.jobs import DEFAULT_JOB
 
 if TYPE_CHECKING:
     from secagg.administration.authority.membership import Decision
@@ -52,12 +53,20 @@ def commit_and_report(
     *,
     is_offline: bool = False,
     checked_names: Sequence[str] = (),
+    job: str = DEFAULT_JOB,
 ) -> "Decision":
     import asyncio
 
     from secagg.administration.control.synchronization import commit_decision
     from secagg.administration.directories import FederationDirectory
 
+    if job != DEFAULT_JOB:
+        from secagg.administration.control.jobs import commit_job_decision
+
+        federation = FederationDirectory(directory)
+        decision = asyncio.run(commit_job_decision(federation, job, decide, timeout_seconds))
+        print_notes(decision.notes)
+        return decision
     decision = asyncio.run(
         commit_decision(
             FederationDirectory(directory),

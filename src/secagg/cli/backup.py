@@ -13,11 +13,13 @@ from secagg.cli.options import (
     AsJson,
     ClientPath,
     Confirmed,
+    Job,
     Timeout,
 )
 from secagg.cli.output import format_time, print_json, print_line, print_notes, show_progress
 from secagg.cli.session import run_with_client
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
+from secagg.protocol.jobs import DEFAULT_JOB
 
 if TYPE_CHECKING:
     from secagg.administration.recovery.recover import RestoreReport
@@ -181,6 +183,7 @@ def accept_loss(
     directory: ClientPath,
     version: Annotated[int, typer.Option(min=0, help="The version that was restored.")],
     digest: Annotated[str, typer.Option(help="Its manifest digest, from the operator.")],
+    job: Job = DEFAULT_JOB,
 ) -> None:
     """Forget the versions after VERSION, which a restored cluster has lost. Stop the site first."""
     import asyncio
@@ -191,7 +194,9 @@ def accept_loss(
     if not re.fullmatch(r"[0-9a-fA-F]{64}", digest):
         raise ConfigurationError(f"digest={digest!r} is invalid: expected 64 hexadecimal digits")
     client = find_client_directory(directory)
-    previous_version = asyncio.run(accept_lost_versions(client, version, bytes.fromhex(digest)))
+    previous_version = asyncio.run(
+        accept_lost_versions(client, version, bytes.fromhex(digest), job)
+    )
     print_line(
         f"{client.config.name} had seen version {previous_version}, and now follows the chain "
         f"through version {version}."

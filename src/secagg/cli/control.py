@@ -13,6 +13,7 @@ from secagg.cli.options import (
     AsJson,
     ClientPath,
     FederationPath,
+    Job,
     OperatorPath,
     Timeout,
     create_group,
@@ -20,6 +21,7 @@ from secagg.cli.options import (
 from secagg.cli.output import print_json, print_line, print_table
 from secagg.cli.session import run_with_client
 from secagg.errors import ConfigurationError
+from secagg.protocol.jobs import DEFAULT_JOB
 
 if TYPE_CHECKING:
     from secagg.administration.queries.client import ClusterClient
@@ -28,7 +30,9 @@ settings_app = create_group("Show and change the settings and the privacy policy
 retry_app = create_group("Override the retry rule.")
 
 
-def _change_settings(directory: Path, values: Mapping[str, Any], timeout_seconds: float) -> None:
+def _change_settings(
+    directory: Path, values: Mapping[str, Any], timeout_seconds: float, job: str = DEFAULT_JOB
+) -> None:
     from secagg.administration.control.synchronization import require_site_revocations
     from secagg.administration.directories import FederationDirectory
     from secagg.administration.settings import apply_settings
@@ -37,28 +41,39 @@ def _change_settings(directory: Path, values: Mapping[str, Any], timeout_seconds
     async def send_change(client: "ClusterClient") -> None:
         status = await client.get_status()
         if values.get("paused") is False:
+            if status.is_archived:
+                raise ConfigurationError(
+                    f"job={job!r} is archived; run `secagg job archive DIRECTORY {job} --undo`"
+                )
             await require_site_revocations(FederationDirectory(directory), client, status)
         settings = apply_settings(status.settings, values)
         await client.send_command(ChangeSettings(settings, tuple(values)))
 
-    run_with_client(directory, timeout_seconds, send_change)
+    run_with_client(directory, timeout_seconds, send_change, job=job)
 
 
-def pause_training(directory: OperatorPath, timeout: Timeout = DEFAULT_TIMEOUT_SECONDS) -> None:
+def pause_training(
+    directory: OperatorPath, timeout: Timeout = DEFAULT_TIMEOUT_SECONDS, job: Job = DEFAULT_JOB
+) -> None:
     """Open no further attempt. An open attempt finishes."""
-    _change_settings(directory, {"paused": True}, timeout)
+    _change_settings(directory, {"paused": True}, timeout, job=job)
     print_line("Training is paused. An attempt that is already open will finish.")
 
 
-def resume_training(directory: OperatorPath, timeout: Timeout = DEFAULT_TIMEOUT_SECONDS) -> None:
+def resume_training(
+    directory: OperatorPath, timeout: Timeout = DEFAULT_TIMEOUT_SECONDS, job: Job = DEFAULT_JOB
+) -> None:
     """Resume after `secagg pause`."""
-    _change_settings(directory, {"paused": False}, timeout)
+    _change_settings(directory, {"paused": False}, timeout, job=job)
     print_line("Training is resumed.")
 
 
 @settings_app.command("show")
 def show_settings(
-    directory: ClientPath, as_json: AsJson = False, timeout: Timeout = DEFAULT_TIMEOUT_SECONDS
+    directory: ClientPath,
+    as_json: AsJson = False,
+    timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
+    job: Job = DEFAULT_JOB,
 ) -> None:
     """Print the settings and the policy of the next attempt."""
     from secagg.administration.monitoring.report import collect_settings
@@ -67,7 +82,7 @@ def show_settings(
     async def read_settings(client: "ClusterClient") -> dict[str, Any]:
         return collect_settings(await client.get_status(), client.directory.config.authority_key)
 
-    values = run_with_client(directory, timeout, read_settings)
+    values = run_with_client(directory, timeout, read_settings, job=job)
     if as_json:
         print_json(values)
     else:
@@ -81,6 +96,7 @@ def set_settings(
     assignments: Annotated[list[str], typer.Argument(metavar="KEY=VALUE...")],
     allow_stall: AllowStall = False,
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
+    job: Job = DEFAULT_JOB,
 ) -> None:
     """Change settings from the next attempt on. Policy keys need the authority's directory."""
     from secagg.administration.authority.membership import change_policy
@@ -102,14 +118,17 @@ def set_settings(
                 authority, state, policy_values, allow_stall=allow_stall
             ),
             timeout,
+            job=job,
         )
     if values != policy_values:
-        _change_settings(directory, values, timeout)
+        _change_settings(directory, values, timeout, job=job)
     print_line(f"Set {', '.join(values)} from the next attempt on.")
 
 
 @retry_app.command("allow")
-def allow_retry(directory: FederationPath, timeout: Timeout = DEFAULT_TIMEOUT_SECONDS) -> None:
+def allow_retry(
+    directory: FederationPath, timeout: Timeout = DEFAULT_TIMEOUT_SECONDS, job: Job = DEFAULT_JOB
+) -> None:
     """Allow a survivor set that nearly equals one already revealed on this base version.
 
     The difference of the two sums can expose the updates of the sites that are in only one set.
@@ -120,6 +139,6 @@ def allow_retry(directory: FederationPath, timeout: Timeout = DEFAULT_TIMEOUT_SE
 
     federation = FederationDirectory(directory)
     for line in run_with_client(
-        directory, timeout, lambda client: waive_known_sums(client, federation)
+        directory, timeout, lambda client: waive_known_sums(client, federation), job=job
     ):
         print_line(line)

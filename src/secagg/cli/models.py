@@ -12,6 +12,7 @@ from secagg.cli.options import (
     ClientPath,
     FederationPath,
     FrozenPatterns,
+    Job,
     NoFrozen,
     Timeout,
     create_group,
@@ -27,6 +28,7 @@ from secagg.cli.output import (
 )
 from secagg.cli.session import run_with_client
 from secagg.errors import UnavailableError
+from secagg.protocol.jobs import DEFAULT_JOB
 
 if TYPE_CHECKING:
     from secagg.protocol.manifest import Manifest
@@ -47,15 +49,18 @@ def list_versions(
     as_json: AsJson = False,
     start: Annotated[int, typer.Option(min=0, help="The first version to list.")] = 0,
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
+    job: Job = DEFAULT_JOB,
 ) -> None:
     """List the published versions in order."""
     if as_json:
-        _print_versions_as_json(directory, start, timeout)
+        _print_versions_as_json(directory, start, timeout, job=job)
         return
     from secagg.administration.authority.trainer_config import format_config
 
     # The table names no survivor, so it needs no evidence, which is most of the bytes.
-    items = run_with_client(directory, timeout, lambda client: client.list_manifests(start))
+    items = run_with_client(
+        directory, timeout, lambda client: client.list_manifests(start), job=job
+    )
     print_table(
         ("VERSION", "PUBLISHED", "SURVIVORS", "ERROR BOUND", "DIGEST", "METRICS", "CONFIG", "BASE"),
         (
@@ -74,12 +79,17 @@ def list_versions(
     )
 
 
-def _print_versions_as_json(directory: Path, start: int, timeout_seconds: float) -> None:
+def _print_versions_as_json(
+    directory: Path, start: int, timeout_seconds: float, job: str = DEFAULT_JOB
+) -> None:
     from secagg.storage.history import format_versions
 
     with show_progress("Reading versions") as report_progress:
         versions = run_with_client(
-            directory, timeout_seconds, lambda client: client.list_versions(start, report_progress)
+            directory,
+            timeout_seconds,
+            lambda client: client.list_versions(start, report_progress),
+            job=job,
         )
     print_json_array(
         {
@@ -115,6 +125,7 @@ def download_model(
     output: Annotated[Path, typer.Option(help="The safetensors file to write.")],
     version: Annotated[int | None, typer.Option(min=0, help="Default: the newest.")] = None,
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
+    job: Job = DEFAULT_JOB,
 ) -> None:
     """Download a version and verify its digest."""
     with show_progress("Downloading") as report_progress:
@@ -122,6 +133,7 @@ def download_model(
             directory,
             timeout,
             lambda client: client.download_model(output, version, report_progress),
+            job=job,
         )
     digests = manifest.model.digest.hex()
     if manifest.frozen:
@@ -135,6 +147,7 @@ def _change_base(
     accepts_disclosure: bool,
     timeout_seconds: float,
     frozen_patterns: list[str] | None = None,
+    job: str = DEFAULT_JOB,
 ) -> None:
     from secagg.administration.control.base_change import change_base
     from secagg.administration.directories import FederationDirectory
@@ -149,6 +162,7 @@ def _change_base(
             accepts_disclosure=accepts_disclosure,
             frozen_patterns=frozen_patterns,
         ),
+        job=job,
     )
     description = source if isinstance(source, Path) else f"version {source}"
     print_line(
@@ -163,9 +177,10 @@ def revert_model(
     version: Annotated[int, typer.Option("--to", min=0, metavar="N", help="A published version.")],
     accepts_disclosure: AcceptDisclosure = False,
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
+    job: Job = DEFAULT_JOB,
 ) -> None:
     """Train the next version from an earlier one. An open attempt is aborted."""
-    _change_base(directory, version, accepts_disclosure, timeout)
+    _change_base(directory, version, accepts_disclosure, timeout, job=job)
 
 
 @app.command("replace")
@@ -184,17 +199,18 @@ def replace_model(
     no_frozen: NoFrozen = False,
     accepts_disclosure: AcceptDisclosure = False,
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
+    job: Job = DEFAULT_JOB,
 ) -> None:
     """Train the next version from a file, which may have other tensors and shapes."""
     from secagg.administration.control.model_comparison import describe_replacement
 
     patterns = select_frozen_patterns(frozen, no_frozen)
     for line in run_with_client(
-        directory, timeout, lambda client: describe_replacement(client, file, patterns)
+        directory, timeout, lambda client: describe_replacement(client, file, patterns), job=job
     ):
         print_line(line)
     if not dry_run:
-        _change_base(directory, file, accepts_disclosure, timeout, patterns)
+        _change_base(directory, file, accepts_disclosure, timeout, patterns, job=job)
 
 
 @app.command("verify")
@@ -208,13 +224,17 @@ def verify_versions(
     ] = None,
     as_json: AsJson = False,
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
+    job: Job = DEFAULT_JOB,
 ) -> None:
     """Verify the version chain, its survivor certificates and the digests of the models."""
     from secagg.administration.queries.verification import verify_chain
 
     with show_progress("Verifying") as report_progress:
         report = run_with_client(
-            directory, timeout, lambda client: verify_chain(client, model_count, report_progress)
+            directory,
+            timeout,
+            lambda client: verify_chain(client, model_count, report_progress),
+            job=job,
         )
     if as_json:
         print_json(report)

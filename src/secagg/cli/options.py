@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from secagg.errors import ConfigurationError
+from secagg.protocol.jobs import validate_job_name
 
 DEFAULT_TIMEOUT_SECONDS = 15.0
 
@@ -28,6 +29,12 @@ def _validate_timeout(seconds: float) -> float:
     return seconds
 
 
+Job = Annotated[
+    str,
+    typer.Option(
+        "--job", metavar="NAME", callback=validate_job_name, help="The job; see `secagg job list`."
+    ),
+]
 ClientPath = Annotated[
     Path, typer.Argument(metavar="DIRECTORY", help="A federation, operator or site directory.")
 ]

@@ -6,6 +6,8 @@ from typing import TYPE_CHECKING, TypeVar
 
 import typer
 
+from secagg.protocol.jobs import DEFAULT_JOB
+
 if TYPE_CHECKING:
     from secagg.administration.queries.client import ClusterClient
 
@@ -16,14 +18,17 @@ _UNCONFIRMED_WARNING = (
 
 
 def run_with_client(
-    directory: Path, timeout_seconds: float, operation: Callable[["ClusterClient"], Awaitable[T]]
+    directory: Path,
+    timeout_seconds: float,
+    operation: Callable[["ClusterClient"], Awaitable[T]],
+    job: str = DEFAULT_JOB,
 ) -> T:
     import asyncio
 
     from secagg.administration.queries.client import ClusterClient
 
     async def run_operation() -> T:
-        async with ClusterClient(directory, timeout_seconds=timeout_seconds) as client:
+        async with ClusterClient(directory, timeout_seconds=timeout_seconds, job=job) as client:
             result = await operation(client)
         if client.is_head_unconfirmed:
             typer.echo(_UNCONFIRMED_WARNING, err=True)

@@ -3,10 +3,11 @@
 import contextlib
 
 from secagg.administration.progress import ProgressCallback
-from secagg.cli.options import DEFAULT_TIMEOUT_SECONDS, AsJson, SitePath, Timeout
+from secagg.cli.options import DEFAULT_TIMEOUT_SECONDS, AsJson, Job, SitePath, Timeout
 from secagg.cli.output import print_json, print_line, show_progress
 from secagg.cli.sites import Proxy, TrainerArguments, TrainerReference, import_numpy_without_threads
 from secagg.errors import SecaggError
+from secagg.protocol.jobs import DEFAULT_JOB
 
 _STDERR_DESCRIPTOR = 2
 
@@ -18,6 +19,7 @@ def check_site(
     proxy: Proxy = None,
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
     as_json: AsJson = False,
+    job: Job = DEFAULT_JOB,
 ) -> None:
     """Test credentials, nodes, link and trainer, and estimate whether the deadline is met."""
     import_numpy_without_threads()
@@ -45,7 +47,7 @@ def check_site(
 
     # What the trainer prints must not corrupt the JSON.
     command = TrainerCommand(
-        trainer, trainer_arguments or (), _STDERR_DESCRIPTOR if as_json else None
+        trainer, trainer_arguments or (), _STDERR_DESCRIPTOR if as_json else None, job
     )
     with progress_stack:
         check = SiteCheck(

@@ -5,9 +5,10 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from secagg.cli.options import AsJson, SitePath, create_group
+from secagg.cli.options import AsJson, Job, SitePath, create_group
 from secagg.cli.output import format_time, print_json, print_line, print_table
 from secagg.errors import ConfigurationError
+from secagg.protocol.jobs import DEFAULT_JOB
 
 if TYPE_CHECKING:
     from secagg.adapters.state_summary import StateSummary
@@ -25,13 +26,13 @@ def _describe_values(summary: "StateSummary") -> str:
 
 
 @app.command("list")
-def list_generations(directory: SitePath, as_json: AsJson = False) -> None:
+def list_generations(directory: SitePath, as_json: AsJson = False, job: Job = DEFAULT_JOB) -> None:
     """List the retained generations, the oldest first, and then the current state."""
     from secagg.adapters.state_summary import summarize_state
     from secagg.administration.directories import require_site_directory
     from secagg.site.trainers.state_generations import StateGenerations
 
-    generations = StateGenerations(require_site_directory(directory).data_directory)
+    generations = StateGenerations(require_site_directory(directory).get_job_directory(job))
     sources = [
         (generation.number, generation.read_base_version(), generation.path)
         for generation in generations.list_generations()
@@ -78,6 +79,7 @@ def restore_generation(
             metavar="GENERATION", help="From `site state list`; 0 is the trainer's initial state."
         ),
     ],
+    job: Job = DEFAULT_JOB,
 ) -> None:
     """Make a generation the current state of a stopped site. The replaced state is retained."""
     from secagg.administration.directories import require_site_directory
@@ -85,9 +87,9 @@ def restore_generation(
     from secagg.site.trainer_state import StateFile
     from secagg.site.trainers.state_generations import StateGenerations, list_state_files
 
-    data_directory = require_site_directory(directory).data_directory
-    generations = StateGenerations(data_directory)
-    with open_guard(data_directory):
+    site = require_site_directory(directory)
+    generations = StateGenerations(site.get_job_directory(job))
+    with open_guard(site.data_directory, job):
         by_number = {item.number: item for item in generations.list_generations()}
         if (generation := by_number.get(number)) is not None and list_state_files(generation.path):
             for path in list_state_files(generation.path):

@@ -2,6 +2,7 @@
 
 import importlib
 import os
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
 
@@ -19,6 +20,7 @@ from secagg.cli.options import (
 from secagg.cli.output import print_line
 from secagg.errors import ConfigurationError
 from secagg.logs import configure_logging
+from secagg.protocol.jobs import DEFAULT_JOB, validate_job_name
 
 app = create_group("Enroll and run one site.")
 
@@ -43,23 +45,50 @@ def import_numpy_without_threads() -> None:
         del os.environ["OPENBLAS_NUM_THREADS"]
 
 
+def _parse_trainers(default_reference: str | None, assignments: Sequence[str]) -> dict[str, str]:
+    """Return MODULE:FUNCTION by job."""
+    references = {} if default_reference is None else {DEFAULT_JOB: default_reference}
+    for assignment in assignments:
+        job, separator, reference = assignment.partition("=")
+        if not separator:
+            raise ConfigurationError(
+                f"--job {assignment!r} is invalid: expected NAME=MODULE:FUNCTION"
+            )
+        if validate_job_name(job) in references:
+            raise ConfigurationError(f"job={job!r} has two trainers, expected one")
+        references[job] = reference
+    if not references:
+        raise ConfigurationError("pass --trainer MODULE:FUNCTION, or --job NAME=MODULE:FUNCTION")
+    return references
+
+
 @app.command("run")
 def run_site(
     directory: SitePath,
-    trainer: TrainerReference,
+    trainer: Annotated[
+        str | None, typer.Option(metavar="MODULE:FUNCTION", help="The default job's trainer.")
+    ] = None,
     trainer_arguments: TrainerArguments = None,
+    jobs: Annotated[
+        list[str] | None,
+        typer.Option("--job", metavar="NAME=MODULE:FUNCTION", help="A job's trainer. Repeatable."),
+    ] = None,
     until_version: Annotated[
-        int | None, typer.Option(min=0, help="Exit once this version is published.")
+        int | None, typer.Option(min=0, help="Exit once every job has this version.")
     ] = None,
     proxy: Proxy = None,
     log_format: LogFormat = None,
     log_level: LogLevel = None,
 ) -> None:
-    """Train in every attempt that samples this site."""
+    """Train in every attempt that samples this site.
+
+    Trainers are imported from the working directory.
+    """
+    references = _parse_trainers(trainer, jobs or ())
     import_numpy_without_threads()
     from secagg.administration.directories import require_site_directory
     from secagg.identity.certificates import create_subject, load_certificate
-    from secagg.site.processes.agent_loop import run_with_trainer_child
+    from secagg.site.processes.agent_loop import run_with_trainer_children
     from secagg.site.processes.trainer_child import TrainerCommand
 
     site = require_site_directory(directory)
@@ -71,8 +100,10 @@ def run_site(
                 f"the certificate in {directory} is for {subject.rfc4514_string()}, expected "
                 f"site {site.config.name}; pass a site directory"
             )
-    command = TrainerCommand(trainer, trainer_arguments or ())
-    run_with_trainer_child(site, command, proxy, until_version)
+    commands = [
+        TrainerCommand(item, trainer_arguments or (), job=job) for job, item in references.items()
+    ]
+    run_with_trainer_children(site, commands, proxy, until_version)
 
 
 @app.command("request")

@@ -5,10 +5,11 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from secagg.cli.options import AsJson, ClientPath, Timeout
+from secagg.cli.options import AsJson, ClientPath, Job, Timeout
 from secagg.cli.output import print_error, print_json, print_line, print_table
 from secagg.cli.session import run_with_client
 from secagg.errors import UnavailableError
+from secagg.protocol.jobs import DEFAULT_JOB
 
 if TYPE_CHECKING:
     from secagg.administration.monitoring.participation import SiteParticipation
@@ -38,6 +39,7 @@ def show_status(
     ] = None,
     as_json: AsJson = False,
     timeout: Timeout = STATUS_TIMEOUT_SECONDS,
+    job: Job = DEFAULT_JOB,
 ) -> None:
     """Show the health verdict, the nodes and the sites left out. Exits with 1 without a leader."""
     import msgspec
@@ -54,7 +56,7 @@ def show_status(
             return report, []
         return report, await list_participation(client, name)
 
-    report, sites = run_with_client(directory, timeout, collect_status)
+    report, sites = run_with_client(directory, timeout, collect_status, job=job)
     if as_json:
         print_json(msgspec.to_builtins(report) | {"participation": sites})
     else:

@@ -10,11 +10,13 @@ from secagg.cli.options import (
     AsJson,
     ClientPath,
     FederationPath,
+    Job,
     Timeout,
     create_group,
 )
 from secagg.cli.output import print_json, print_line, print_table
 from secagg.cli.session import run_with_client
+from secagg.protocol.jobs import DEFAULT_JOB
 
 if TYPE_CHECKING:
     from secagg.administration.authority.membership import Decision
@@ -29,17 +31,22 @@ async def _read_config(client: "ClusterClient") -> "TrainerConfig":
     from secagg.protocol.membership import verify_policy
 
     signed_policy = (await client.get_status()).signed_policy
-    return verify_policy(client.directory.config.authority_key, signed_policy).trainer_config
+    return verify_policy(
+        client.directory.config.authority_key, signed_policy, client.job
+    ).trainer_config
 
 
 @app.command("show")
 def show_config(
-    directory: ClientPath, as_json: AsJson = False, timeout: Timeout = DEFAULT_TIMEOUT_SECONDS
+    directory: ClientPath,
+    as_json: AsJson = False,
+    timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
+    job: Job = DEFAULT_JOB,
 ) -> None:
     """Print the trainer configuration of the next attempt."""
     from secagg.administration.authority.trainer_config import format_config_value
 
-    config = run_with_client(directory, timeout, _read_config)
+    config = run_with_client(directory, timeout, _read_config, job=job)
     if as_json:
         print_json(config)
     else:
@@ -51,6 +58,7 @@ def set_config(
     directory: FederationPath,
     assignments: Annotated[list[str], typer.Argument(metavar="KEY=VALUE...")],
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
+    job: Job = DEFAULT_JOB,
 ) -> None:
     """Sign values for all trainers, from the next attempt on. Other keys keep their values."""
     from secagg.administration.authority.trainer_config import (
@@ -67,6 +75,7 @@ def set_config(
         directory,
         lambda authority, state: change_trainer_config(authority, state, changes),
         timeout,
+        job=job,
     )
     description = ", ".join(f"{key}={format_config_value(changes[key])}" for key in changes)
     print_line(f"Set {description} from the next attempt on.")
@@ -77,11 +86,12 @@ def unset_config(
     directory: FederationPath,
     keys: Annotated[list[str], typer.Argument(metavar="KEY...")],
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
+    job: Job = DEFAULT_JOB,
 ) -> None:
     """Remove keys from the next attempt on."""
     from secagg.administration.authority.trainer_config import change_trainer_config
 
-    installed_config = run_with_client(directory, timeout, _read_config)
+    installed_config = run_with_client(directory, timeout, _read_config, job=job)
 
     def decide(authority: "Authority", state: "AuthorityState") -> "Decision":
         # An interrupted command has recorded the removal of these, and this one sends it.
@@ -89,5 +99,5 @@ def unset_config(
         remaining_keys = [key for key in keys if key not in removed_keys]
         return change_trainer_config(authority, state, {}, remaining_keys)
 
-    commit_and_report(directory, decide, timeout)
+    commit_and_report(directory, decide, timeout, job=job)
     print_line(f"Removed {', '.join(keys)} from the next attempt on.")

@@ -137,6 +137,12 @@ class CreateJob(Command, frozen=True, kw_only=True):
     settings: Settings
 
 
+class ArchiveJob(Command, frozen=True):
+    """An archived job opens no attempt, and keeps its versions and its name."""
+
+    is_archived: bool = True
+
+
 class ChangeCredentials(Command, frozen=True):
     """Adds revocations, and replaces the renewed certificates that nodes deliver."""
 
@@ -145,7 +151,13 @@ class ChangeCredentials(Command, frozen=True):
 
 
 OperatorCommand = (
-    CreateJob | ChangeSettings | ChangeMembership | ChangeCredentials | AllowRetry | ChangeBase
+    CreateJob
+    | ArchiveJob
+    | ChangeSettings
+    | ChangeMembership
+    | ChangeCredentials
+    | AllowRetry
+    | ChangeBase
 )
 
 
@@ -241,6 +253,7 @@ class ClusterStatus(Document, frozen=True, kw_only=True):
     job: JobName = DEFAULT_JOB
     """The job to which the version, the settings, the policy and the attempts belong."""
     job_names: tuple[str, ...] = (DEFAULT_JOB,)
+    is_archived: bool = False
     time: float
     leader: str
     epoch: int

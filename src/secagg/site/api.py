@@ -4,11 +4,13 @@ import asyncio
 import atexit
 import os
 import threading
+from collections.abc import Mapping
 from pathlib import Path
 
 from secagg.concurrency import run_in_thread_to_completion
 from secagg.configuration import ClientDirectory
 from secagg.errors import ConfigurationError
+from secagg.protocol.jobs import DEFAULT_JOB, validate_job_name
 from secagg.site.processes.agent_child import AgentChild
 from secagg.site.processes.lifetime import STOP_TIMEOUT_SECONDS
 from secagg.site.processes.ranks import connect_as_rank, mark_run_finished
@@ -26,23 +28,27 @@ class Site:
         self._path, self._proxy = Path(directory).absolute(), proxy
         self.site_id = ClientDirectory(Path(directory)).config.name
 
-    def run(self, trainer: Trainer, until_version: int | None = None) -> None:
-        """Take part in rounds until `until_version` is published, or forever.
+    def run(
+        self, trainer: Trainer, until_version: int | None = None, *, job: str = DEFAULT_JOB
+    ) -> None:
+        """Take part in the rounds of `job` until `until_version` is published, or forever.
 
         The calling thread runs `trainer`.
         """
         if channel := connect_as_rank(self._path):
             return announce_and_serve_calls(channel, trainer)
-        agent = self._start_agent(trainer, until_version)
+        agent = self._start_agent(trainer, until_version, job)
         agent.serve_calls()
         mark_run_finished(self._path)
         agent.outcome.result()
 
-    async def run_async(self, trainer: Trainer, until_version: int | None = None) -> None:
+    async def run_async(
+        self, trainer: Trainer, until_version: int | None = None, *, job: str = DEFAULT_JOB
+    ) -> None:
         """Like `run`, but one background thread runs `trainer`."""
         if channel := connect_as_rank(self._path):
             return await asyncio.to_thread(announce_and_serve_calls, channel, trainer)
-        agent = self._start_agent(trainer, until_version)
+        agent = self._start_agent(trainer, until_version, job)
         errors: list[BaseException] = []
         thread = threading.Thread(
             target=agent.serve_calls, args=[errors.append], name="secagg-trainer", daemon=True
@@ -59,10 +65,27 @@ class Site:
         if errors:
             raise errors[0]
 
-    def _start_agent(self, trainer: Trainer, until_version: int | None) -> AgentChild:
+    def run_jobs(self, trainers: Mapping[str, str], until_version: int | None = None) -> None:
+        """Take part in several jobs, until each has published `until_version`, or forever.
+
+        `trainers` maps each job's name to MODULE:FUNCTION. As under `secagg site run`, this process
+        runs the protocol, and each trainer gets a process of its own. Call it on the main thread.
+        """
+        # The process of a trainer that `run` calls needs none of the protocol's modules.
+        from secagg.site.processes.agent_loop import run_with_trainer_children
+        from secagg.site.processes.trainer_child import TrainerCommand
+
+        if not trainers or not all(isinstance(item, str) for item in trainers.values()):
+            raise ConfigurationError("trainers must map at least one job to 'MODULE:FUNCTION'")
+        commands = [
+            TrainerCommand(item, job=validate_job_name(job)) for job, item in trainers.items()
+        ]
+        run_with_trainer_children(ClientDirectory(self._path), commands, self._proxy, until_version)
+
+    def _start_agent(self, trainer: Trainer, until_version: int | None, job: str) -> AgentChild:
         if not callable(trainer):
             raise ConfigurationError(
                 f"trainer has type {type(trainer).__name__}, expected a function"
             )
         until_version = None if until_version is None else int(until_version)
-        return AgentChild(self._path, trainer, self._proxy, until_version)
+        return AgentChild(self._path, trainer, self._proxy, until_version, validate_job_name(job))

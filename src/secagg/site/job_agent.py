@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from secagg.concurrency import run_until_first_returns, wait_until_cancelled
 from secagg.configuration import ClientDirectory
 from secagg.errors import ProtocolError
+from secagg.logs import set_logged_job
 from secagg.protocol.membership import verify_policy
 from secagg.protocol.messages import Report
 from secagg.protocol.signed_base import SignedBase, verify_base
@@ -132,6 +133,7 @@ class JobAgent:
             if not record_arrival():
                 await self._follow_head(None)
 
+        set_logged_job(self._connection.job)
         await run_until_first_returns(
             self._runs.run(),
             self._frozen.run(),

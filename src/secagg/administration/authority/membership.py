@@ -76,7 +76,7 @@ def _sign_membership(
         organizations,
         values,
     )
-    policy = replace(policy, trainer_config=old_policy.trainer_config)
+    policy = replace(policy, trainer_config=old_policy.trainer_config, job=old_policy.job)
     notes = list_policy_notes(policy, organizations) if policy != old_policy else []
     if shortfall := describe_shortfall(policy, organizations):
         was_stalled = describe_shortfall(old_policy, _list_organizations(old_roster.sites))

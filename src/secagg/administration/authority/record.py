@@ -14,7 +14,7 @@ from typing import Self
 
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from secagg.administration.authority.keys import read_keys
 from secagg.administration.authority.renewals import register_certificates
@@ -40,6 +40,7 @@ from secagg.protocol.credentials import (
     verify_renewals,
     verify_revocation,
 )
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.membership import Policy, Roster, verify_policy, verify_roster
 from secagg.storage.files import (
     acquire_lock,
@@ -64,6 +65,13 @@ class NodeRecord(wire.Document, frozen=True):
 
     def remove_certificates(self) -> Self:
         return replace(self, certificate=None, earlier_serial_numbers=())
+
+
+class JobRecord(wire.Document, frozen=True):
+    """The fields of `AuthorityState` of which each further job has its own."""
+
+    signed_policy: bytes
+    policy_values: dict[str, int | float | str | None]
 
 
 class AuthorityState(wire.Document, frozen=True, kw_only=True):
@@ -91,6 +99,24 @@ class AuthorityState(wire.Document, frozen=True, kw_only=True):
     """Open intervals. Only another copy of this record can have signed a serial within one."""
     earlier_site_keys: frozenset[bytes] | None = None
     """Replaced by 0.1.0 or 0.2.0, whose rosters list none. None until read from the cluster."""
+    jobs: dict[str, JobRecord] = {}  # noqa: RUF012
+    """By name, each job but the default one."""
+    job: str = DEFAULT_JOB
+    """Whose policy this object has. Only `select_job` changes it, and its result is not stored."""
+
+    def select_job(self, job: str) -> Self:
+        """Return the state on which a decision reads and changes the policy of `job`."""
+        return self if job == DEFAULT_JOB else replace(self, job=job, **asdict(self.jobs[job]))
+
+    def merge_job(self, selected: Self) -> Self:
+        """Adopt the policy of a result of `select_job`."""
+        record = JobRecord(selected.signed_policy, selected.policy_values)
+        return replace(self, jobs={**self.jobs, selected.job: record})
+
+    @property
+    def min_serial(self) -> int:
+        """The serial number to which the latest recovery has raised the documents."""
+        return max((end for _, end in self.skipped_policy_serials), default=0)
 
     @cached_property
     def renewals(self) -> Renewals:
@@ -128,7 +154,7 @@ class AuthorityState(wire.Document, frozen=True, kw_only=True):
 
     @cached_property
     def policy(self) -> Policy:
-        return verify_policy(self.operator_config.authority_key, self.signed_policy)
+        return verify_policy(self.operator_config.authority_key, self.signed_policy, self.job)
 
 
 @dataclass(frozen=True)

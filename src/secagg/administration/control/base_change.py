@@ -11,6 +11,7 @@ from secagg.administration.directories import FederationDirectory
 from secagg.administration.queries.client import ClusterClient
 from secagg.errors import ConfigurationError, UnavailableError
 from secagg.protocol.differencing import require_disclosure_acceptance
+from secagg.protocol.membership import verify_policy
 from secagg.protocol.operations import ChangeBase
 from secagg.protocol.rounds.report_layout import describe_oversized_reports
 from secagg.protocol.signed_base import sign_base
@@ -38,13 +39,16 @@ async def change_base(
             data, frozen = await _load_version(client, source)
         model = create_blob_ref(0, data)
         source_version = None if isinstance(source, Path) else source
-        state = authority.read_state()
-        if refusal := describe_oversized_reports(state.policy, Model(data)):
+        state, status = authority.read_state(), await client.get_status()
+        policy = verify_policy(
+            state.operator_config.authority_key, status.signed_policy, client.job
+        )
+        if refusal := describe_oversized_reports(policy, Model(data)):
             raise ConfigurationError(refusal)
         # The leader checks this too, but only after the upload.
         require_disclosure_acceptance(
             "a replacement" if source_version is None else "a revert",
-            state.policy.sample_size,
+            policy.sample_size,
             state.roster,
             is_accepted=accepts_disclosure,
         )

@@ -154,7 +154,7 @@ class StatusReport:
 
 
 def collect_settings(status: ClusterStatus, authority_key: bytes) -> dict[str, Any]:
-    policy = verify_policy(authority_key, status.signed_policy)
+    policy = verify_policy(authority_key, status.signed_policy, status.job)
     policy_values = {
         key: getattr(policy, key) for key in (*POLICY_KEYS, "max_sites_per_organization")
     }

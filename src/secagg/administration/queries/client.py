@@ -488,8 +488,14 @@ class ClusterClient:
                     ) from None
             await asyncio.sleep(RETRY_DELAY_SECONDS)
 
-    async def upload_base(self, blob: wire.BlobRef, data: wire.BytesLike) -> None:
-        """Store a model on one replica, from which the leader fetches it for `ChangeBase`."""
+    async def upload_base(
+        self, blob: wire.BlobRef, data: wire.BytesLike, new_job: str | None = None
+    ) -> None:
+        """Store a model on one replica, from which the leader fetches it for a command.
+
+        It is for `ChangeBase`, or for the `CreateJob` of `new_job`.
+        """
+        client = create_job_client(self._node_client, new_job or self.job)
         deadline = asyncio.get_running_loop().time() + self.timeout_seconds
         path = f"/v1/bases/{blob.digest.hex()}"
         while True:
@@ -497,7 +503,7 @@ class ClusterClient:
             lost_names = {node.name for node in nodes if node.degradation or not node.is_connected}
             for endpoint in sorted(self._endpoints, key=lambda item: item.name in lost_names):
                 try:
-                    await self._client.request(
+                    await client.request(
                         endpoint, "PUT", path, body=data, timeout_seconds=self.timeout_seconds
                     )
                     return

@@ -16,6 +16,7 @@ from secagg.coordinator.ingest.bandwidth import SAMPLE_SECONDS
 from secagg.coordinator.ingest.messages import Reply, Reservation, UploadId
 from secagg.coordinator.services import NodeServices
 from secagg.errors import ProtocolError, UnavailableError
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.settings import Settings
 from secagg.protocol.wire import decode, encode
 from secagg.transport.client import MAX_RESPONSE_BYTES, translate_network_errors
@@ -48,7 +49,7 @@ class Transfer:
 
 class IngestClient:
     def __init__(self, services: NodeServices) -> None:
-        self._peers, self._follower = services.peers, services.follower
+        self._peers, self._links = services.peers, services.links
         self._numbers = itertools.count()
         self._calls: dict[int, tuple[messages.Call, asyncio.Future[Reply]]] = {}
         self._transfers: dict[Transfer, None] = {}
@@ -75,12 +76,13 @@ class IngestClient:
         *,
         is_background: bool = False,
         model: messages.ModelDownload | None = None,
+        job: str = DEFAULT_JOB,
     ) -> AsyncIterator[Transfer]:
         """Versions are served without a core too."""
         number = next(self._numbers)
         if self._outbox is not None:
             with contextlib.suppress(UnavailableError):
-                call = messages.ReserveDownload(number, size, rate, is_background, model)
+                call = messages.ReserveDownload(number, size, rate, is_background, model, job)
                 await self._call_core(call)
         with self.track_transfer(number, 0) as transfer:
             yield transfer
@@ -96,7 +98,7 @@ class IngestClient:
             self._send_progress([transfer.create_report(has_ended=True)])
 
     def _send_progress(self, transfers: list[messages.TransferProgress]) -> None:
-        cpu_load = self._follower.health.report.cpu_load
+        cpu_load = self._links.health.report.cpu_load
         self._send_message(messages.ProgressReport(transfers, cpu_load))
 
     def _send_message(self, message: messages.WorkerMessage) -> None:
@@ -105,12 +107,11 @@ class IngestClient:
 
     async def _call_core(self, call: messages.Call) -> Reply:
         """The core answers within the liveness timeout. A restarted one receives the call again."""
-        settings = self._follower.get_loaded_state().current_settings
         future: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
         self._calls[call.number] = (call, future)
         self._send_message(call)
         try:
-            async with asyncio.timeout(2 * settings.liveness_timeout_seconds):
+            async with asyncio.timeout(2 * self._links.longest_liveness_seconds):
                 reply = await future
         except TimeoutError:
             raise UnavailableError("the core of this node does not answer") from None
@@ -161,7 +162,7 @@ class IngestClient:
         async def report_progress() -> None:
             while True:
                 await self._transfer_started.wait_until(lambda: self._transfers)
-                settings = self._follower.get_loaded_state().current_settings
+                settings = self._links.settings
                 interval_seconds = max(SAMPLE_SECONDS, get_chunk_seconds(settings))
                 await asyncio.sleep(get_aligned_delay(interval_seconds) + _WRITE_SECONDS)
                 if reports := [item.create_report(has_ended=False) for item in self._transfers]:

@@ -12,6 +12,7 @@ from secagg.coordinator.leader.failing_organizations import (
 )
 from secagg.identity.renewal import RENEWAL_REMEDY, list_certificate_problems
 from secagg.protocol.health import NodeSample
+from secagg.protocol.jobs import format_job_option
 from secagg.protocol.membership import Policy, Roster
 from secagg.protocol.operations import AbortReason, AttemptRecord, Exclusion, NodeStatus
 from secagg.protocol.rounds.scheduling import get_idle_seconds
@@ -84,8 +85,11 @@ def list_training_problems(
     organizations = [site.organization for site in roster.sites if not site.is_revoked]
     if shortfall := find_shortfall(policy.sample_size, policy.min_organizations, organizations):
         return [shortfall]
+    if state.is_archived:
+        return []
     if state.settings.paused:
-        return [Problem(ProblemCode.PAUSED, "training is paused", "run `secagg resume`")]
+        remedy = f"run `secagg resume{format_job_option(state.job)}`"
+        return [Problem(ProblemCode.PAUSED, "training is paused", remedy)]
     idle_seconds = get_idle_seconds(state, now)
     if state.attempt is None and idle_seconds == float("inf"):
         return []

@@ -80,6 +80,7 @@ def build_status(
         time=now,
         job=state.job,
         job_names=state.job_names,
+        is_archived=state.is_archived,
         leader=state.leader,
         epoch=state.epoch,
         head_version=state.head_manifest.version,

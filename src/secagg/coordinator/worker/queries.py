@@ -133,7 +133,9 @@ class QueryHandlers:
         if "rate" not in request.query:
             return await send_blob(request, reader)
         rate = parse_integer(request, "rate")
-        async with self._ingest.reserve_download(reader.size, rate, is_background=True) as transfer:
+        async with self._ingest.reserve_download(
+            reader.size, rate, is_background=True, job=self._services.job
+        ) as transfer:
             return await send_blob(request, reader, transfer.add_bytes)
 
     async def send_base(self, request: web.Request) -> web.StreamResponse:
@@ -179,7 +181,9 @@ class QueryHandlers:
             return await send_blob(request, reader)
         rate, model = parse_integer(request, "rate"), self._parse_download(request, reader.size)
         # The size of the model also stands for the upload that follows a small delta.
-        async with self._ingest.reserve_download(manifest.model.size, rate, model=model) as item:
+        async with self._ingest.reserve_download(
+            manifest.model.size, rate, model=model, job=self._services.job
+        ) as item:
             return await send_blob(request, reader, item.add_bytes)
 
     def _parse_download(self, request: web.Request, blob_size: int) -> ModelDownload | None:

@@ -10,6 +10,7 @@ from secagg.protocol.credentials import verify_renewals, verify_revocation
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.membership import Roster, verify_policy, verify_roster
 from secagg.protocol.operations import (
+    ArchiveJob,
     AuditRecord,
     ChangeBase,
     ChangeCredentials,
@@ -69,6 +70,8 @@ def _describe_values(view: StateView, command: OperatorCommand) -> dict[str, obj
         case CreateJob():
             policy = verify_policy(view.authority_key, command.signed_policy, command.job)
             values |= asdict(command.settings) | asdict(policy)
+        case ArchiveJob():
+            values["is_archived"] = command.is_archived
         case ChangeBase():
             values["base"] = command.signed_base.description
         case ChangeCredentials():

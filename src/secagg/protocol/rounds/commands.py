@@ -11,6 +11,7 @@ from secagg.protocol.membership import verify_policy, verify_roster
 from secagg.protocol.operations import (
     AbortReason,
     AllowRetry,
+    ArchiveJob,
     ChangeCredentials,
     ChangeMembership,
     ChangeSettings,
@@ -27,7 +28,8 @@ from secagg.protocol.wire import compute_digest, create_blob_ref, encode, format
 
 
 def apply_command(
-    view: StateView, command: ChangeSettings | ChangeMembership | ChangeCredentials | AllowRetry
+    view: StateView,
+    command: ChangeSettings | ChangeMembership | ChangeCredentials | AllowRetry | ArchiveJob,
 ) -> Proposal:
     match command:
         case ChangeSettings():
@@ -37,6 +39,8 @@ def apply_command(
                 if command.keys is None or key in command.keys
             }
             return Proposal(replace(view.state, settings=replace(view.state.settings, **changes)))
+        case ArchiveJob():
+            return Proposal(replace(view.state, is_archived=command.is_archived))
         case AllowRetry():
             abort_count = min(view.state.abort_count, 1)  # Ends a backoff, but not the cadence.
             return Proposal(replace(_apply_waiver(view, command), abort_count=abort_count))

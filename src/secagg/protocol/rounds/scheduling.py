@@ -5,6 +5,7 @@ import random
 from collections import Counter
 from collections.abc import Collection, Iterable
 
+from secagg.protocol.jobs import format_job_option
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.attempt_numbers import skip_used_attempts
 from secagg.protocol.rounds.presence import Presence
@@ -63,8 +64,10 @@ def get_idle_seconds(state: ClusterState, now: float) -> float:
 
 def _find_stop_reason(state: ClusterState) -> str | None:
     settings = state.settings
+    if state.is_archived:
+        return "the job is archived"
     if settings.paused:
-        return "training is paused; run `secagg resume`"
+        return f"training is paused; run `secagg resume{format_job_option(state.job)}`"
     if settings.max_versions is not None and state.head_manifest.version >= settings.max_versions:
         return f"max_versions={settings.max_versions} is reached"
     return None

@@ -242,6 +242,8 @@ class ClusterState(FederationState, frozen=True, kw_only=True):
     """
 
     job: JobName = DEFAULT_JOB
+    is_archived: bool = False
+    """Whether an operator has ended the job's training. Unlike a pause, it causes no warning."""
     head: bytes
     """The encoded manifest of the newest version."""
     signed_base: SignedBase | None = None

@@ -30,6 +30,7 @@ from secagg.errors import (
 from secagg.identity.certificates import load_certificate, parse_subject
 from secagg.identity.renewal import is_expiring, select_renewal_remedy
 from secagg.identity.tls import create_client_context
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import Policy, verify_policy
 from secagg.protocol.messages import Endpoint, WithdrawalReason
@@ -55,6 +56,7 @@ from secagg.site.training import TRAINER_DIRECTORY_NAME, TrainContext, TrainerEr
 from secagg.storage.files import TEMPORARY_SUFFIX
 from secagg.transport.client import NodeClient
 from secagg.transport.errors import ErrorCode, RequestError
+from secagg.transport.job_client import JobClient, create_job_client
 from secagg.transport.proxy import select_proxy
 
 _LOST_VERSION_REMEDY = "tell the operator; if versions were lost, run `secagg accept-loss`"
@@ -97,6 +99,14 @@ class SiteCheck:
     proxy: str | None = None
     timeout_seconds: float = 15.0
 
+    @property
+    def _job(self) -> str:
+        return self.trainer_command.job
+
+    @property
+    def _job_directory(self) -> Path:
+        return self.directory.get_job_directory(self._job)
+
     async def run(self) -> None:
         async with TrainerChild(self.directory, self.trainer_command).start() as trainer:
             await self._run_checks(trainer)
@@ -107,7 +117,8 @@ class SiteCheck:
             self._check_credentials()
             async with NodeClient(
                 self.directory, proxy=self.proxy, socket_factory=socket_factory
-            ) as client:
+            ) as node_client:
+                client = create_job_client(node_client, self._job)
                 await self._wait_for_leader(client)
                 endpoint, head = await self._check_nodes(client)
                 status = await self._check_leader(client, endpoint)
@@ -117,8 +128,10 @@ class SiteCheck:
                 model, estimate = await self._check_link(client, endpoint, head, status)
                 if head.frozen is not None:
                     model = await self._check_frozen_part(client, endpoint, head, model, estimate)
-            policy = verify_policy(self.directory.config.authority_key, status.signed_policy)
-            with _copy_trainer_directory(self.directory) as trainer_directory:
+            policy = verify_policy(
+                self.directory.config.authority_key, status.signed_policy, self._job
+            )
+            with _copy_trainer_directory(self.directory, self._job) as trainer_directory:
                 training_seconds = await self._check_training(
                     trainer, model, head.version, estimate, trainer_directory, policy
                 )
@@ -150,14 +163,14 @@ class SiteCheck:
 
     @property
     def _frozen_cache(self) -> DiskFrozenCache:
-        return DiskFrozenCache(self.directory.data_directory / FROZEN_DIRECTORY_NAME)
+        return DiskFrozenCache(self._job_directory / FROZEN_DIRECTORY_NAME)
 
     def _count_missing_bytes(self, frozen: BlobRef | None) -> int:
         return max(0, frozen.size - self._frozen_cache.get_downloaded_size(frozen)) if frozen else 0
 
     async def _check_frozen_part(
         self,
-        client: NodeClient,
+        client: JobClient,
         endpoint: Endpoint,
         head: Manifest,
         model: Model,
@@ -184,7 +197,7 @@ class SiteCheck:
 
     def _check_data_directory(self, model_size: int, frozen_size: int) -> None:
         """Only a failure is reported. A new version and its delta are stored beside the old one."""
-        data_path = self.directory.data_directory
+        data_path = self._job_directory
         model_path = data_path / "model"
         paths = [data_path, model_path, data_path / "lock", data_path / "audit.jsonl"]
         paths = [path for path in paths if path.exists()] or [self.directory.path]
@@ -204,7 +217,7 @@ class SiteCheck:
         outcome = Outcome.WARNING if remedy else Outcome.OK
         self.report_finding(Finding(check, outcome, detail, remedy))
 
-    async def _wait_for_leader(self, client: NodeClient) -> None:
+    async def _wait_for_leader(self, client: JobClient) -> None:
         """The cluster may be starting or failing over. The later checks report any failure."""
 
         async def poll_node(endpoint: Endpoint) -> None:
@@ -222,14 +235,14 @@ class SiteCheck:
 
         with contextlib.suppress(SecaggError, TimeoutError):
             async with asyncio.timeout(self.timeout_seconds):
-                await run_until_first_returns(*map(poll_node, client.endpoints))
+                await run_until_first_returns(*map(poll_node, self.directory.config.endpoints))
 
-    async def _check_nodes(self, client: NodeClient) -> tuple[Endpoint, Manifest]:
+    async def _check_nodes(self, client: JobClient) -> tuple[Endpoint, Manifest]:
         """Return the node with the newest head, and the lowest latency among those."""
         heads: list[tuple[Manifest, float, Endpoint]] = []
         # Read first, because a running site may advance while the nodes are asked.
         try:
-            seen = read_guard_state(self.directory.data_directory)
+            seen = read_guard_state(self.directory.data_directory, self._job)
         except (ConfigurationError, OSError) as error:
             raise _CheckFailedError("disk", error, "repair that file as described") from None
 
@@ -247,7 +260,9 @@ class SiteCheck:
             address = f"{endpoint.name} at {endpoint.host}:{endpoint.port}{route}"
             return f"{address} has version {head.version} ({1000 * seconds:.0f} ms)", None
 
-        for detail, remedy in await asyncio.gather(*map(check_node, client.endpoints)):
+        for detail, remedy in await asyncio.gather(
+            *map(check_node, self.directory.config.endpoints)
+        ):
             outcome = Outcome.FAILED if not heads else Outcome.WARNING if remedy else Outcome.OK
             self.report_finding(Finding("node", outcome, detail, remedy))
         if not heads:
@@ -260,7 +275,7 @@ class SiteCheck:
             await _check_chain(client, endpoint, seen.version, seen.version_digest)
         return endpoint, head
 
-    async def _check_leader(self, client: NodeClient, endpoint: Endpoint) -> ClusterStatus:
+    async def _check_leader(self, client: JobClient, endpoint: Endpoint) -> ClusterStatus:
         try:
             body = await client.request(
                 endpoint, "GET", "/v1/status", timeout_seconds=self.timeout_seconds
@@ -276,15 +291,15 @@ class SiteCheck:
         return status
 
     async def _check_link(
-        self, client: NodeClient, endpoint: Endpoint, head: Manifest, status: ClusterStatus
+        self, client: JobClient, endpoint: Endpoint, head: Manifest, status: ClusterStatus
     ) -> tuple[Model, DeadlineEstimate]:
         try:
-            verify_policy(self.directory.config.authority_key, status.signed_policy)
+            verify_policy(self.directory.config.authority_key, status.signed_policy, self._job)
             if base := status.signed_base:
                 verify_base(self.directory.config.authority_key, base, base.head_digest)
             upload_rate = await measure_upload_rate(client, endpoint)
             model, download_rate = await fetch_model(
-                client, endpoint, head, self.directory, self.report_progress
+                client, endpoint, head, self._job_directory, self.report_progress
             )
         except ProtocolError as error:
             remedy = f"tell the operator that {endpoint.name} sends invalid data"
@@ -355,7 +370,7 @@ class SiteCheck:
         return seconds
 
 
-async def _check_chain(client: NodeClient, endpoint: Endpoint, version: int, digest: bytes) -> None:
+async def _check_chain(client: JobClient, endpoint: Endpoint, version: int, digest: bytes) -> None:
     try:
         body = await client.request(
             endpoint, "GET", "/v1/versions", params={"start": version, "limit": 1}
@@ -380,7 +395,7 @@ def _copy_existing_files(source_path: Path, target_path: Path) -> None:
 
 
 @contextlib.contextmanager
-def _copy_trainer_directory(directory: ClientDirectory) -> Iterator[Path]:
+def _copy_trainer_directory(directory: ClientDirectory, job: str = DEFAULT_JOB) -> Iterator[Path]:
     """The result of the check is discarded, so the state that its trainer saves must be too."""
     errors = []
     # In a container with a read-only root, only the site's directory may be writable.
@@ -389,7 +404,9 @@ def _copy_trainer_directory(directory: ClientDirectory) -> Iterator[Path]:
             try:
                 copy = tempfile.TemporaryDirectory(prefix="secagg-check-", dir=parent_path)
                 copy_path = Path(stack.enter_context(copy)).absolute()
-                _copy_existing_files(directory.data_directory / TRAINER_DIRECTORY_NAME, copy_path)
+                _copy_existing_files(
+                    directory.get_job_directory(job) / TRAINER_DIRECTORY_NAME, copy_path
+                )
             except OSError as error:
                 errors.append(error)
                 continue

@@ -4,9 +4,9 @@ import asyncio
 import contextlib
 import itertools
 from collections.abc import Callable
+from pathlib import Path
 
 from secagg.concurrency import get_monotonic_time
-from secagg.configuration import ClientDirectory
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.messages import MAX_PROBE_BYTES, Endpoint
 from secagg.protocol.rounds.rates import STALL_SECONDS, RateEstimator
@@ -20,10 +20,10 @@ from secagg.site.network.probes import (
     measure_seconds,
     send_upload_probe,
 )
-from secagg.transport.client import NodeClient
+from secagg.transport.job_client import JobClient
 
 
-async def measure_upload_rate(client: NodeClient, endpoint: Endpoint) -> int:
+async def measure_upload_rate(client: JobClient, endpoint: Endpoint) -> int:
     """Return bytes a second."""
     rate, started_at = 0, get_monotonic_time()
     async for result in iterate_probes(
@@ -38,17 +38,17 @@ async def measure_upload_rate(client: NodeClient, endpoint: Endpoint) -> int:
 
 
 async def fetch_model(
-    client: NodeClient,
+    client: JobClient,
     endpoint: Endpoint,
     head: Manifest,
-    directory: ClientDirectory,
+    job_directory: Path,
     report_progress: Callable[[int, int], None],
 ) -> tuple[Model, int]:
     """Return the model of `head`, and the download rate or 0 if the model is too small for one.
 
     If the site already holds the model, the download stops as soon as it has given a rate.
     """
-    held_data = _read_held_model(directory, head.model.digest)
+    held_data = _read_held_model(job_directory, head.model.digest)
     data, estimator = bytearray(), RateEstimator()
     async with client.open_response(endpoint, "GET", head.model_path) as response:
         estimator.start_transfer(started_at := get_monotonic_time())
@@ -66,7 +66,7 @@ async def fetch_model(
 
 
 async def fetch_frozen_part(
-    client: NodeClient, endpoint: Endpoint, path: str, blob: BlobRef, cache: DiskFrozenCache
+    client: JobClient, endpoint: Endpoint, path: str, blob: BlobRef, cache: DiskFrozenCache
 ) -> FrozenPart:
     """Download, into memory only, the bytes that the site's own file lacks."""
     stored_size, remainder = cache.get_downloaded_size(blob), b""
@@ -82,8 +82,8 @@ async def fetch_frozen_part(
     return await asyncio.to_thread(FrozenPart, blob, pieces)
 
 
-def _read_held_model(directory: ClientDirectory, digest: bytes) -> bytes | None:
-    for file in list_model_files(directory.data_directory / "model"):
+def _read_held_model(job_directory: Path, digest: bytes) -> bytes | None:
+    for file in list_model_files(job_directory / "model"):
         if file.hex_digest == digest.hex():
             with contextlib.suppress(OSError):  # A running site may replace the file.
                 if compute_digest(data := file.path.read_bytes()) == digest:

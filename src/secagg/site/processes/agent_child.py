@@ -29,7 +29,12 @@ class AgentChild:
     """Starts the agent. Once it has exited, `outcome` is set and a running call is interrupted."""
 
     def __init__(
-        self, site_directory: Path, trainer: Trainer, proxy: str | None, until_version: int | None
+        self,
+        site_directory: Path,
+        trainer: Trainer,
+        proxy: str | None,
+        until_version: int | None,
+        job: str,
     ) -> None:
         self.outcome: Future[None] = Future()
         self.outcome.set_running_or_notify_cancel()
@@ -39,6 +44,7 @@ class AgentChild:
         self._process: subprocess.Popen[bytes] | None = None
         self._options = AgentOptions(
             site_directory=str(site_directory),
+            job=job,
             proxy=proxy,
             until_version=until_version,
             trainer_process_id=os.getpid(),

@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 import signal
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from secagg.configuration import ClientDirectory
 from secagg.core_dumps import disable_core_dumps
 from secagg.protocol.messages import SiteMessage, Withdrawal, WithdrawalReason
 from secagg.site.agent import SiteAgent
+from secagg.site.job_agent import SiteJob
 from secagg.site.processes.allocator import configure_allocator
 from secagg.site.processes.trainer_child import TrainerChild, TrainerCommand
 from secagg.site.processes.trainer_client import TrainerClient, TrainerProcess, get_call_timeout
@@ -29,31 +30,51 @@ class _OutlierObserver(RoundLog):
             self._client.reject_last_call()
 
 
+def _create_job(
+    directory: ClientDirectory, job: str, trainer: TrainerProcess, stack: contextlib.AsyncExitStack
+) -> SiteJob:
+    generations = StateGenerations(directory.get_job_directory(job).absolute())
+    client = TrainerClient(trainer, lambda: get_call_timeout(log.round_seconds), generations)
+    stack.push_async_callback(client.aclose)
+    log: RoundLog = _OutlierObserver(client)
+    return SiteJob(job, log.produce_update, log)
+
+
 async def run_agent(
     directory: ClientDirectory,
-    trainer: TrainerProcess,
+    trainers: Mapping[str, TrainerProcess],
     proxy: str | None,
     until_version: int | None,
 ) -> None:
+    """`trainers` are by job."""
     configure_allocator()
-    generations = StateGenerations(directory.data_directory.absolute())
-    client = TrainerClient(trainer, lambda: get_call_timeout(log.round_seconds), generations)
-    log: RoundLog = _OutlierObserver(client)
-    async with contextlib.aclosing(client):
-        await SiteAgent(directory, log.produce_update, observer=log, proxy=proxy).run(until_version)
+    async with contextlib.AsyncExitStack() as stack:
+        first, *others = (_create_job(directory, *item, stack) for item in trainers.items())
+        agent = SiteAgent(
+            directory, first.produce_update, job=first.name, observer=first.observer, proxy=proxy
+        )
+        for job in others:
+            agent.add_job(job)
+        await agent.run(until_version)
 
 
-def run_with_trainer_child(
+def run_with_trainer_children(
     directory: ClientDirectory,
-    command: TrainerCommand,
+    commands: Sequence[TrainerCommand],
     proxy: str | None,
     until_version: int | None,
 ) -> None:
-    """The trainer has its own session, so SIGINT and SIGTERM are passed on to it as SIGTERM."""
+    """Each trainer has its own session, so SIGINT and SIGTERM are passed on to it as SIGTERM."""
 
     async def run_site() -> None:
-        async with TrainerChild(directory, command).start() as trainer:
-            await run_agent(directory, trainer, proxy, until_version)
+        async with contextlib.AsyncExitStack() as stack:
+            trainers = {
+                command.job: await stack.enter_async_context(
+                    TrainerChild(directory, command).start()
+                )
+                for command in commands
+            }
+            await run_agent(directory, trainers, proxy, until_version)
 
     disable_core_dumps()
     run_until_sigterm(run_site)

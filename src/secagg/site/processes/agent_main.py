@@ -74,7 +74,10 @@ async def _run_until_shutdown(options: AgentOptions) -> None:
         trainer.receive_until_shutdown(),
         ranks.serve_ranks(options.trainer_process_id),
         run_agent(
-            directory, TrainerProcess(trainer.exchange), options.proxy, options.until_version
+            directory,
+            {options.job: TrainerProcess(trainer.exchange)},
+            options.proxy,
+            options.until_version,
         ),
     )
 

@@ -13,6 +13,7 @@ class AgentOptions(msgspec.Struct, kw_only=True):
     """On standard input, because other users could read a proxy's password in the arguments."""
 
     site_directory: str
+    job: str
     proxy: str | None
     until_version: int | None
     trainer_process_id: int

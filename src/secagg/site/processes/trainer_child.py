@@ -19,6 +19,7 @@ import psutil
 from secagg.concurrency import get_monotonic_time
 from secagg.configuration import ClientDirectory
 from secagg.errors import ConfigurationError
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.messages import WithdrawalReason
 from secagg.site.processes.channel import Call, Channel, Failed, Packet, Returned
 from secagg.site.processes.lifetime import (
@@ -48,6 +49,7 @@ class TrainerCommand:
     """The trainer's `sys.argv[1:]`."""
     stdout: int | None = None
     """A descriptor; the default is the agent's."""
+    job: str = DEFAULT_JOB
 
 
 class _Process:
@@ -241,7 +243,8 @@ class TrainerChild:
                 self._standby = None
                 self._process = await standby
                 return
-            delete_temporary_files(self._directory.data_directory / TRAINER_DIRECTORY_NAME)
+            job_directory = self._directory.get_job_directory(self._command.job)
+            delete_temporary_files(job_directory / TRAINER_DIRECTORY_NAME)
             required_memory = _STANDBY_MEMORY_FACTOR * self._import_memory
             if self._needs_standby and psutil.virtual_memory().available > required_memory:
                 logger.warning("starting a standby too, because the trainer's import is slow")

@@ -1,0 +1,239 @@
+"""The authority's commands for jobs other than the default one: creation and policy changes.
+
+Each job has its own policy with its own serial numbers. As for the default job, a policy is stored
+in the authority's record before it is sent, so no serial number is signed twice.
+"""
+
+import dataclasses
+import time
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from secagg.administration.authority.membership import Decision, change_policy
+from secagg.administration.authority.policy import (
+    derive_policy,
+    describe_shortfall,
+    infer_policy_values,
+    list_policy_notes,
+)
+from secagg.administration.authority.record import (
+    Authority,
+    AuthorityState,
+    JobRecord,
+    lock_authority,
+    write_authority_state,
+)
+from secagg.administration.directories import FederationDirectory
+from secagg.administration.queries.client import ClusterClient
+from secagg.administration.settings import apply_settings, parse_settings, select_policy_values
+from secagg.errors import ConfigurationError, SecaggError, UnavailableError
+from secagg.model_files import load_model
+from secagg.model_parts import split_model
+from secagg.protocol.differencing import require_disclosure_acceptance
+from secagg.protocol.jobs import DEFAULT_JOB, validate_job_name
+from secagg.protocol.manifest import create_genesis_manifest
+from secagg.protocol.membership import Policy, sign_document, verify_policy
+from secagg.protocol.operations import ChangeMembership, ClusterStatus, CreateJob
+from secagg.protocol.rounds.report_layout import describe_oversized_reports
+from secagg.protocol.settings import Settings
+from secagg.protocol.vector.model import Model
+from secagg.protocol.wire import BlobRef, compute_digest, create_blob_ref
+from secagg.transport.errors import ErrorCode, RequestError
+
+
+@dataclasses.dataclass(frozen=True)
+class CreatedJob:
+    policy: Policy
+    notes: list[str]
+
+
+def _list_organizations(state: AuthorityState) -> list[str]:
+    return [entry.organization for entry in state.roster.sites if not entry.is_revoked]
+
+
+async def create_job(
+    client: ClusterClient,
+    directory: FederationDirectory,
+    job: str,
+    model_path: Path,
+    settings: Mapping[str, object],
+    *,
+    frozen_patterns: Sequence[str] | None = None,
+    accepts_disclosure: bool = False,
+) -> CreatedJob:
+    """Sign a policy for `job`, and install it with `model_path` as version 0."""
+    validate_job_name(job)
+    values = parse_settings(settings)
+    if "worker_count" in values:
+        raise ConfigurationError("worker_count belongs to one node, and not to a job")
+    parts = split_model(load_model(model_path), frozen_patterns)
+    model, frozen = create_blob_ref(0, parts.trained), parts.create_frozen_ref()
+    with lock_authority(directory) as authority:
+        status, state = await client.get_status(), authority.read_state()
+        if job in status.job_names:
+            raise ConfigurationError(f"job={job!r} already exists; choose another name")
+        manifest = create_genesis_manifest(model, time.time(), frozen, job)
+        policy_values = select_policy_values(values)
+        policy = _derive_first_policy(state, job, compute_digest(manifest), policy_values)
+        if refusal := describe_oversized_reports(policy, Model(parts.trained)):
+            raise ConfigurationError(refusal)
+        if other_job := await _find_job_with_model(client, status, model):
+            require_disclosure_acceptance(
+                f"starting from a model of the job {other_job}",
+                policy.sample_size,
+                state.roster,
+                is_accepted=accepts_disclosure,
+            )
+        if frozen and parts.frozen:
+            await client.upload_base(frozen, parts.frozen, job)
+        await client.upload_base(model, parts.trained, job)
+        record = JobRecord(
+            sign_document(authority.signing_key, policy),
+            {**policy_values, "sample_size": policy.sample_size},
+        )
+        authority.write_state(replace(state, jobs={**state.jobs, job: record}))
+        command = CreateJob(
+            job=job,
+            manifest=manifest,
+            signed_policy=record.signed_policy,
+            settings=apply_settings(Settings(), values),
+        )
+        await _send_creation(client, command)
+    notes = list_policy_notes(policy, _list_organizations(state))
+    return CreatedJob(policy, [parts.describe_split(), *notes] if frozen else notes)
+
+
+def _derive_first_policy(
+    state: AuthorityState, job: str, genesis_digest: bytes, values: Mapping[str, object]
+) -> Policy:
+    """A record of `job` stems from a creation that failed, or that a recovery has discarded."""
+    organizations = _list_organizations(state)
+    serial = state.select_job(job).policy.serial + 1 if job in state.jobs else 0
+    policy = derive_policy(
+        state.policy.federation_id,
+        max(serial, state.min_serial),
+        genesis_digest,
+        organizations,
+        values,
+    )
+    if shortfall := describe_shortfall(policy, organizations):
+        raise ConfigurationError(shortfall)
+    return replace(policy, job=job)
+
+
+async def _find_job_with_model(
+    client: ClusterClient, status: ClusterStatus, model: BlobRef
+) -> str | None:
+    """Two jobs on one model get nearly equal updates, like a job that is reverted."""
+    for job in status.job_names:
+        for item in await client.select_job(job).list_manifests():
+            base = item.manifest.signed_base
+            if model.digest in (item.manifest.model.digest, base and base.model_digest):
+                return job
+    return None
+
+
+async def _send_creation(client: ClusterClient, command: CreateJob) -> None:
+    while True:
+        try:
+            return await client.send_command(command)
+        except RequestError as error:
+            if error.code is ErrorCode.BUSY:  # A copy that stalls ends with another error.
+                continue
+            if command.job not in (await client.get_status()).job_names:
+                raise
+            status = await client.select_job(command.job).get_status()
+            if status.signed_policy != command.signed_policy:
+                raise
+            return None  # Only the answer to a first copy was lost.
+
+
+def _adopt_policy(state: AuthorityState, status: ClusterStatus) -> AuthorityState:
+    """Catch up after the authority directory was restored from a backup."""
+    installed = verify_policy(state.operator_config.authority_key, status.signed_policy, status.job)
+    known_values = {}
+    if status.job in state.jobs:
+        recorded = state.select_job(status.job)
+        is_same_job = recorded.policy.genesis_digest == installed.genesis_digest
+        if is_same_job and recorded.policy.serial > installed.serial:
+            return state
+        if recorded.signed_policy == status.signed_policy:
+            return state
+        known_values = recorded.policy_values
+    values = infer_policy_values(installed, _list_organizations(state), known_values)
+    return replace(state, jobs={**state.jobs, status.job: JobRecord(status.signed_policy, values)})
+
+
+async def _install_policy(
+    client: ClusterClient, path: Path, state: AuthorityState, status: ClusterStatus
+) -> None:
+    write_authority_state(path, state)
+    if (signed_policy := state.jobs[status.job].signed_policy) != status.signed_policy:
+        try:
+            await client.send_command(ChangeMembership(None, signed_policy))
+        except SecaggError as error:
+            raise UnavailableError(
+                f"the policy of job={status.job!r} is signed and recorded, but the cluster did not "
+                f"confirm it: {error}. Repeat this command, or run `secagg authority sync`"
+            ) from None
+
+
+async def commit_job_decision(
+    directory: FederationDirectory,
+    job: str,
+    decide: Callable[[Authority, AuthorityState], Decision],
+    timeout_seconds: float,
+) -> Decision:
+    """Like `commit_decision`, for a `decide` that changes only the policy."""
+    with lock_authority(directory) as authority:
+        async with ClusterClient(
+            directory.path, timeout_seconds=timeout_seconds, job=job
+        ) as client:
+            status = await client.get_status()
+            state = _adopt_policy(authority.read_state(), status)
+            decision = decide(authority, state.select_job(job))
+            await _install_policy(client, authority.path, state.merge_job(decision.state), status)
+    return decision
+
+
+async def synchronize_jobs(
+    client: ClusterClient,
+    path: Path,
+    state: AuthorityState,
+    job_names: Sequence[str],
+    load_authority: Callable[[], Authority],
+    notes: list[str],
+) -> AuthorityState:
+    """Install the policy that follows from the recorded roster for each further job."""
+    for job in (name for name in job_names if name != DEFAULT_JOB):
+        job_client = client.select_job(job)
+        status = await job_client.get_status()
+        state = _adopt_policy(state, status)
+        if _is_policy_outdated(selected := state.select_job(job)):
+            decision = _update_policy(load_authority(), selected)
+            state = state.merge_job(decision.state)
+            notes += (f"Job {job}: {note}" for note in decision.notes)
+        await _install_policy(job_client, path, state, status)
+    return state
+
+
+def _is_policy_outdated(state: AuthorityState) -> bool:
+    """The check needs no key, so that `authority sync` asks for no passphrase without cause."""
+    policy = state.policy
+    derived = derive_policy(
+        policy.federation_id,
+        max(policy.serial, state.min_serial),
+        policy.genesis_digest,
+        _list_organizations(state),
+        state.policy_values,
+    )
+    return policy != replace(derived, trainer_config=policy.trainer_config, job=policy.job)
+
+
+def _update_policy(authority: Authority, state: AuthorityState) -> Decision:
+    if state.policy.serial < state.min_serial:
+        policy = replace(state.policy, serial=state.min_serial)
+        state = replace(state, signed_policy=sign_document(authority.signing_key, policy))
+    return change_policy(authority, state, {}, allow_stall=True)

@@ -1,0 +1,188 @@
+"""Two jobs on the same replicas and sites: each keeps every promise, whatever the other does."""
+
+import asyncio
+import contextlib
+import functools
+import math
+import random
+import shutil
+
+import pytest
+
+from secagg.administration.authority.membership import revoke_sites
+from secagg.administration.control.base_change import change_base
+from secagg.administration.control.synchronization import commit_decision
+from secagg.concurrency import get_core_count
+from secagg.protocol.jobs import DEFAULT_JOB
+from secagg.protocol.manifest import Manifest
+from secagg.protocol.operations import AbortReason, ArchiveJob
+from secagg.protocol.wire import decode
+from tests.deterministic import faults
+from tests.deterministic.checker import ViolationError
+from tests.deterministic.federation import Layout
+from tests.deterministic.job_world import SECOND_JOB, JobWorld
+from tests.deterministic.schedules import NODE_FAULTS, FaultInjector
+from tests.deterministic.world import open_world
+
+LAYOUT = Layout(round_seconds=20)
+SEEDS = range(math.ceil(24 * min(1.0, get_core_count() / 32)))
+
+
+@contextlib.contextmanager
+def open_job_world(seed=0, layout=LAYOUT, **settings):
+    with open_world(seed, layout, world_type=JobWorld) as world:
+        world.create_second_job(**settings)
+        yield world
+        world.checkers[SECOND_JOB].check_retention()
+
+
+def allow_aborts(checker):
+    checker.is_abort_allowed = checker.is_exclusion_allowed = True
+
+
+def run_faults(seed, *, is_minority_only):
+    generator = random.Random(seed)
+    layout = Layout(
+        replica_count=generator.choice([3, 3, 5]),
+        worker_count=generator.choice([1, 1, 2]),
+        site_count=generator.choice([4, 5]),
+    )
+    with open_job_world(seed, layout) as world:
+        world.is_refusal_allowed = False
+        for job, checker in world.checkers.items():
+            world.workloads[job].max_training_seconds = generator.choice([0.05, 0.5, 4.0])
+            if not is_minority_only:
+                allow_aborts(checker)
+        world.wait_for_more_versions(1, layout.round_seconds)
+        injector = FaultInjector(world, NODE_FAULTS, is_minority_only=is_minority_only)
+        last_version = sum(item.head_version for item in world.checkers.values()) + 3
+        world.run_for(
+            12, lambda: sum(item.head_version for item in world.checkers.values()) >= last_version
+        )
+        world.wait_for_more_versions(1, injector.stop() + layout.round_seconds)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_minority_faults_cost_neither_job_an_attempt_or_a_site(seed):
+    run_faults(seed, is_minority_only=True)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_lost_majorities_and_site_faults_break_no_promise_of_either_job(seed):
+    run_faults(seed, is_minority_only=False)
+
+
+def test_both_jobs_have_uploads_open_at_the_same_time():
+    with open_job_world() as world:
+
+        def are_both_uploading():
+            attempts = [checker.state.attempt for checker in world.checkers.values()]
+            return all(attempt and attempt.run.phase == "upload" for attempt in attempts)
+
+        assert world.run_for(60, are_both_uploading)
+        world.wait_for_more_versions(2, 40)
+
+
+@pytest.mark.parametrize("job", [DEFAULT_JOB, SECOND_JOB])
+def test_hung_trainers_of_one_job_do_not_delay_the_other(job):
+    async def hang(result):
+        await asyncio.sleep(1e6)
+
+    with open_job_world() as world:
+        (other_job,) = world.checkers.keys() - {job}
+        checker = world.checkers[job]
+        world.wait_for_more_versions(1, 20)
+        allow_aborts(checker)
+        world.workloads[other_job].max_training_seconds = 3.0
+        world.workloads[job].bugs_by_site = dict.fromkeys(range(4), hang)
+
+        assert world.run_for(40, lambda: checker.attempts[-1].abort_reason)
+
+        assert world.checkers[other_job].head_version >= checker.head_version + 2
+        world.wait_for_more_versions(1, 5, [other_job])
+
+
+def test_revert_aborts_only_its_own_jobs_attempt():
+    with open_job_world() as world:
+        checker = world.checkers[SECOND_JOB]
+        world.wait_for_more_versions(2, 20)
+        checker.is_abort_allowed = True
+        world.workloads[SECOND_JOB].max_training_seconds = 4.0
+
+        version = world.call_client(
+            lambda client: change_base(client, world.federation, 1, accepts_disclosure=True),
+            SECOND_JOB,
+        )
+        world.wait_for_more_versions(2, 40)
+
+        assert decode(checker.manifests[version], Manifest).signed_base.source_version == 1
+        assert AbortReason.BASE_CHANGED in [record.abort_reason for record in checker.attempts]
+
+
+def test_site_takes_part_only_in_the_jobs_that_it_names():
+    with open_world(0, Layout(site_count=5, round_seconds=20), world_type=JobWorld) as world:
+        world.jobs_by_site = {0: [DEFAULT_JOB], 4: [SECOND_JOB]}
+        world.create_second_job()
+
+        world.wait_for_more_versions(3, 40)
+
+        for job, expected_sites in ((DEFAULT_JOB, {0, 1, 2, 3}), (SECOND_JOB, {1, 2, 3, 4})):
+            assert all(item == expected_sites for item in world.checkers[job].survivor_sets)
+        assert not world.sites[0].directory.get_job_directory(SECOND_JOB).exists()
+
+
+def test_revocation_applies_to_every_job():
+    with open_job_world(layout=Layout(site_count=5, round_seconds=20)) as world:
+        world.wait_for_more_versions(1, 20)
+        for checker in world.checkers.values():
+            checker.faulty_sites = {0}
+        world.tolerated_errors += (Exception,)  # The revoked site exits.
+        decide = functools.partial(revoke_sites, site_ids=["site-1"], policy_changes={})
+
+        world.call_client(lambda _: commit_decision(world.federation, decide, 60))
+        world.wait_for_more_versions(3, 60)
+
+        for checker in world.checkers.values():
+            assert checker.survivor_sets[-1] == {1, 2, 3, 4}
+            assert checker.state.roster == world.checker.state.roster
+
+
+def test_new_leader_continues_a_job_that_has_not_committed_for_long():
+    with open_job_world() as world:
+        checker = world.checkers[SECOND_JOB]
+        world.wait_for_more_versions(1, 20)
+        world.call_client(lambda client: client.send_command(ArchiveJob()), SECOND_JOB)
+        world.wait_for_more_versions(3, 20, [DEFAULT_JOB])
+        archived_version = checker.head_version
+
+        faults.replace_disk(world, world.leader, 3.0)
+        world.wait_for_more_versions(3, 40, [DEFAULT_JOB])
+        assert checker.head_version == archived_version
+        world.call_client(lambda client: client.send_command(ArchiveJob(False)), SECOND_JOB)
+
+        world.wait_for_more_versions(1, 20)
+
+
+def test_lost_model_of_one_job_stops_only_that_job():
+    with open_job_world(paused=True) as world:
+        world.wait_for_more_versions(1, 20, [DEFAULT_JOB])
+        allow_aborts(world.checker)
+        for node in world.nodes:
+            shutil.rmtree(node.directory.get_job_directory(SECOND_JOB))
+            faults.crash(world, node, 1.0)
+
+        world.wait_for_more_versions(3, 60, [DEFAULT_JOB])
+
+
+def test_checker_finds_pruning_across_jobs(monkeypatch):
+    """With one directory, a job's pruner deletes what the other has stored under its attempts."""
+    monkeypatch.setattr(
+        "secagg.coordinator.replication.BlobReplicator.select_job", lambda self, *_: self
+    )
+    monkeypatch.setattr(
+        "tests.deterministic.checker.Checker._get_path",
+        lambda _, node, blob: node.directory.blob_directory / str(blob.attempt) / blob.digest.hex(),
+    )
+
+    with pytest.raises(ViolationError), open_job_world() as world:
+        world.wait_for_more_versions(20, 60)
