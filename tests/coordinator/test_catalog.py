@@ -73,33 +73,18 @@ def test_ledger_from_before_a_recovery_serves_no_record():
             signed_policy=b"",
             roster=create_blob_ref(0, b""),
             settings=Settings(),
-            first_prunable_attempt=stored_recovery,
+            recovery_nonce=stored_recovery,
         )
         ledger = SimpleNamespace(
             released=SimpleNamespace(state=encode(state)),
             list_records=mock.AsyncMock(return_value=[("a", b"record")]),
         )
-        request = make_mocked_request("GET", "/v1/records?start=a&end=b&limit=1&recovery=900")
+        request = make_mocked_request("GET", "/v1/records?start=a&end=b&limit=1&recovery=09")
         return (await RecordServer(ledger, 3).send_records(request)).body
 
-    with pytest.raises(UnavailableError, match="before the last recovery"):
-        asyncio.run(read_records(1))
-    assert asyncio.run(read_records(900)) == encode([b"record"])
-
-
-def test_catch_up_is_computed_again_after_a_recovery(tmp_path):
-    state = SimpleNamespace(head_manifest=SimpleNamespace(version=5), current_settings=Settings())
-    cache = CatchUpCache(None, None, SimpleNamespace(state=state), tmp_path)
-    entries = [(name, SimpleNamespace(path=tmp_path)) for name in ("discarded", "new")]
-    cache._load_or_compute = mock.AsyncMock(side_effect=entries)
-
-    async def open_catch_ups():
-        names = []
-        for state.first_prunable_attempt in (1, 1, 900):
-            names.append((await cache.open_catch_up(2, 5))[0])
-        return names
-
-    assert asyncio.run(open_catch_ups()) == ["discarded", "discarded", "new"]
+    with pytest.raises(UnavailableError, match="another recovery"):
+        asyncio.run(read_records(b""))
+    assert asyncio.run(read_records(b"\x09")) == encode([b"record"])
 
 
 @pytest.mark.parametrize(
@@ -111,7 +96,6 @@ def test_catch_up_is_computed_again_after_a_transient_failure(tmp_path, error, i
     state = SimpleNamespace(
         head_manifest=SimpleNamespace(version=5),
         current_settings=settings,
-        first_prunable_attempt=1,
     )
     cache = CatchUpCache(None, None, SimpleNamespace(state=state), tmp_path)
     entry = ("delta", SimpleNamespace(path=tmp_path))

@@ -24,8 +24,8 @@ _HEDGE_SECONDS = 0.25
 
 
 class Catalog:
-    """Only a recovery changes these records. A ledger from before this node's last one refuses
-    a read, so a stale replica can only omit the newest records.
+    """Only a recovery changes these records. A ledger with another recovery than this process
+    refuses a read, so a stale replica can only omit the newest records.
     """
 
     def __init__(self, peers: Peers, follower: Follower, job: str = DEFAULT_JOB) -> None:
@@ -38,7 +38,7 @@ class Catalog:
         """Ask further replicas only while the answer is empty, missing or late."""
         params: dict[str, str | int] = {"start": start_key, "end": end_key, "limit": limit}
         if (state := self._follower.state) is not None:
-            params["recovery"] = state.first_prunable_attempt
+            params["recovery"] = state.recovery_nonce.hex()
         replicas = deque(self._peers.list_replicas())
         reads: list[asyncio.Task[list[bytes] | UnavailableError]] = []
         try:

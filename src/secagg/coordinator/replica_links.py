@@ -20,6 +20,7 @@ from secagg.concurrency import (
 from secagg.configuration import NodeAddress
 from secagg.coordinator.clock import ClusterClock
 from secagg.coordinator.health_reporter import HealthReporter
+from secagg.coordinator.history_changes import HistoryChangeDetector
 from secagg.coordinator.link_heartbeats import MAX_MISSED_TICKS, get_tick_seconds
 from secagg.coordinator.link_messages import (
     LINK_PATH,
@@ -93,6 +94,7 @@ class ReplicaLinks:
         self._peers = peers
         self._links: set[_Link] = set()
         self._hello = Hello(peers.config.address, is_worker, SOFTWARE_VERSION)
+        self._history_changes = HistoryChangeDetector(peers.majority_size)
         self._leader_link: _Link | None = None
         self._started_at, self._leader_lost_at = get_monotonic_time(), float("-inf")
         self._followed_epochs: dict[str, int] = {}
@@ -321,7 +323,7 @@ class ReplicaLinks:
             self._set_verdicts(link.replica.name, update.verdicts)
         if update.states and self._is_state_source(link, update):
             for encoded_state in update.states:
-                self._adopt_state(encoded_state)
+                self._adopt_state(link, encoded_state)
         if update.epoch == 0 or update.epoch < self.epoch:
             self._detach(link)
             return
@@ -361,9 +363,10 @@ class ReplicaLinks:
         is_current = update.epoch > 0 or link.replica.name == config.name
         return is_current or bool(self.states) or not config.is_replica
 
-    def _adopt_state(self, encoded_state: bytes) -> None:
+    def _adopt_state(self, link: _Link, encoded_state: bytes) -> None:
         """Every sender passes on only released states, so the latest is always safe to use."""
         state = decode(encoded_state, ClusterState)
+        self._history_changes.check_state(link.replica.name, state, self.federation)
         known = self.states.get(state.job)
         if known is not None and state.sequence_number <= known.sequence_number:
             return
@@ -372,11 +375,7 @@ class ReplicaLinks:
         self.encoded_states[state.job] = encoded_state
         self.states[state.job] = state
         for job, item in list(self.states.items()):
-            if job in self.federation.job_names:
-                self.states[job] = item.adopt_federation(self.federation)
-            else:  # A recovery has discarded its creation.
-                del self.states[job], self.encoded_states[job]
-                self.views.pop(job, None)
+            self.states[job] = item.adopt_federation(self.federation)
         self.changed.notify()
 
     def _detach(self, link: _Link) -> None:

@@ -4,6 +4,7 @@ Sites refuse an attempt number that they have seen, and nodes refuse an older st
 jump past every value that a lost part of the history can have used.
 """
 
+import secrets
 from collections.abc import Callable, Mapping, Sequence
 
 from msgspec.structs import replace
@@ -51,6 +52,7 @@ def advance_counters(state: ClusterState, created_at: float, now: float) -> Clus
         state,
         revealed_sets=sums.revealed_sets,
         epoch=max(state.epoch, attempt_count),
+        recovery_nonce=secrets.token_bytes(12),
         leader="",
         sequence_number=max(state.sequence_number + 1, attempt_count * _MAX_COMMITS_PER_ATTEMPT),
         updated_at=now,

@@ -21,17 +21,16 @@ class RecordServer:
     def __init__(self, ledger: LedgerReplica, replica_count: int) -> None:
         self._ledger = ledger
         self._is_single = replica_count == 1
-        self._released_recovery = 1
-        """A lower bound of `first_prunable_attempt` in this ledger. Each recovery raises it."""
+        self._released_nonce: str | None = None
+        """The `recovery_nonce` that this ledger was last seen to have, in hexadecimal."""
 
     async def send_records(self, request: web.Request) -> web.Response:
         limit = parse_integer(request, "limit", maximum=MAX_PAGE_SIZE)
-        recovery = parse_integer(request, "recovery", default=0, maximum=2**62)
-        if recovery > self._released_recovery:
+        if (nonce := request.query.get("recovery")) not in (None, self._released_nonce):
             entry = self._ledger.released
-            if entry is None or StateRecord(entry.state).state.first_prunable_attempt < recovery:
-                raise UnavailableError("this replica's ledger is from before the last recovery")
-            self._released_recovery = recovery
+            if entry is None or StateRecord(entry.state).state.recovery_nonce.hex() != nonce:
+                raise UnavailableError("this replica's ledger follows another recovery")
+            self._released_nonce = nonce
         start, end = request.query["start"], request.query["end"]
         # No peer of a single replica can supply a lost attempt record later.
         is_optional = self._is_single and start.startswith(_ATTEMPT_KEY_PREFIX)

@@ -7,7 +7,6 @@ them again, and a site verifies the model that it rebuilds.
 import asyncio
 import contextlib
 import logging
-import sys
 from pathlib import Path
 
 from secagg.coordinator.catalog import Catalog
@@ -38,8 +37,6 @@ class CatchUpCache:
         """Its attempt numbers are target versions."""
         self._tasks: dict[tuple[int, int], asyncio.Task[_Entry]] = {}
         self._delta_headers: dict[int, bytes] = {}
-        self._recovery = 0
-        """The `first_prunable_attempt` of the history in which both were filled."""
         self._computation_lock = asyncio.Lock()
         """A computation holds two models in memory."""
 
@@ -55,9 +52,6 @@ class CatchUpCache:
                 f"no catch-up leads from base={base_version} to version={version}, expected a "
                 f"version of at least {oldest_version} and a gap of 1 to {MAX_CATCH_UP_GAP}",
             )
-        if self._recovery != state.first_prunable_attempt:  # Version numbers may be reused.
-            self._recovery = state.first_prunable_attempt
-            self._forget_versions_before(sys.maxsize)
         self._forget_versions_before(oldest_version)
         key = (base_version, version)
         if (task := self._tasks.get(key)) is None:
