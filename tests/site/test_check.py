@@ -249,8 +249,9 @@ def test_check_skips_files_that_vanish_or_are_not_regular(tmp_path):
 @pytest.mark.parametrize(("status", "expected_request_count"), [(503, 2), (502, 2), (407, 1)])
 def test_check_waits_while_a_proxy_cannot_reach_the_node(status, expected_request_count):
     error = UnavailableError(f"cannot reach replica-1: HTTP status {status}")
-    client = SimpleNamespace(endpoints=[None], request=AsyncMock(side_effect=[error, b""]))
-    asyncio.run(SiteCheck(*[None] * 4, timeout_seconds=120)._wait_for_leader(client))
+    client = SimpleNamespace(request=AsyncMock(side_effect=[error, b""]))
+    directory = SimpleNamespace(config=SimpleNamespace(endpoints=[None]))
+    asyncio.run(SiteCheck(directory, *[None] * 3, timeout_seconds=120)._wait_for_leader(client))
     assert client.request.call_count == expected_request_count
 
 
