@@ -67,7 +67,7 @@ async def serve_sessions(federation):
     admission = Admission(follower)
     admission.get_site_index = lambda request: 0
     application = web.Application()
-    hub = SessionHub(follower, credentials=None)
+    hub = SessionHub(follower, credentials=None, documents=None)
     router = SessionRouter(follower, admission, lambda job: hub)
     application.router.add_get("/v1/session", router.handle_session)
     runner = web.AppRunner(application, handler_cancellation=True, **HANDLER_OPTIONS)

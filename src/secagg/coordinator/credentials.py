@@ -37,7 +37,13 @@ class CredentialCache:
         self.revocations = load_revocations(directory)
         self._renewals: Renewals = {}
         self._loaded_blob: BlobRef | None = None
+        self._load_count = 0
         self._has_new_renewals = asyncio.Event()
+
+    @property
+    def revision(self) -> int:
+        """It rises whenever the result of `create_message` may have changed."""
+        return len(self.revocations.entries) + self._load_count
 
     def create_message(self, role: str, name: str) -> Credentials:
         """A client connects only to nodes, so it needs no other revocations."""
@@ -99,4 +105,5 @@ class CredentialCache:
         signed_renewals = bytes(await self._blobs.load_blob(blob))
         self._renewals = verify_renewals(self._directory.config.authority_key, signed_renewals)
         self._loaded_blob = blob
+        self._load_count += 1
         self._has_new_renewals.set()

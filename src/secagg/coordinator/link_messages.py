@@ -30,6 +30,8 @@ class Hints(Document, frozen=True, kw_only=True, omit_defaults=True):
     run: bytes = b""
     should_flush: bool = False
     expected_upload_end: float = 0.0
+    is_end_distant: bool = False
+    """See `site_heartbeats.is_end_distant`."""
     cut_off: frozenset[int] = frozenset()
     lease_ends: dict[int, float] = field(default_factory=dict)
     """Of the run's disconnected sites, by roster index. They are for the next leader."""

@@ -11,7 +11,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple, NoReturn
 
-from secagg.concurrency import retry_until_available, wait_for_event
+from secagg.concurrency import get_aligned_delay, retry_until_available, wait_for_event
 from secagg.coordinator.leader.base_change import prepare_base
 from secagg.coordinator.leader.failing_organizations import FailingOrganizations
 from secagg.coordinator.leader.job_creation import prepare_job
@@ -30,6 +30,7 @@ from secagg.protocol.rounds.job_list import create_job
 from secagg.protocol.rounds.leader import Leader
 from secagg.protocol.rounds.phases.planner import UnmaskJob
 from secagg.protocol.rounds.scheduling import get_idle_seconds
+from secagg.protocol.rounds.site_heartbeats import is_end_distant
 from secagg.protocol.rounds.state import SUM_REVEAL_PHASES, Checkpoint, ClusterState, Phase
 from secagg.protocol.rounds.state_size import describe_oversized_change, describe_oversized_opening
 from secagg.protocol.rounds.transitions import CheckpointRejectedError, Proposal, commit_checkpoint
@@ -38,6 +39,7 @@ from secagg.protocol.rounds.view import StateView
 logger = logging.getLogger(__name__)
 
 _PLAN_INTERVAL_SECONDS = 0.05
+_PLAN_AGE_FRACTION = 0.01
 _MIN_THREADED_SAMPLE_SIZE = 1000
 _MIN_THREADED_TABLE_BYTES = 4 * 2**20
 Change = Callable[[StateView], Proposal | None]
@@ -71,6 +73,7 @@ class Driver:
             self.leader.presence.expect_unreported_sites(self._get_time())
         self._lease_ends: dict[int, float] = {}
         self._leases_read_at = -math.inf
+        self._is_end_distant = False
         self._changes: deque[_Submission] = deque()
         self._publication: Publication | None = None
         self._has_stopped = False
@@ -149,9 +152,19 @@ class Driver:
                     future.set_exception(UnavailableError("this replica is no longer the leader"))
 
     def _get_plan_interval(self) -> float:
-        state = self.leader.view.state
-        idle_seconds = 0.0 if state.attempt else get_idle_seconds(state, self._get_time())
-        return max(_PLAN_INTERVAL_SECONDS, min(idle_seconds, self._services.links.tick_seconds))
+        """Events wake the driver at once. This is for the timeouts, which a long phase can delay."""
+        state, now = self.leader.view.state, self._get_time()
+        if (attempt := state.attempt) is None:
+            seconds = get_idle_seconds(state, now)
+        else:
+            deadlines = (attempt.report_deadline, attempt.upload_deadline, attempt.deadline)
+            age_seconds = now - attempt.run.phase_started_at
+            seconds = min(
+                [_PLAN_AGE_FRACTION * age_seconds, *(end - now for end in deadlines if end > now)]
+            )
+        if seconds >= (tick_seconds := self._services.links.tick_seconds):
+            return get_aligned_delay(tick_seconds)
+        return max(_PLAN_INTERVAL_SECONDS, seconds)
 
     def _process_link_events(self) -> None:
         hub, presence, now = self._hub, self.leader.presence, self._get_time()
@@ -310,12 +323,16 @@ class Driver:
             sample = collection.view.context.sample
             self._lease_ends = self.leader.presence.get_lease_ends(sample, now)
             self._leases_read_at = now
+        self._is_end_distant = collection is not None and is_end_distant(
+            self.leader.view, collection, now, was_distant=self._is_end_distant
+        )
         self._hub.set_hints(
             self._job,
             Hints(
                 run=collection.view.state.digest if collection else b"",
                 should_flush=self.leader.should_flush,
                 expected_upload_end=collection.expected_upload_end if collection else 0.0,
+                is_end_distant=self._is_end_distant,
                 cut_off=frozenset(collection.cut_off if collection else ()),
                 lease_ends=self._lease_ends,
                 process_conflicts=dict(self.leader.processes.conflicts),

@@ -6,7 +6,7 @@ import functools
 from aiohttp import web
 
 from secagg.cluster.receipts import HeadReceipts, is_single_replica
-from secagg.concurrency import run_until_first_raises, run_until_first_returns
+from secagg.concurrency import run_until_first_returns
 from secagg.coordinator.blob_pull import PROGRESS_MARKER, PULL_PATH, STORED_MARKER, Pull
 from secagg.coordinator.http import (
     create_response,
@@ -26,6 +26,7 @@ from secagg.coordinator.services import NodeServices, ProcessServices
 from secagg.coordinator.supervisor.status_route import create_supervisor_route
 from secagg.coordinator.unmasking import list_unmasking_routes
 from secagg.coordinator.worker.admission import Admission, get_connection
+from secagg.coordinator.worker.head_documents import HeadDocumentLoader
 from secagg.coordinator.worker.queries import QueryHandlers
 from secagg.coordinator.worker.session_router import SessionRouter
 from secagg.coordinator.worker.sessions import SessionHub
@@ -89,7 +90,9 @@ async def run_worker(services: ProcessServices) -> None:
     def get_hub(job: str) -> SessionHub:
         is_single = is_single_replica(services.directory)
         receipts = HeadReceipts(services.directory, job) if is_single else None
-        return SessionHub(services.get_job(job).follower, services.credentials, receipts)
+        job_services = services.get_job(job)
+        documents = HeadDocumentLoader(job_services.follower, job_services.blobs)
+        return SessionHub(job_services.follower, services.credentials, documents, receipts)
 
     def list_peer_routes(job: str) -> list[web.RouteDef]:
         job_services = services.get_job(job)
@@ -106,8 +109,7 @@ async def run_worker(services: ProcessServices) -> None:
             await require_job(services.links, job)
 
     async def run_hub(job_services: NodeServices) -> None:
-        hub = get_hub(job_services.job)
-        await run_until_first_raises(hub.push_changes_forever(), hub.expire_sessions_forever())
+        await get_hub(job_services.job).run()
 
     router = SessionRouter(services.links, admission, get_hub)
     peer_server = serve_forever(

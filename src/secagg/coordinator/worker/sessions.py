@@ -4,17 +4,19 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Collection, Iterable, Iterator
-from typing import NamedTuple, NoReturn, cast
+from typing import NoReturn, cast
 
 import numpy as np
 from aiohttp import web
 from msgspec.structs import replace
 
 from secagg.cluster.receipts import HeadReceipts
+from secagg.concurrency import run_until_first_raises, sleep_aligned
 from secagg.coordinator.credentials import CredentialCache
 from secagg.coordinator.follower import Follower
 from secagg.coordinator.link_messages import Hints, SiteEvent
 from secagg.coordinator.worker.admission import find_site_index, get_connection
+from secagg.coordinator.worker.head_documents import HeadDocumentLoader
 from secagg.errors import UnavailableError
 from secagg.protocol.messages import (
     Answer,
@@ -32,7 +34,7 @@ from secagg.protocol.messages import (
 from secagg.protocol.rounds.pacing import get_transfer_seconds
 from secagg.protocol.rounds.presence import Departure
 from secagg.protocol.rounds.requests import accept_answer, build_requests
-from secagg.protocol.rounds.scheduling import get_idle_seconds
+from secagg.protocol.rounds.site_heartbeats import IDLE_FACTOR, Outlook
 from secagg.protocol.rounds.site_processes import ProcessConflict, SiteProcess
 from secagg.protocol.rounds.state import Phase
 from secagg.protocol.rounds.view import RunView, StateView
@@ -43,23 +45,16 @@ from secagg.transport.websocket import Watchdog
 
 logger = logging.getLogger(__name__)
 
-_IDLE_HEARTBEAT_FACTOR = 5
 _MAX_MISSED_HEARTBEATS = 5
 _NOTICE_SECONDS = 1.0
 """How long the sites of a degraded node have to close their sessions themselves."""
-_READ_DELAY_FRACTION = 1 / 8
+_MIN_READ_DELAY_FRACTION = 1 / 8
 """Of the heartbeat interval, for the sessions whose messages no phase awaits."""
+_NETWORK_SECONDS = 2.0
+"""A site expects a reply within one heartbeat interval. A longer delay leaves this much of it."""
 _MIN_DOWNLOAD_HEARTBEATS = 2
 """A site whose download lasts this many more heartbeats does not report before the next one."""
 _NO_CONFLICT = ProcessConflict()
-
-
-class _ReplyInputs(NamedTuple):
-    """Everything that can change the messages of an open session."""
-
-    revision: int
-    is_opening: bool
-    credentials: Credentials
 
 
 class Session:
@@ -86,6 +81,10 @@ class Session:
         self.departure: Departure | None = None
         self.report: Report | None = None
         self.is_active = True
+        self.interval_factor = 1
+        """The site's reporting interval, in heartbeat intervals of a sampled site."""
+        self.quiet_seconds = 0.0
+        """By how much that exceeds the interval on which the site's lease is based."""
         self.is_reporting = True
         """Whether the leader needs this site's reports."""
         self.received_at = asyncio.get_running_loop().time()
@@ -97,8 +96,10 @@ class Session:
         self.member_keys_run = b""
         self.has_reported = False
         """Whether the site has answered the report request of `step`."""
-        self.cached_reply: tuple[_ReplyInputs, bytes] | None = None
-        """The encoded `status`, which answers each heartbeat while its inputs stay the same."""
+        self.documents_version: int | None = None
+        """The last version of `HeadDocuments`, or the head when the session opened."""
+        self.cached_reply: tuple[int, bytes] | None = None
+        """The hub's revision and the encoded `status`, which answers heartbeats until the next."""
 
     def record_message(self) -> None:
         """A message of any job shows that the connection is alive."""
@@ -133,10 +134,11 @@ class Session:
         departure = Departure.ABANDONED
         if self.report is not None:
             departure = Departure.CLOSED if self.transport.has_received_eof else Departure.RESET
+        silent_seconds = asyncio.get_running_loop().time() - self.received_at
         return SiteEvent(
             self.index,
             departure=self.departure or departure,
-            silent_seconds=asyncio.get_running_loop().time() - self.received_at,
+            silent_seconds=max(0.0, silent_seconds - self.quiet_seconds),
         )
 
 
@@ -145,19 +147,29 @@ class SessionHub:
         self,
         follower: Follower,
         credentials: CredentialCache,
+        documents: HeadDocumentLoader,
         receipts: HeadReceipts | None = None,
     ) -> None:
         self._credentials, self._receipts = credentials, receipts
-        self._follower = follower
+        self._follower, self._documents = follower, documents
         self._sessions: dict[int, dict[int, Session]] = {}
         """By roster index and process ID, the newest last."""
         self._endpoints = Endpoints(())
         self._is_ready = True
         """As announced to the sites. A loss counts only at a tick, and a recovery at once."""
         self._revision = 0
-        """It rises with each change of the view, the sites' hints, the endpoints or `_is_ready`."""
+        """It rises with every change that can affect the messages of an open session."""
+        self._shared_inputs: tuple[Outlook, int] | None = None
         self._batcher = ReadBatcher(self._get_read_delay)
         follower.on_attached = self._resend_sessions
+
+    async def run(self) -> NoReturn:
+        await run_until_first_raises(
+            self._documents.run(),
+            self.push_changes_forever(),
+            self.push_documents_forever(),
+            self.expire_sessions_forever(),
+        )
 
     def open_session(self, session: Session) -> None:
         self._add_session(session)
@@ -215,7 +227,11 @@ class SessionHub:
         # The leader draws only sites that hold the frozen part, so an idle one reports it too.
         has_new_part = report.frozen_digest != (previous.frozen_digest if previous else None)
         if has_new_expiry or has_new_part or session.is_reporting:
-            self._follower.send_event(SiteEvent(session.index, report), is_urgent=has_new_part)
+            # The reports of one batch of reads already share a message.
+            is_urgent = has_new_part or session.can_wait
+            self._follower.send_event(SiteEvent(session.index, report), is_urgent=is_urgent)
+        if has_new_part:
+            session.cached_reply = None
         if report.process_ids != session.process.echoed_ids and not session.departure:
             session.process = replace(session.process, echoed_ids=report.process_ids)
             self._send_processes(session.index)
@@ -223,13 +239,8 @@ class SessionHub:
 
     async def _answer_heartbeat(self, session: Session) -> None:
         """A cached reply needs no other task. It never waits, because the write buffer is empty."""
-        view, cached = self._follower.view, session.cached_reply
-        if (
-            view is not None
-            and cached is not None
-            and cached[0] == self._get_reply_inputs(session, view)
-            and not session.transport.get_write_buffer_size()
-        ):
+        cached = session.cached_reply
+        if cached and cached[0] == self._revision and not session.transport.get_write_buffer_size():
             with contextlib.suppress(ConnectionError):  # A close frame may still be unread.
                 await session.websocket.send_bytes(cached[1])
         else:
@@ -245,14 +256,34 @@ class SessionHub:
                 session.has_reported = True
                 self._update_read_batching(session)
 
-    def _get_reply_inputs(self, session: Session, view: StateView) -> _ReplyInputs:
-        # An idle site learns that it is active with the reply to its next heartbeat.
-        lead_seconds = 3 * _IDLE_HEARTBEAT_FACTOR * view.state.current_settings.heartbeat_seconds
-        return _ReplyInputs(
-            self._revision,
-            get_idle_seconds(view.state, self._follower.clock.get_time()) <= lead_seconds,
-            self._credentials.create_message("site", session.connection.identity.name),
+    def _create_outlook(self, view: StateView) -> Outlook:
+        hints, run = self._follower.hints, view.run
+        is_end_distant = hints.is_end_distant and run is not None and hints.run == run.state.digest
+        return Outlook.create(view, self._follower.clock.get_time(), is_end_distant=is_end_distant)
+
+    def _get_interval_factor(self, session: Session, view: StateView, outlook: Outlook) -> int:
+        """The leader awaits the report that ends a frozen download or a conflict of processes."""
+        frozen = view.state.base_manifest.frozen
+        held_digest = session.report.frozen_digest if session.report else None
+        is_report_awaited = (frozen is not None and frozen.digest != held_digest) or (
+            session.index in self._follower.hints.process_conflicts
         )
+        if is_report_awaited:
+            return 1 if session.is_active else IDLE_FACTOR
+        return outlook.get_interval_factor(view, session.index)
+
+    def _update_shared_inputs(self) -> None:
+        """These change without a new view. A site's next heartbeat may be too late for them."""
+        if (view := self._follower.view) is not None:
+            inputs = (self._create_outlook(view), self._credentials.revision)
+            if inputs != self._shared_inputs:
+                self._shared_inputs = inputs
+                self._revision += 1
+                self._wake_senders()
+
+    def _wake_senders(self) -> None:
+        for session in self._iterate_sessions():
+            session.should_send.set()
 
     def _update_read_batching(self, session: Session) -> None:
         if (view := self._follower.view) is not None:
@@ -271,7 +302,8 @@ class SessionHub:
                 session.abort()
 
     def _get_read_delay(self) -> float:
-        return _READ_DELAY_FRACTION * self._follower.links.settings.heartbeat_seconds
+        seconds = self._follower.links.settings.heartbeat_seconds
+        return max(_MIN_READ_DELAY_FRACTION * seconds, seconds - _NETWORK_SECONDS)
 
     def _resend_sessions(self) -> None:
         for index in self._sessions:
@@ -303,23 +335,26 @@ class SessionHub:
         # Until a sample is announced, any site may be needed at a moment's notice.
         is_candidate = is_in_next_sample or not (run or view.next_sample)
         settings = state.current_settings
-        inputs = self._get_reply_inputs(session, view)
-        is_active = position is not None or (is_candidate and inputs.is_opening)
+        outlook = self._create_outlook(view)
+        is_active = position is not None or (is_candidate and outlook.is_opening_near)
         if (is_candidate or is_active) != session.is_reporting:
             session.is_reporting = not session.is_reporting
             if session.is_reporting and session.report is not None:
                 self._follower.send_event(SiteEvent(session.index, session.report), is_urgent=False)
-        if is_active != session.is_active:
-            session.is_active = is_active
-            session.watchdog.discount_ticks(2 * _IDLE_HEARTBEAT_FACTOR)
+        session.is_active = is_active
+        if (factor := self._get_interval_factor(session, view, outlook)) != session.interval_factor:
+            session.watchdog.discount_ticks(2 * session.interval_factor)
+            session.interval_factor = factor
+        heartbeat_seconds = settings.heartbeat_seconds * (1 if is_active else IDLE_FACTOR)
+        session.quiet_seconds = factor * settings.heartbeat_seconds - heartbeat_seconds
         conflict = self._follower.hints.process_conflicts.get(session.index, _NO_CONFLICT)
         status = Status(
             head_version=state.head_manifest.version,
             head_digest=state.head_digest,
             signed_base=state.signed_base,
             round_seconds=settings.round_seconds,
-            heartbeat_seconds=settings.heartbeat_seconds
-            * (1 if is_active else _IDLE_HEARTBEAT_FACTOR),
+            heartbeat_seconds=heartbeat_seconds,
+            quiet_seconds=factor * settings.heartbeat_seconds,
             run=run.state.digest if run and position is not None else None,
             ended_attempt=state.ended_attempt,
             upload_state=self._get_upload_state(view, position),
@@ -335,14 +370,20 @@ class SessionHub:
             else b"",
         )
         messages: list[NodeMessage] = []
+        if session.documents_version is None:
+            session.documents_version = status.head_version
+        elif self._documents.message and self._documents.version > session.documents_version:
+            session.documents_version = self._documents.version
+            messages.append(self._documents.message)
         if status != session.status:
             messages.append(status)
         if self._endpoints is not session.endpoints and self._endpoints.endpoints:
             messages.append(self._endpoints)
-        if inputs.credentials != session.credentials:
-            session.credentials = inputs.credentials
-            messages.append(inputs.credentials)
-        session.cached_reply = (inputs, self._encode_message(status))
+        credentials = self._credentials.create_message("site", session.connection.identity.name)
+        if credentials != session.credentials:
+            session.credentials = credentials
+            messages.append(credentials)
+        session.cached_reply = (self._revision, self._encode_message(status))
         session.status, session.endpoints = status, self._endpoints
         if run and position is not None and session.step != run.step:
             session.step = run.step
@@ -376,6 +417,8 @@ class SessionHub:
             if follower.view is view and follower.hints is hints:
                 await follower.changed.wait()
                 continue
+            if view is not None and follower.view is not None and self._sessions:
+                await self._documents.wait_for_version(follower.view.state.head_manifest.version)
             previous_view, previous_hints = view, hints
             previous_site_hints = (hints.run, hints.cut_off, hints.process_conflicts)
             view, hints = follower.view, follower.hints
@@ -396,6 +439,16 @@ class SessionHub:
             ):
                 for session in self._sessions.get(index, {}).values():
                     session.should_send.set()
+            self._update_shared_inputs()
+
+    async def push_documents_forever(self) -> NoReturn:
+        """For those that were loaded too late to precede the new head's status."""
+        while True:
+            await self._documents.changed.wait()
+            version = self._documents.version
+            for session in self._iterate_sessions():
+                if session.status is not None and session.status.head_version == version:
+                    session.should_send.set()
 
     def _update_endpoints(self) -> None:
         """Sites learn of a change with their next status; those of a degraded node, at once."""
@@ -406,16 +459,14 @@ class SessionHub:
             if endpoints.is_sender_degraded:
                 loop = asyncio.get_running_loop()
                 loop.call_later(_NOTICE_SECONDS, self._abort_sessions_if_degraded)
-                for session in self._iterate_sessions():
-                    session.should_send.set()
+                self._wake_senders()
 
     def _announce_readiness(self, is_ready: bool) -> None:
         """Sessions stay open, so that a slow election does not cost every site a handshake."""
         if is_ready != self._is_ready:
             self._is_ready = is_ready
             self._revision += 1
-            for session in self._iterate_sessions():
-                session.should_send.set()
+            self._wake_senders()
 
     def _list_affected_sites(
         self, previous: StateView | None, view: StateView, cut_off: Iterable[int]
@@ -439,10 +490,11 @@ class SessionHub:
     async def expire_sessions_forever(self) -> NoReturn:
         while True:
             view = self._follower.view
-            await asyncio.sleep(view.state.current_settings.heartbeat_seconds if view else 0.5)
+            await sleep_aligned(view.state.current_settings.heartbeat_seconds if view else 0.5)
             self._announce_readiness(self._follower.links.is_ready)
+            self._update_shared_inputs()
             for session in self._iterate_sessions():
-                factor = 1 if session.is_active else _IDLE_HEARTBEAT_FACTOR
+                factor = min(session.interval_factor, IDLE_FACTOR)
                 try:
                     session.watchdog.tick(_MAX_MISSED_HEARTBEATS * factor)
                 except UnavailableError:
