@@ -138,7 +138,7 @@ async def start_etcd(command: Sequence[str], log_path: Path) -> AsyncIterator[Et
     # Nothing else is inherited: ETCD_* would change flags, and HTTPS_PROXY would reroute peers.
     # etcd keeps 5,000 log entries in memory; GOGC limits the garbage on top of them to a quarter.
     # With more threads, Go's scheduler spins on each of them after every heartbeat.
-    environment = {"PATH": os.environ.get("PATH", os.defpath), "GOGC": "25", "GOMAXPROCS": "2"}
+    environment = {"PATH": os.environ.get("PATH", os.defpath), "GOGC": "25", "GOMAXPROCS": "1"}
     async with start_process(
         command,
         STOP_TIMEOUT_SECONDS,
