@@ -10,6 +10,7 @@ sites train, or the upload phase while they send a small model over very slow li
 import argparse
 import asyncio
 import contextlib
+import itertools
 import struct
 import tempfile
 import time
@@ -22,9 +23,13 @@ import psutil
 from benchmarks.cluster_control import PROCESS_ROLES, ClusterControl, run_script
 from secagg.protocol.operations import ChangeSettings, ClusterStatus
 from secagg.protocol.settings import Settings
+from secagg.simulation import director
 from secagg.simulation.nodes.socket_diagnostics import iterate_connections
 
-SETTLING_SECONDS = 20.0
+SETTLING_SECONDS = 60.0
+"""Sites return to their home nodes meanwhile."""
+MONITORING_SECONDS = 15.0
+"""The simulator then asks for the status as often as Prometheus would, not every second."""
 STATUS_POLL_SECONDS = 2.0
 PHASE_PERIODS = ("report", "upload")
 UPLOAD_PARAMETER_COUNT = 600_000
@@ -36,24 +41,33 @@ TCP_INFO_COUNTS = struct.Struct("=120xQQII")
 """tcpi_bytes_acked, tcpi_bytes_received, tcpi_segs_out and tcpi_segs_in."""
 
 
-def read_counters(control: ClusterControl) -> Counter[tuple[str, str]]:
-    """Return the totals so far, by quantity and role, and the bytes by connection and port."""
+def read_process_counters(control: ClusterControl) -> Counter[tuple[str, str]]:
+    """Return the totals so far, by quantity and role."""
     counters: Counter[tuple[str, str]] = Counter()
-    for role in ROLES:
-        for name in control.names:
-            for process in control.list_processes(name, role):
-                counters["cpu_seconds", role] += sum(process.cpu_times()[:2])
-                for thread in process.threads():
-                    with contextlib.suppress(psutil.NoSuchProcess):
-                        switches = psutil.Process(thread.id).num_ctx_switches()
-                        counters["wake_ups", role] += switches.voluntary
-    for port_name in PORT_NAMES:
-        nodes = control.cluster.nodes.values()
-        ports = [getattr(node.config.listen_ports, port_name) for node in nodes]
-        for cookie, tcp_info in iterate_connections(ports):
-            sent, received, *packet_counts = TCP_INFO_COUNTS.unpack_from(tcp_info)
-            counters[cookie.hex(), port_name] = sent + received + HEADER_BYTES * sum(packet_counts)
+    for role, name in itertools.product(ROLES, control.names):
+        for process in control.list_processes(name, role):
+            counters["cpu_seconds", role] += sum(process.cpu_times()[:2])
+            for thread in process.threads():
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    switches = psutil.Process(thread.id).num_ctx_switches()
+                    counters["wake_ups", role] += switches.voluntary
     return counters
+
+
+def read_byte_counts(control: ClusterControl) -> Counter[tuple[str, bytes]]:
+    """Return those of the open connections between two nodes, by port name and cookie."""
+    byte_counts: Counter[tuple[str, bytes]] = Counter()
+    for name, node in control.cluster.nodes.items():
+        processes = control.list_processes(name, *ROLES)
+        own_ports = {item.laddr.port for process in processes for item in process.net_connections()}
+        for port_name in PORT_NAMES:
+            port = getattr(node.config.listen_ports, port_name)
+            for cookie, remote_port, tcp_info in iterate_connections([port]):
+                sent, received, *packet_counts = TCP_INFO_COUNTS.unpack_from(tcp_info)
+                if remote_port not in own_ports:
+                    header_bytes = HEADER_BYTES * sum(packet_counts)
+                    byte_counts[port_name, cookie] = sent + received + header_bytes
+    return byte_counts
 
 
 def print_rates(title: str, rates: dict[str, float], digit_count: int) -> None:
@@ -63,22 +77,20 @@ def print_rates(title: str, rates: dict[str, float], digit_count: int) -> None:
 
 @contextlib.contextmanager
 def measure_rates(control: ClusterControl, period: str) -> Iterator[None]:
-    before, started_at = read_counters(control), time.monotonic()
+    first_bytes = read_byte_counts(control)
+    first_counters, started_at = read_process_counters(control), time.monotonic()
     yield
-    after, seconds = read_counters(control), time.monotonic() - started_at
-    for (cookie, name), byte_count in list(after.items()):
-        if name in PORT_NAMES and cookie not in ("cpu_seconds", "wake_ups"):
-            after["bytes", name] += byte_count - before[cookie, name]
-
-    def get_rates(quantity: str, names: tuple[str, ...], factor: float = 1.0) -> dict[str, float]:
-        changes = {name: after[quantity, name] - before[quantity, name] for name in names}
-        return {name: change * factor / seconds for name, change in changes.items()}
-
-    print_rates(f"cores for {seconds:.0f} s", get_rates("cpu_seconds", ROLES), 3)
-    print_rates("wake-ups a second", get_rates("wake_ups", ROLES), 0)
+    counters = read_process_counters(control) - first_counters
+    seconds = time.monotonic() - started_at
+    cores = {role: counters["cpu_seconds", role] / seconds for role in ROLES}
+    print_rates(f"cores for {seconds:.0f} s", cores, 3)
+    wake_rates = {role: counters["wake_ups", role] / seconds for role in ROLES}
+    print_rates("wake-ups a second", wake_rates, 0)
     if period == "idle":  # A round closes connections, whose bytes the kernel no longer reports.
-        title = "GB a day, with the connections from each node to itself"
-        print_rates(title, get_rates("bytes", PORT_NAMES, 86_400 / 1e9), 2)
+        gigabytes = dict.fromkeys(PORT_NAMES, 0.0)
+        for (port_name, _), byte_count in (read_byte_counts(control) - first_bytes).items():
+            gigabytes[port_name] += byte_count / 1e9 * 86_400 / seconds
+        print_rates("GB a day between the replicas", gigabytes, 2)
 
 
 def create_scenario(site_count: int, period: str, phase_seconds: float) -> str:
@@ -105,7 +117,7 @@ async def poll_status(control: ClusterControl, condition: Callable[[ClusterStatu
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--sites", type=int, default=2400)
-    parser.add_argument("--seconds", type=float, default=45.0)
+    parser.add_argument("--seconds", type=float, default=90.0)
     parser.add_argument("--period", choices=("idle", "round", *PHASE_PERIODS), default="idle")
     arguments = parser.parse_args()
     period, seconds = arguments.period, arguments.seconds
@@ -127,6 +139,7 @@ def main() -> None:
             ChangeSettings(Settings(back_to_back=True), ("back_to_back",))
         )
 
+    director._MAX_POLLED_SITES_PER_SECOND = arguments.sites // 4 / MONITORING_SECONDS
     scenario = create_scenario(arguments.sites, period, 2 * SETTLING_SECONDS + seconds)
     script = measure_phase if period in PHASE_PERIODS else measure_after_version
     with tempfile.TemporaryDirectory() as log_directory:

@@ -152,7 +152,7 @@ class Driver:
                     future.set_exception(UnavailableError("this replica is no longer the leader"))
 
     def _get_plan_interval(self) -> float:
-        """Events wake the driver at once. This is for the timeouts, which a long phase can delay."""
+        """Events wake the driver at once. A timeout in a long phase may end slightly late."""
         state, now = self.leader.view.state, self._get_time()
         if (attempt := state.attempt) is None:
             seconds = get_idle_seconds(state, now)

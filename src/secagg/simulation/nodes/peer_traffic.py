@@ -21,7 +21,7 @@ class PeerTraffic:
         """Return the TCP payload of both directions so far."""
         sizes = {
             cookie: sum(_TCP_INFO_BYTE_COUNTS.unpack_from(tcp_info))
-            for cookie, tcp_info in iterate_connections(self._listen_ports)
+            for cookie, _, tcp_info in iterate_connections(self._listen_ports)
         }
         for cookie, size in sizes.items():
             self._total_size += size - self._sizes_by_cookie.get(cookie, 0)

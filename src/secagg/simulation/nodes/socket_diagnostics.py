@@ -12,6 +12,7 @@ _INET_DIAG_BC_JMP, _INET_DIAG_BC_S_EQ = 1, 11
 _HEADER = struct.Struct("=IHHII")
 _ATTRIBUTE = struct.Struct("=HH")
 _OPERATION = struct.Struct("=BBH")
+_REMOTE_PORT = slice(6, 8)
 _COOKIE = slice(44, 52)
 _INODE_OFFSET, _ATTRIBUTES_OFFSET = 68, 72
 _ALL_BITS = 0xFFFFFFFF
@@ -33,8 +34,8 @@ def find_inode(local_address: Address, remote_address: Address) -> int:
     return 0
 
 
-def iterate_connections(local_ports: Collection[int]) -> Iterator[tuple[bytes, bytes]]:
-    """Yield the unique cookie and the `tcp_info` of each connection on one of `local_ports`."""
+def iterate_connections(local_ports: Collection[int]) -> Iterator[tuple[bytes, int, bytes]]:
+    """Yield the unique cookie, remote port and `tcp_info` of each connection on `local_ports`."""
     # The kernel accepts a socket whose program ends exactly at its last byte.
     program = b""
     for port in local_ports:
@@ -53,7 +54,8 @@ def iterate_connections(local_ports: Collection[int]) -> Iterator[tuple[bytes, b
         while offset < len(response):
             size, kind = _ATTRIBUTE.unpack_from(response, offset)
             if kind == _INET_DIAG_INFO:
-                yield response[_COOKIE], response[offset + _ATTRIBUTE.size : offset + size]
+                tcp_info = response[offset + _ATTRIBUTE.size : offset + size]
+                yield response[_COOKIE], int.from_bytes(response[_REMOTE_PORT]), tcp_info
             offset += (size + 3) & ~3
 
 
