@@ -362,7 +362,12 @@ class LedgerReplica:
             self.directory.delete_entries(obsolete_ids)
             self.directory.move_to_forks(forked_ids)
 
-        await asyncio.to_thread(update_directory)
+        try:
+            await asyncio.to_thread(update_directory)
+        except OSError as error:  # A rebuild counts a disk without `released` as empty.
+            warn_once(logger, f"cannot note the released ledger entry yet: {error.strerror}")
+            await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+            return
         if forked_ids:
             logger.warning(
                 "moved %d ledger entries of a discarded branch to %s",
