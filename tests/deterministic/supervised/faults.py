@@ -40,6 +40,12 @@ def roll_back_disk(world, node, seconds):
     node.restore_snapshot()
 
 
+def roll_back_under_supervisor(world, node, seconds):
+    for name in [name for name in node.loops if name != SUPERVISOR]:
+        node.kill_process(name)
+    node.restore_snapshot()
+
+
 def restore_file_copy(world, node, seconds):
     faults.lose_power(world, node, seconds)
     node.restore_snapshot(is_file_copy=True)

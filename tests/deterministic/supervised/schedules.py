@@ -34,7 +34,7 @@ OUTAGES = (
 DISK_LOSSES = (
     faults.replace_disk,
     node_faults.roll_back_disk,
-    node_faults.roll_back_disk,
+    node_faults.roll_back_under_supervisor,
     node_faults.restore_file_copy,
     node_faults.truncate_ledger,
     node_faults.damage_ledger,
@@ -121,6 +121,46 @@ def run_rebuilds(world):
     require_progress(world)
 
 
+def _hide_newest_entries(world, injector):
+    """Some replicas lag. The intact holders of what they lack then leave, and the others forget."""
+    generator, fragile_nodes = world.generator, injector.fragile_nodes
+    intact_nodes = [node for node in world.nodes if node not in fragile_nodes]
+    generator.shuffle(intact_nodes)
+    lagging_count = generator.randint(1, len(world.nodes) // 2)
+    lag_seconds = generator.choice([0.3, 1.0, 2.5, 4.0]) * generator.uniform(0.7, 1.3)
+    for node in intact_nodes[:lagging_count]:
+        fault = generator.choice([faults.pause, faults.isolate, faults.fill_disk, faults.crash])
+        injector.inject_fault(fault, node, lag_seconds + generator.choice([0.1, 0.1, 2.0]))
+    for node in fragile_nodes:
+        if generator.random() < 0.7:
+            node.take_snapshot()
+    world.run_for(lag_seconds)
+    if generator.random() < 0.5:  # Stop between an entry's commit and its release.
+        tail = world.ledger.tail
+        world.run_for(0.1, lambda: world.ledger.tail is not tail)
+        world.run_for(generator.uniform(0.0, 0.01))
+    for node in intact_nodes[lagging_count:]:
+        fault = generator.choice([faults.lose_power, faults.isolate, faults.pause])
+        injector.inject_fault(fault, node, generator.choice([3.0, 6.0]))
+    for node in fragile_nodes:
+        losses = [node_faults.roll_back_disk, node_faults.roll_back_under_supervisor]
+        fault = generator.choice([*losses * 2, *DISK_LOSSES, *[node_faults.kill_etcd] * 3])
+        injector.inject_fault(fault, node, 0.2)
+
+
+def run_hidden_entries(world):
+    """Uniform faults rarely leave a released entry on a single intact disk, so this one aims."""
+    generator, injector = world.generator, FaultInjector(world)
+    allow_lost_attempts(world)
+    train_briefly(world)
+    world.workload.max_training_seconds = 0.5
+    for _ in range(generator.randint(1, 3)):
+        _hide_newest_entries(world, injector)
+        world.run_for(generator.choice([2.0, 4.0, 8.0]))
+    injector.wait_for_end()
+    require_progress(world)
+
+
 def run_lost_replicas(world):
     """A minority is lost for good. After 15 s, or a version, the others restart unaided."""
     generator = world.generator
@@ -187,6 +227,7 @@ def run_rejoins(world):
         injector.wait_for_end()
         world.run_for(2.0)
     require_progress(world)
+    require(len(world.etcd.clusters) == 1, "P6: a minority fault caused a rebuild")
 
 
 def _draw_step_crash(world, max_step_count):
@@ -349,6 +390,7 @@ def run_step_crash(procedure, replica_count, step_index, fault, *, is_total, log
 KINDS = {
     "rebuilds": (run_rebuilds, (1, 3, 3, 3, 3, 5, 5)),
     "rejoins": (run_rejoins, (3, 3, 5)),
+    "hidden_entries": (run_hidden_entries, (3, 3, 5)),
     "lost_replicas": (run_lost_replicas, (3, 3, 5)),
     "rejected_recovery": (run_rejected_recovery, (3, 3, 5)),
     "recover": (run_recovery, (1, 3, 3, 5)),

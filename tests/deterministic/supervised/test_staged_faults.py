@@ -1,10 +1,12 @@
 """Directed schedules for the guarantees of docs/consensus.md, and the bugs that break each."""
 
 import contextlib
+import errno
 import functools
 
 import pytest
 
+from secagg.storage.ledger.directory import LedgerDirectory
 from tests.deterministic import faults
 from tests.deterministic.checker import ViolationError, require
 from tests.deterministic.federation import Layout
@@ -12,7 +14,6 @@ from tests.deterministic.supervised import faults as node_faults
 from tests.deterministic.supervised import injected_bugs as bugs
 from tests.deterministic.supervised import procedures
 from tests.deterministic.supervised.schedules import (
-    PROCEDURES,
     allow_lost_attempts,
     run_schedule,
     run_step_crash,
@@ -109,9 +110,7 @@ def test_disk_that_is_rolled_back_under_its_supervisor_is_not_verified():
         stage_single_copy(world, lagging)
         holder.lose_power()
 
-        for name in ("core", "worker-0", "etcd"):
-            target.kill_process(name)
-        target.restore_snapshot()
+        node_faults.roll_back_under_supervisor(world, target, 0.0)
 
         require_wait(world, lagging, f"{holder} is unreachable")
         boot_and_heal(world, holder)
@@ -177,6 +176,27 @@ def test_full_disk_is_intact_beside_a_disk_that_is_rolled_back():
         boot_and_heal(world, other)
 
 
+def test_disk_that_was_full_during_its_join_counts_as_intact_once_it_votes(monkeypatch):
+    write_released, failures = LedgerDirectory.write_released, []
+
+    def fail_once(ledger, entry_id):
+        if not failures and ledger.path == joining.directory.ledger_directory:
+            failures.append(entry_id)
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write_released(ledger, entry_id)
+
+    with open_idle_world() as (world, (_, wiped, joining)):
+        monkeypatch.setattr(LedgerDirectory, "write_released", fail_once)
+        faults.replace_disk(world, joining, 0.5)
+        assert world.run_for(10, lambda: failures)
+        world.run_for(1.0)
+
+        for node in world.nodes:
+            (faults.replace_disk if node is wiped else faults.lose_power)(world, node, 0.5)
+
+        procedures.wait_until_healed(world, timeout_seconds=30)
+
+
 def test_rejoin_uses_a_new_member_id():
     with open_idle_world() as (world, (_, restarted, _)):
         faults.crash(world, restarted, 0.5)
@@ -190,7 +210,7 @@ def test_revocation_restarts_every_etcd():
         procedures.wait_until_key_is_refused(world, procedures.revoke_aggregator(world))
 
 
-@pytest.mark.parametrize("procedure", PROCEDURES)
+@pytest.mark.parametrize("procedure", ["cold_start", "recover"])
 def test_procedure_completes_after_a_power_loss_at_one_of_its_steps(procedure):
     """`python -m tests.deterministic.supervised PROCEDURE 3` runs every step."""
     assert run_step_crash(procedure, 3, 9, faults.lose_power, is_total=True)
