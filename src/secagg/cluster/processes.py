@@ -8,7 +8,7 @@ import os
 import signal
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Mapping, Sequence
 from typing import Any, NoReturn
 
 from secagg.cluster.heartbeats import HangDetector, read_heartbeat
@@ -180,11 +180,31 @@ class ChildGroup:
         ]
         self._exit_counts: Counter[int] = Counter()
         self._exited = Notifier()
+        self._is_running = False
+        self._started_or_stopped = Notifier()
 
     async def run(self, variables: Mapping[str, str] | None = None) -> None:
         """Run until cancelled."""
         runs = (child.run(variables) for child in self._children)
-        await run_until_first_returns(wait_until_cancelled(), *runs)
+        self._set_running(is_running=True)
+        try:
+            await run_until_first_returns(wait_until_cancelled(), *runs)
+        finally:
+            self._set_running(is_running=False)
+
+    def _set_running(self, *, is_running: bool) -> None:
+        self._is_running = is_running
+        self._started_or_stopped.notify()
+
+    async def run_while_stopped(
+        self, run: Callable[[], Coroutine[Any, Any, NoReturn]], delay_seconds: float
+    ) -> NoReturn:
+        """Call `run` once the children have been stopped for `delay_seconds`, until they start."""
+        wait_until = self._started_or_stopped.wait_until
+        while True:
+            await wait_until(lambda: not self._is_running)
+            if not await wait_until(lambda: self._is_running, delay_seconds):
+                await run_until_first_returns(run(), wait_until(lambda: self._is_running))
 
     def _count_exit(self, exit_code: int) -> None:
         self._exit_counts[exit_code] += 1

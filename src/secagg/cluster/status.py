@@ -63,6 +63,9 @@ class StatusWriter:
     def get_state(self) -> SupervisorState:
         return self._status.state if self._status else SupervisorState.STARTING
 
+    def get_description(self) -> str:
+        return self._status.description if self._status else SupervisorState.STARTING
+
     def set_status(self, state: SupervisorState, reason: str = "") -> None:
         """Log and publish a changed status. The file is advisory, so it is not synced."""
         status = SupervisorStatus(state=state, reason=reason, pid=os.getpid())

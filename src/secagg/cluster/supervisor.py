@@ -4,8 +4,8 @@ import asyncio
 import logging
 import signal
 import socket
-from collections.abc import Mapping, Sequence
-from typing import NoReturn
+from collections.abc import Callable, Coroutine, Mapping, Sequence
+from typing import Any, NoReturn
 
 from secagg.cluster.data_replacement import finish_replacement, lock_node_directory
 from secagg.cluster.etcd_binary import require_etcd
@@ -16,7 +16,7 @@ from secagg.cluster.processes import ChildGroup
 from secagg.cluster.receipts import is_single_replica
 from secagg.cluster.single_replica import run_single_replica
 from secagg.cluster.status import StatusWriter, SupervisorState
-from secagg.concurrency import run_until_first_returns, sleep_aligned
+from secagg.concurrency import run_until_first_returns, sleep_aligned, wait_until_cancelled
 from secagg.configuration import NodeConfig, NodeDirectory
 from secagg.errors import ConfigurationError
 from secagg.identity.revocations import RevocationSet, load_revocations
@@ -24,6 +24,8 @@ from secagg.transport.listeners import resolve_listen_host
 
 logger = logging.getLogger(__name__)
 
+_STATUS_DELAY_SECONDS = 3.0
+"""A join or a rebuild starts the children sooner."""
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 _REVOCATION_POLL_SECONDS = 0.5
 
@@ -56,11 +58,13 @@ async def run_supervisor(
     child_commands: Mapping[str, Sequence[str]],
     status: StatusWriter | None = None,
     child_descriptors: Sequence[int] = (),
+    serve_status: Callable[[], Coroutine[Any, Any, NoReturn]] = wait_until_cancelled,
 ) -> None:
     """Run the node until SIGINT or SIGTERM. Must be called on the main thread.
 
     On a replica of a replicated cluster, `child_commands` restart with each generation, whose start
     entry they get in their environment. They keep running if etcd merely loses its quorum.
+    `serve_status` runs while they do not.
     """
     has_member = runs_etcd_member(directory.config)
     if has_member:
@@ -91,7 +95,10 @@ async def run_supervisor(
         try:
             status.set_status(SupervisorState.STARTING)
             await run_until_first_returns(
-                wait_for_stop(), _follow_revocations(revocations), run_role()
+                wait_for_stop(),
+                _follow_revocations(revocations),
+                children.run_while_stopped(serve_status, _STATUS_DELAY_SECONDS),
+                run_role(),
             )
         finally:
             status.set_status(SupervisorState.STOPPED)

@@ -66,10 +66,10 @@ async def _render_errors(request: web.Request, handler: Handler) -> web.StreamRe
         code, message = ErrorCode.BAD_REQUEST, str(error)
     if request.writer.output_size and request.transport is not None:
         request.transport.abort()  # The response has begun, so only a broken stream can signal it.
-    return _create_error_response(ErrorBody(code, message))
+    return create_error_response(ErrorBody(code, message))
 
 
-def _create_error_response(body: ErrorBody) -> web.Response:
+def create_error_response(body: ErrorBody) -> web.Response:
     return web.json_response(msgspec.to_builtins(body), status=HTTP_STATUS_BY_CODE[body.code])
 
 
@@ -81,7 +81,7 @@ def _create_revocation_check(revocations: RevocationSet) -> Middleware:
         certificate = transport.get_extra_info("peer_certificate")
         if refusal := revocations.admit_connection(transport, certificate, methodcaller("abort")):
             entry = revocations.find_revocation_by_time(certificate)
-            return _create_error_response(ErrorBody(ErrorCode.FORBIDDEN, refusal, entry or b""))
+            return create_error_response(ErrorBody(ErrorCode.FORBIDDEN, refusal, entry or b""))
         return await handler(request)
 
     return refuse_revoked_key

@@ -77,6 +77,10 @@ def create_peer_server_context(directory: NodeDirectory) -> ssl.SSLContext:
     return _create_context(directory, directory.node_ca_path, is_server=True)
 
 
+def create_site_server_context(directory: NodeDirectory) -> ssl.SSLContext:
+    return _create_context(directory, directory.client_ca_path, is_server=True)
+
+
 def create_peer_client_context(directory: NodeDirectory) -> ssl.SSLContext:
     return _create_context(directory, directory.node_ca_path, is_server=False)
 

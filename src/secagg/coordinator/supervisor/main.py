@@ -21,6 +21,7 @@ from secagg.configuration import Genesis, NodeConfig, NodeDirectory
 from secagg.coordinator.garbage_collection import collect_garbage_forever
 from secagg.coordinator.ingest import upload_memory
 from secagg.coordinator.supervisor.monitoring import serve_monitoring
+from secagg.coordinator.supervisor.status_route import serve_status_without_workers
 from secagg.core_dumps import disable_core_dumps
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_policy
@@ -95,7 +96,13 @@ def run_node(directory: NodeDirectory, core_program: Sequence[str] = _CHILD_PROG
     status = StatusWriter(directory)
     descriptors = _create_upload_memory(directory.config)
     loops = [
-        run_supervisor(directory, child_commands, status, descriptors),
+        run_supervisor(
+            directory,
+            child_commands,
+            status,
+            descriptors,
+            lambda: serve_status_without_workers(directory, status),
+        ),
         collect_garbage_forever(),
     ]
     if address := directory.config.monitoring:
