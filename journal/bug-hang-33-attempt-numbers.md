@@ -16,3 +16,6 @@ and `tests/protocol/test_attempt_numbers.py`.
 
 **Cost.** One field in a heartbeat. An aggregator that ran through both recoveries remembers the higher epoch, and must
 be restarted.
+
+**Replaced.** No number comes from the clock any more; see `incarnations.md`. The test is now
+`test_second_recovery_of_one_disk_passes_the_numbers_of_the_first` in `tests/integration/test_incarnations.py`, and an aggregator restarts by itself.

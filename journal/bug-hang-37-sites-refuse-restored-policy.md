@@ -10,3 +10,6 @@
   `test_sync_after_a_recovery_skips_the_serials_that_sites_may_have_seen`.
 - **Cost:** Serial numbers jump after each recovery, and that `sync` asks for the passphrase. Changes that both backups
   lack must be repeated, as its note says.
+
+The authority now signs an incarnation instead of the leader's number; see `incarnations.md`. The test above remains, and
+`test_second_recovery_of_one_disk_passes_the_numbers_of_the_first` runs the case with real sites.

@@ -14,3 +14,6 @@ repair and pruning end with a replica's core, which a rejoin restarts; the scrub
 **Test.** The three tests on a recovery in `tests/coordinator/test_catalog.py`.
 
 **Cost.** None.
+
+**Replaced.** A process now exits when the recovery nonce changes, so the catch-up cache has no key, and record reads carry the nonce; see
+`incarnations.md`. `test_running_aggregator_follows_each_restore_of_one_backup` replaces the test of the catch-up cache.

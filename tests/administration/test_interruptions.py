@@ -3,7 +3,6 @@
 import asyncio
 import shutil
 import time
-from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -80,7 +79,7 @@ def test_killed_recovery_has_full_effect_or_none(tmp_path, command, replica_coun
     def assert_full_effect():
         state, blobs = read_stored_state(node), BlobStore(node.blob_directory)
         assert (state.head_manifest.version, state.settings.paused) == (version, True)
-        assert state.first_prunable_attempt > HEAD_VERSION + 1
+        assert state.awaits_incarnation and state.first_prunable_attempt > HEAD_VERSION + 1
         assert len(state.revealed_sets) == 1  # The next version was a sum on this base.
         assert all(read_intact_blob(blobs, blob) for blob in state.head_manifest.blobs)
         assert max(read_all_records(node)) == get_version_key(version)
@@ -99,18 +98,14 @@ def test_killed_recovery_has_full_effect_or_none(tmp_path, command, replica_coun
     assert outcomes == sorted(outcomes) and set(outcomes) == {False, True}
 
 
-@pytest.mark.parametrize("cause", ["clock", "version", "files"])
-def test_refused_recover_changes_nothing(node, manifests, cause):
+@pytest.mark.parametrize("cause", ["version", "files"])
+def test_refused_recover_changes_nothing(node, cause):
     version = HEAD_VERSION + 1 if cause == "version" else None
-    now = manifests[0].published_at - 2 * DAY_SECONDS if cause == "clock" else time.time()
     if cause == "files":
         shutil.rmtree(node.blob_directory / str(HEAD_VERSION))
     files = hash_files(node.path)
 
-    with (
-        mock.patch.object(recovery, "time", mock.Mock(wraps=time, time=lambda: now)),
-        pytest.raises(ConfigurationError, match=cause),
-    ):
+    with pytest.raises(ConfigurationError, match=cause):
         asyncio.run(recovery.recover_from_disk(node, version))
 
     assert hash_files(node.path) == files

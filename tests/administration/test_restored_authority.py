@@ -55,6 +55,7 @@ from secagg.protocol.credentials import (
     verify_renewals,
     verify_revocation,
 )
+from secagg.protocol.incarnation import INCARNATION_SIZE
 from secagg.protocol.membership import sign_document
 from tests.support.commands import run_command
 from tests.support.federations import create_small_federation
@@ -274,12 +275,12 @@ def test_adopted_policy_keeps_derived_keys_derived(scenario, values, expected_co
 
 def test_sync_after_a_recovery_skips_the_serials_that_sites_may_have_seen(scenario):
     previous = scenario.authority.read_state()
-    scenario.replica.min_serial = 1000
+    scenario.replica.recover_state(b"first")
 
     state = scenario.synchronize_cluster()
 
-    assert state.roster == replace(previous.roster, serial=1000)
-    assert state.policy == replace(previous.policy, serial=1000)
+    assert state.roster == replace(previous.roster, serial=INCARNATION_SIZE)
+    assert state.policy == replace(previous.policy, serial=INCARNATION_SIZE)
     assert scenario.replica.signed_policy == state.signed_policy
     scenario.replica.commands.clear()
     scenario.synchronize_cluster()
@@ -372,13 +373,11 @@ def test_sync_does_not_overwrite_a_policy_that_an_earlier_restore_lacked(scenari
     replica, first_policy = scenario.replica, scenario.replica.signed_policy
     expected = scenario.commit_change(change_policy, {"min_survivors": 4}).signed_policy
     scenario.restore_backup()
-    first_roster, replica.signed_policy, replica.min_serial = (
-        replica.signed_roster,
-        first_policy,
-        1000,
-    )
+    first_roster, replica.signed_policy = replica.signed_roster, first_policy
+    replica.recover_state(b"first")
     scenario.synchronize_cluster()
-    replica.signed_roster, replica.signed_policy, replica.min_serial = first_roster, expected, 2000
+    replica.signed_roster, replica.signed_policy = first_roster, expected
+    replica.recover_state(b"second")
 
     with pytest.raises(ConfigurationError, match="which an earlier restore lacked"):
         scenario.synchronize_cluster()

@@ -13,6 +13,8 @@ import uvloop
 from msgspec.structs import replace
 from safetensors.numpy import load_file
 
+from secagg.administration.control.synchronization import synchronize_cluster
+from secagg.administration.directories import FederationDirectory
 from secagg.administration.provisioning.federation import create_federation, create_numbered_rows
 from secagg.administration.queries.client import ClusterClient
 from secagg.protocol.operations import ChangeSettings
@@ -158,7 +160,15 @@ class Deployment:
         }
 
     def change_settings(self, **changes):
-        command = ChangeSettings(replace(self.get_status().settings, **changes))
+        """Like `secagg resume`, `paused=False` first confirms a recovery."""
+        status = self.get_status()
+        if (
+            changes.get("paused") is False
+            and status.recovery_nonce
+            and not status.signed_incarnation
+        ):
+            asyncio.run(synchronize_cluster(FederationDirectory(self.path), 90))
+        command = ChangeSettings(replace(status.settings, **changes))
         self.call_client(lambda client: client.send_command(command))
 
     def read_model(self, version):

@@ -11,13 +11,8 @@ from msgspec.structs import replace
 from secagg.administration.authority.ports import allocate_ports
 from secagg.administration.backups.directory import Backup
 from secagg.administration.backups.verification import verify_backup
-from secagg.administration.recovery.state import advance_counters
 from secagg.configuration import NodeDirectory, encode_config
-from secagg.errors import ConfigurationError
 from secagg.protocol.operations import AbortReason
-from secagg.protocol.rounds.state import ClusterState
-from secagg.protocol.settings import Settings
-from secagg.protocol.wire import BlobRef
 from secagg.site.rounds.guard import Guard
 from secagg.storage.blobs import BlobStore
 from tests.integration.base_case import ALL_SITES, SITE_A, SITE_D, assert_version
@@ -392,23 +387,3 @@ def test_damaged_or_foreign_backup_is_refused_and_can_be_repaired(create_deploym
         run_command("backup", deployment.path, backup_path, "--full")
         assert json.loads(backup.index_path.read_text())["settings"] == index["settings"]
         assert 0 in backup.read_index().whole_versions and not paths[0].is_symlink()
-
-
-def test_counters_pass_those_of_an_earlier_restore_unless_the_clock_is_behind():
-    roster = BlobRef(0, bytes(32), 1)
-    state = ClusterState(head=b"", signed_policy=b"", roster=roster, settings=Settings())
-    first = advance_counters(state, created_at=1000, now=2000)
-    lost = replace(first, attempt_count=first.attempt_count + 60 * 50)
-
-    second = advance_counters(state, created_at=1000, now=2060)
-
-    assert second.attempt_count > lost.attempt_count
-    assert second.sequence_number > first.sequence_number and second.epoch > first.epoch
-    with pytest.raises(ConfigurationError, match="clock"):
-        advance_counters(state, created_at=1000, now=1000 - 2 * 86_400)
-
-    # After a recovery on a clock 30 days ahead, the counters still increase with every recovery.
-    ahead = advance_counters(state, created_at=1000, now=2000 + 30 * 86_400)
-    third, fourth = (advance_counters(ahead, created_at=1000, now=now) for now in (2000, 2060))
-    assert ahead.attempt_count + 86_400 * 50 < third.attempt_count < fourth.attempt_count - 60 * 50
-    assert third.sequence_number > ahead.sequence_number and third.updated_at == 2000

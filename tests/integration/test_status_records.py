@@ -1,21 +1,16 @@
 """What the cluster remembers about its nodes, its attempts and the time."""
 
-import asyncio
 import shutil
 import time
-from unittest import mock
 
 from msgspec.structs import replace
 
 from secagg.administration.authority.nodes import add_aggregator
-from secagg.administration.recovery import recover as recovery
 from secagg.protocol.rounds.state import get_attempt_key
 from secagg.protocol.wire import encode
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.storage.blobs import BlobStore
-from tests.integration.base_case import ALL_SITES, assert_version
 from tests.integration.deployment import Deployment
-from tests.integration.steps import Gate
 from tests.support.attempt_records import create_record
 from tests.support.commands import read_json_output, run_command
 from tests.support.ledger_files import (
@@ -139,27 +134,3 @@ def test_time_that_a_wrong_clock_has_stored_dates_no_record(create_deployment):
 
     [command] = deployment.call_client(lambda client: client.get_audit_log()).records
     assert started_at < command.time < manifest.published_at < time.time()
-
-
-def test_attempts_pass_the_numbers_of_a_recovery_on_a_wrong_clock(create_deployment, tmp_path):
-    node = stop_only_replica(deployment := create_deployment())
-    copy_directory(node.data_directory, tmp_path / "copy")
-    wrong_time = time.time() + 30 * DAY_SECONDS
-    with mock.patch.object(recovery, "time", mock.Mock(wraps=time, time=lambda: wrong_time)):
-        asyncio.run(recovery.recover_from_disk(node))
-    deployment.cluster.start_all_nodes()
-    gates = [Gate("upload") for _ in ALL_SITES]
-    for site_id, gate in zip(ALL_SITES, gates, strict=True):
-        deployment.start_site_thread(site_id, observer=gate)
-    deployment.start_training()
-    wait_until(gates[0].has_reached_step.is_set, "the sites have used an attempt number")
-    used_attempt = deployment.get_status().attempt.attempt
-    stop_only_replica(deployment)
-    deployment.stop_sites(*ALL_SITES)
-
-    copy_directory(tmp_path / "copy", node.data_directory)
-    run_command("coordinator", "recover", node.path, "--yes")
-    deployment.cluster.start_all_nodes()
-    deployment.start_training()
-
-    assert assert_version(deployment, 1, ALL_SITES).manifest.model.attempt > used_attempt

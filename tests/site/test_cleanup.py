@@ -55,9 +55,9 @@ def test_keys_are_released_if_the_attempt_ends_while_the_site_joins(
 ):
     scenario.heartbeat_seconds, join_run = 0.5, Guard.join_run
 
-    async def end_attempt_and_join(guard, context):
+    async def end_attempt_and_join(guard, context, *arguments):
         await change_status(scenario, run=None, ended_attempt=context.descriptor.attempt)
-        await join_run(guard, context)
+        await join_run(guard, context, *arguments)
 
     monkeypatch.setattr(Guard, "join_run", end_attempt_and_join)
 

@@ -39,7 +39,7 @@ def test_file_of_format_3_keeps_its_sums_and_limits(tmp_path):
 
     state = read_guard_state(tmp_path)
 
-    assert (state.version, state.last_attempt) == (5, 7)
+    assert (state.version, state.run_sequence_number // 2) == (5, 7)
     assert get_record(state.base_records, base) == expected
     with pytest.raises(ProtocolError, match="run sequence number"):
         join_run(tmp_path, attempt=6, base_version=5)

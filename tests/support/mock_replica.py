@@ -16,7 +16,8 @@ from tests.support.tls_servers import serve_tls
 
 class MockReplica:
     def __init__(self, node):
-        self.node, self.min_serial = node, 0
+        self.node = node
+        self.recovery_nonce = self.signed_incarnation = self.reported_incarnation = b""
         genesis = wire.decode(node.genesis_path.read_bytes(), Genesis)
         self.settings = genesis.settings
         self.signed_policy, self.signed_roster = genesis.signed_policy, genesis.signed_roster
@@ -26,6 +27,10 @@ class MockReplica:
         self.commands, self.range_starts, self._rosters = [], [], {}
         self.is_paused, self.accepts_commands, self.max_response_bytes = False, True, None
         self.bases, self.disk_fault = [], None
+
+    def recover_state(self, nonce):
+        self.recovery_nonce = nonce
+        self.signed_incarnation = b""
 
     def publish_version(self, model, evidence=b"", survivor_count=0):
         version = len(self.manifests)
@@ -77,7 +82,12 @@ class MockReplica:
                 self.commands.append(command)
                 if isinstance(command, ChangeCredentials):
                     self.signed_revocations += command.signed_revocations
-                for name in ("signed_roster", "signed_policy", "signed_renewals"):
+                for name in (
+                    "signed_roster",
+                    "signed_policy",
+                    "signed_renewals",
+                    "signed_incarnation",
+                ):
                     setattr(self, name, getattr(command, name, None) or getattr(self, name))
                 return web.Response()
         return web.json_response({"code": "unavailable", "message": "mock outage"}, status=503)
@@ -105,7 +115,9 @@ class MockReplica:
             roster_digest=wire.compute_digest(self.signed_roster),
             connected_site_count=0,
             nodes=self.nodes,
-            min_serial=self.min_serial,
+            recovery_nonce=self.recovery_nonce,
+            signed_incarnation=self.signed_incarnation,
+            reported_incarnation=self.reported_incarnation,
             signed_revocations=self.signed_revocations,
             renewals_digest=self.signed_renewals and wire.compute_digest(self.signed_renewals),
             attempt=None,

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import itertools
+import os
 import shutil
 import time
 from collections.abc import Sequence
@@ -125,6 +126,16 @@ def send_if_reachable(
             cause = " ".join(str(error).split())
     command = f"secagg authority sync {quote_path(directory)}"
     print_notes([f"The cluster lacks {change} until you run `{command}`: {cause}"])
+
+
+def confirm_recovery(directory: Path, timeout_seconds: float) -> None:
+    """Sign and send the next incarnation, or say that training waits for it."""
+    from secagg.administration.directories import FederationDirectory
+
+    if os.access(FederationDirectory(directory).authority_path, os.R_OK):
+        _synchronize(directory, timeout_seconds)
+    else:
+        print_notes(["After a recovery, training also waits for `secagg authority sync`."])
 
 
 def send_missing_revocation(directory: Path, node_name: str, timeout_seconds: float) -> bool:

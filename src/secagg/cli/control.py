@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from secagg.cli.authority import commit_and_report
+from secagg.cli.authority import commit_and_report, confirm_recovery
 from secagg.cli.options import (
     DEFAULT_TIMEOUT_SECONDS,
     AllowStall,
@@ -38,17 +38,24 @@ def _change_settings(
     from secagg.administration.settings import apply_settings
     from secagg.protocol.operations import ChangeSettings
 
+    async def check_resumption(client: "ClusterClient") -> bool:
+        """Return whether the cluster waits for the authority to confirm a recovery."""
+        status = await client.get_status()
+        if status.is_archived:
+            raise ConfigurationError(
+                f"job={job!r} is archived; run `secagg job archive DIRECTORY {job} --undo`"
+            )
+        await require_site_revocations(FederationDirectory(directory), client, status)
+        return bool(status.recovery_nonce) and not status.signed_incarnation
+
     async def send_change(client: "ClusterClient") -> None:
         status = await client.get_status()
-        if values.get("paused") is False:
-            if status.is_archived:
-                raise ConfigurationError(
-                    f"job={job!r} is archived; run `secagg job archive DIRECTORY {job} --undo`"
-                )
-            await require_site_revocations(FederationDirectory(directory), client, status)
         settings = apply_settings(status.settings, values)
         await client.send_command(ChangeSettings(settings, tuple(values)))
 
+    is_resumed = values.get("paused") is False
+    if is_resumed and run_with_client(directory, timeout_seconds, check_resumption, job=job):
+        confirm_recovery(directory, timeout_seconds)
     run_with_client(directory, timeout_seconds, send_change, job=job)
 
 

@@ -12,6 +12,7 @@ from typing import Annotated, Generic, TypeVar
 
 import msgspec
 
+from secagg.protocol.incarnation import SignedIncarnation
 from secagg.protocol.jobs import DEFAULT_JOB, JobName
 from secagg.protocol.manifest import Certificate, Statement
 from secagg.protocol.operations import Exclusion
@@ -77,6 +78,8 @@ class Status(Message, frozen=True, kw_only=True):
     """The current run, if this site is in its sample."""
     ended_attempt: Count = 0
     """Every attempt up to this one has ended. Unlike `run`, this is true on a lagging node too."""
+    recovery_nonce: bytes = b""
+    """Of the cluster's latest recovery."""
     upload_state: UploadState = UploadState.PENDING
     exclusion: Exclusion | None = None
     """Why the site can no longer become a survivor of `run`, if the leader has committed that."""
@@ -130,6 +133,7 @@ class KeysRequest(Message, frozen=True):
     """Time until the upload deadline."""
     report_seconds_left: Seconds
     """Time until the report deadline, which caps the trainer's deadline."""
+    signed_incarnation: SignedIncarnation = b""
 
 
 class SharesRequest(Message, frozen=True):
@@ -229,8 +233,8 @@ class Report(Message, frozen=True, kw_only=True):
     """Unix seconds. None until the site's certificate is in its warning period."""
     process_ids: ProcessIds = ()
     """Those of the latest `Status`."""
-    used_attempt: Count = 0
-    """The site's latest attempt, if the cluster has not reached that number."""
+    signed_incarnation: SignedIncarnation = b""
+    """The site's highest, if that is of another recovery than `Status.recovery_nonce`."""
     head_receipt: HeadReceipt = b""
     """The last one that the site has stored, if the node is behind."""
 

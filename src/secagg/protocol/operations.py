@@ -113,6 +113,8 @@ class ChangeMembership(Command, frozen=True):
 
     signed_roster: bytes | None = None
     signed_policy: bytes | None = None
+    signed_incarnation: bytes | None = None
+    """After a recovery. Both documents must then have its serials."""
 
 
 class AllowRetry(Command, frozen=True):
@@ -274,8 +276,11 @@ class ClusterStatus(Document, frozen=True, kw_only=True):
     renewals_digest: bytes | None = None
     command_token: bytes = b""
     """Random. It changes with each command and each leader."""
-    min_serial: int = 0
-    """After a recovery, above the serial of each roster and policy that the lost history had."""
+    recovery_nonce: bytes = b""
+    signed_incarnation: bytes = b""
+    """These two are those of the state."""
+    reported_incarnation: bytes = b""
+    """The highest signed incarnation of another recovery that a site has reported."""
     expiring_site_count: int = 0
     """Sites that last reported a certificate in its warning period."""
     problems: tuple[Problem, ...] = ()

@@ -13,6 +13,7 @@ Purpose = Literal[
     "policy",
     "job-policy",
     "roster",
+    "incarnation",
     "base",
     "keys",
     "sum",

@@ -143,7 +143,8 @@ class JobAgent:
 
     def _build_report(self) -> Report:
         status = self._connection.status
-        used_attempt = self._guard.state.last_attempt
+        known = self._guard.state
+        is_other_recovery = status and status.recovery_nonce != known.incarnation.recovery_nonce
         return Report(
             run=status.run if status else None,
             target_version=self._downloader.target_version,
@@ -152,7 +153,7 @@ class JobAgent:
             upload_bytes_left=self._runs.upload_bytes_left,
             certificate_expires_at=self._credentials.expires_at,
             process_ids=status.process_ids if status else (),
-            used_attempt=used_attempt if status and used_attempt > status.ended_attempt + 1 else 0,
+            signed_incarnation=known.signed_incarnation if is_other_recovery else b"",
             **self._link.get_report_fields(),
         )
 

@@ -31,7 +31,7 @@ from secagg.identity.certificates import PublicKey, Role, compute_key_digest, en
 from secagg.identity.issuance import CertificateRequest, get_issue_time_ns, read_node_address
 from secagg.identity.renewal import sign_renewal
 from secagg.protocol.credentials import format_holder, sign_renewals
-from secagg.protocol.membership import Policy, Roster, RosterEntry, sign_document
+from secagg.protocol.membership import Roster, RosterEntry, sign_document
 
 
 @dataclass(frozen=True)
@@ -114,23 +114,6 @@ def change_policy(
 ) -> Decision:
     entries = state.roster.sites
     return _sign_membership(authority, state, entries, policy_changes, allow_stall=allow_stall)
-
-
-def raise_serials(authority: Authority, state: AuthorityState, min_serial: int) -> AuthorityState:
-    """Sign the roster and the policy again, each only if its serial is below `min_serial`."""
-
-    def sign_again(document: Roster | Policy, signed_document: bytes) -> bytes:
-        if document.serial >= min_serial:
-            return signed_document
-        return sign_document(authority.signing_key, replace(document, serial=min_serial))
-
-    skipped = [(state.policy.serial, min_serial)] if state.policy.serial < min_serial else []
-    return replace(
-        state,
-        skipped_policy_serials=(*state.skipped_policy_serials, *skipped),
-        signed_roster=sign_again(state.roster, state.signed_roster),
-        signed_policy=sign_again(state.policy, state.signed_policy),
-    )
 
 
 def revoke_sites(

@@ -40,6 +40,7 @@ from secagg.protocol.credentials import (
     verify_renewals,
     verify_revocation,
 )
+from secagg.protocol.incarnation import INCARNATION_SIZE
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.membership import Policy, Roster, verify_policy, verify_roster
 from secagg.storage.files import (
@@ -97,6 +98,8 @@ class AuthorityState(wire.Document, frozen=True, kw_only=True):
     """By serial number, of the signed documents that this record descends from."""
     skipped_policy_serials: tuple[tuple[int, int], ...] = ()
     """Open intervals. Only another copy of this record can have signed a serial within one."""
+    signed_incarnation: bytes = b""
+    """The latest that this record has signed, or empty before the first recovery."""
     earlier_site_keys: frozenset[bytes] | None = None
     """Replaced by 0.1.0 or 0.2.0, whose rosters list none. None until read from the cluster."""
     jobs: dict[str, JobRecord] = {}  # noqa: RUF012
@@ -115,8 +118,8 @@ class AuthorityState(wire.Document, frozen=True, kw_only=True):
 
     @property
     def min_serial(self) -> int:
-        """The serial number to which the latest recovery has raised the documents."""
-        return max((end for _, end in self.skipped_policy_serials), default=0)
+        """The first serial number of the incarnation in which the roster is signed."""
+        return self.roster.serial // INCARNATION_SIZE * INCARNATION_SIZE
 
     @cached_property
     def renewals(self) -> Renewals:

@@ -12,11 +12,16 @@ from collections.abc import Callable, Collection
 from msgspec.structs import replace
 
 from secagg.administration.authority.credentials import adopt_revocations
+from secagg.administration.authority.incarnations import (
+    find_unsent_incarnation,
+    needs_new_incarnation,
+    start_incarnation,
+)
 from secagg.administration.authority.key_adoption import (
     adopt_certificates,
     register_legacy_certificates,
 )
-from secagg.administration.authority.membership import Decision, raise_serials
+from secagg.administration.authority.membership import Decision
 from secagg.administration.authority.policy import infer_policy_values
 from secagg.administration.authority.record import (
     Authority,
@@ -193,34 +198,33 @@ async def _adopt_later_documents(
     state = adopt_revocations(state, status.signed_revocations)
     state = await _adopt_membership(client, status, state, notes)
     state = await adopt_earlier_site_keys(client, state)
-    if min(state.roster.serial, state.policy.serial) < status.min_serial:
+    if needs_new_incarnation(state, status):
         if status.roster_digest != compute_digest(state.signed_roster):
             # Restored versions can name this digest, which a new serial number would change.
             await client.send_command(ChangeMembership(state.signed_roster, state.signed_policy))
-        state = _skip_lost_serials(state, status.min_serial, load_authority, notes)
+        state = _confirm_recovery(state, status, load_authority, notes)
     state = await _adopt_renewals(client, status.renewals_digest, state, load_authority)
     state = adopt_certificates(state, load_authority, notes)
     return register_legacy_certificates(state, load_authority, notes)
 
 
-def _skip_lost_serials(
+def _confirm_recovery(
     state: AuthorityState,
-    min_serial: int,
+    status: ClusterStatus,
     load_authority: Callable[[], Authority],
     notes: list[str],
 ) -> AuthorityState:
-    """Sites refuse a serial below one that they have seen, and two restored backups may lack it."""
     try:
         authority = load_authority()
     except ConfigurationError as error:  # Revocations must still be sent without the passphrase.
-        notes.append(f"If this directory was restored too, sites refuse its documents: {error}.")
+        notes.append(f"Training waits until the authority has confirmed the recovery: {error}.")
         return state
     notes.append(
         "The cluster was restored or recovered, so the roster and the policy get new serial "
         "numbers. If this directory was restored too, repeat the revocations and the other "
         "changes that both backups lack."
     )
-    return raise_serials(authority, state, min_serial)
+    return start_incarnation(authority, state, status)
 
 
 async def _adopt_renewals(
@@ -312,9 +316,10 @@ async def _send_documents(
     command = ChangeMembership(
         None if has_roster else state.signed_roster,
         None if status.signed_policy == state.signed_policy else state.signed_policy,
+        find_unsent_incarnation(state, status),
     )
     try:
-        if not _has_membership(state, status):
+        if command != ChangeMembership():
             await client.send_command(command)
         if credentials := _find_new_credentials(state, status):
             await client.send_command(credentials)

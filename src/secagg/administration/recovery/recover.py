@@ -7,6 +7,7 @@ recovery entry, whose new recovery ID outranks every other entry. The next rebui
 import asyncio
 import contextlib
 import itertools
+import secrets
 import time
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -21,7 +22,6 @@ from secagg.administration.recovery.choice import (
     Choice,
     SourceHistory,
     choose_history,
-    read_genesis,
     read_source_history,
 )
 from secagg.administration.recovery.discarded_versions import DiscardVersions
@@ -32,7 +32,7 @@ from secagg.administration.recovery.sources import (
     summarize_source,
     survey_replicas,
 )
-from secagg.administration.recovery.state import advance_counters, discard_later_versions
+from secagg.administration.recovery.state import create_recovered_state, discard_later_versions
 from secagg.cluster.data_replacement import (
     finish_replacement,
     lock_node_directory,
@@ -40,9 +40,9 @@ from secagg.cluster.data_replacement import (
 )
 from secagg.cluster.migration.files import has_released_store
 from secagg.cluster.migration.single_replica import migrate_stopped_replica
-from secagg.cluster.rebuild_rules import LedgerSummary, plan_recovery
+from secagg.cluster.rebuild_rules import RANDOM_ID_BYTES, LedgerSummary, plan_recovery
 from secagg.cluster.recovery_entry import commit_recovery_entry
-from secagg.configuration import Genesis, NodeAddress, NodeDirectory
+from secagg.configuration import NodeAddress, NodeDirectory
 from secagg.errors import ConfigurationError, SecaggError, UnavailableError
 from secagg.identity.revocations import load_revocations, read_unsent_revocations
 from secagg.identity.tls import create_peer_client_context
@@ -105,14 +105,11 @@ def select_version(version: int | None, head_version: int, source: Path) -> int:
     return head_version if version is None else version
 
 
-def check_replica(node: NodeDirectory) -> tuple[Genesis, float]:
-    """Return the genesis and its time."""
+def check_replica(node: NodeDirectory) -> None:
     if not node.config.is_replica:
         raise ConfigurationError(f"{node.path} is an aggregator, expected a replica")
     validate_node(node)
     require_service_user(node)
-    genesis = read_genesis(node)
-    return genesis, wire.decode(genesis.manifest, Manifest).published_at
 
 
 async def recover_from_disk(
@@ -238,10 +235,7 @@ async def _prepare_continuation(
     state = replace(
         state,
         signed_revocations=tuple(dict.fromkeys((*state.signed_revocations, *revocations))),
-        attempt_count=max([state.attempt_count, *blobs.list_attempts()]),
     )
-    created_at = wire.decode(read_genesis(node).manifest, Manifest).published_at
-    state = advance_counters(state, created_at, time.time())
     head = items[version].manifest
     base = state.signed_base.model if state.signed_base else None
     frozen_blobs = {head.frozen, head.apply_base(state.signed_base).frozen}
@@ -328,7 +322,13 @@ async def _commit_recovery(
     discard: DiscardVersions | None,
 ) -> RestoreReport:
     ledger = open_node_ledger(node)
-    state = continuation.state
+    plan = plan_recovery(survey.own_summary, other_summaries)
+    state = create_recovered_state(
+        continuation.state,
+        secrets.token_bytes(RANDOM_ID_BYTES),
+        len(plan.known_ids) + 1,
+        time.time(),
+    )
     await load_revocations(node).add_entries(state.signed_revocations)  # For etcd's start.
     audit_records = discard.create_records(node.config, state) if discard else {}
     new_chain: list[Entry] = []
@@ -346,7 +346,6 @@ async def _commit_recovery(
         records={get_version_key(state.head_manifest.version): state.head} | audit_records,
         deleted_keys=tuple(continuation.deleted_keys),
     )
-    plan = plan_recovery(survey.own_summary, other_summaries)
     commit_recovery_entry(node, plan, content, new_chain)
     has_blob = BlobStore(node.blob_directory).has_blob
     incomplete_versions = [

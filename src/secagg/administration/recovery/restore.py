@@ -21,6 +21,7 @@ from secagg.administration.backups.history import create_aggregator_records, cre
 from secagg.administration.backups.verification import VerifiedBackup, verify_backup
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.administration.queries.client import EncodedManifest
+from secagg.administration.recovery.choice import read_genesis
 from secagg.administration.recovery.discarded_versions import DiscardVersions
 from secagg.administration.recovery.recover import (
     RestoreReport,
@@ -62,7 +63,7 @@ def open_backup(path: Path, sources: Sequence[Path], node: NodeDirectory | None 
     """Return the backup, which takes the files that it lacks from other backups or disks."""
     directories = [find_data_directory(source) for source in sources]
     directories += [node.data_directory] if node else []
-    genesis = wire.decode(node.genesis_path.read_bytes(), Genesis) if node else None
+    genesis = read_genesis(node) if node else None
     stores = [BlobStore(directory / "blobs") for directory in directories]
     ledgers = [LedgerDirectory(directory / "ledger") for directory in directories]
 
@@ -89,7 +90,8 @@ async def restore_backup(
 
     `confirm_plan` may raise to keep everything. `sources` are further backups or node directories.
     """
-    genesis, _ = check_replica(node)
+    check_replica(node)
+    genesis = read_genesis(node)
     index = Backup(path).read_index()
     version = select_version(version, index.head_version, path)
     config = node.config
@@ -242,7 +244,6 @@ def _create_entries(
             dict.fromkeys((*state.signed_revocations, *index.signed_revocations))
         ),
         sequence_number=max([state.sequence_number, *command_numbers]),
-        attempt_count=max([state.attempt_count, *store.list_attempts()]),
     )
     entries = list(create_import_entries(sorted(records.items())))
     head = replace(

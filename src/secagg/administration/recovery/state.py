@@ -1,20 +1,20 @@
 """The cluster state and the records with which a recovery continues a chain.
 
-Sites refuse an attempt number that they have seen, and nodes refuse an older state. So the counters
-jump past every value that a lost part of the history can have used.
+A recovery ends the incarnation, so all of its attempt numbers count as used. The authority then
+signs the next one; see `protocol/incarnation.py`.
 """
 
-import secrets
 from collections.abc import Callable, Mapping, Sequence
 
 from msgspec.structs import replace
 
 from secagg.administration.queries.client import EncodedManifest
-from secagg.errors import ConfigurationError
 from secagg.protocol import wire
 from secagg.protocol.chain import get_survivor_indexes
 from secagg.protocol.descriptor import Descriptor
+from secagg.protocol.incarnation import INCARNATION_SIZE
 from secagg.protocol.manifest import Evidence, Statement
+from secagg.protocol.membership import Policy, read_unverified_payload
 from secagg.protocol.operations import AttemptRecord
 from secagg.protocol.rounds.known_sums import KnownSums
 from secagg.protocol.rounds.state import (
@@ -25,36 +25,34 @@ from secagg.protocol.rounds.state import (
 from secagg.protocol.settings import Settings
 from secagg.protocol.signed_base import SignedBase
 
-MAX_ATTEMPTS_PER_SECOND = 100
-"""An upper bound: an attempt needs six sequential durable commits and five exchanges with sites."""
-_CLOCK_MARGIN_SECONDS = 86_400
-_MAX_COMMITS_PER_ATTEMPT = 1000
-"""On average, at the maximum rate of attempts."""
+_COUNTER_RANGE_SIZE = 10**12
+"""The count of epochs, and of sequence numbers, that one history can use."""
 
 
-def advance_counters(state: ClusterState, created_at: float, now: float) -> ClusterState:
-    """Return `state` without its open attempt, paused, and ahead of every lost state.
+def _advance_counter(value: int, recovery_count: int) -> int:
+    return max(value // _COUNTER_RANGE_SIZE + 1, recovery_count) * _COUNTER_RANGE_SIZE
 
-    The bound follows from the federation's age alone, so it also holds for a history that began
-    with an earlier restore of the same backup. The stored times may come from a wrong clock, so
-    they are replaced.
+
+def create_recovered_state(
+    state: ClusterState, recovery_nonce: bytes, recovery_count: int, now: float
+) -> ClusterState:
+    """Return `state` paused, without its open attempt, and waiting for an incarnation.
+
+    `recovery_count` includes this recovery and every other that is known. The epoch and the
+    sequence number move to a range that none of those histories has used, so that nodes prefer
+    this state. The stored times may come from a wrong clock, so they are replaced.
     """
-    attempt_count = int((now - created_at + _CLOCK_MARGIN_SECONDS) * MAX_ATTEMPTS_PER_SECOND)
-    if attempt_count <= 0:
-        raise ConfigurationError(
-            f"this machine's clock (time={now:.0f}) is before the creation of the federation "
-            f"(time={created_at:.0f}); correct it and repeat the command"
-        )
-    if attempt_count <= state.attempt_count:  # An earlier recovery ran on a later clock.
-        attempt_count += state.attempt_count
+    policy = wire.decode(read_unverified_payload(state.signed_policy), Policy)
+    attempt_count = (policy.serial // INCARNATION_SIZE + 1) * INCARNATION_SIZE
     sums = state.known_sums.merge_sums(KnownSums(tuple(_list_frozen_sets(state))))
     return replace(
         state,
         revealed_sets=sums.revealed_sets,
-        epoch=max(state.epoch, attempt_count),
-        recovery_nonce=secrets.token_bytes(12),
+        recovery_nonce=recovery_nonce,
+        signed_incarnation=b"",
+        epoch=_advance_counter(state.epoch, recovery_count),
         leader="",
-        sequence_number=max(state.sequence_number + 1, attempt_count * _MAX_COMMITS_PER_ATTEMPT),
+        sequence_number=_advance_counter(state.sequence_number, recovery_count),
         updated_at=now,
         slot_at=None,
         attempt=None,

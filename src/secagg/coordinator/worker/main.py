@@ -32,13 +32,18 @@ from secagg.coordinator.worker.session_router import SessionRouter
 from secagg.coordinator.worker.sessions import SessionHub
 from secagg.coordinator.worker.uploads import UploadHandlers
 from secagg.identity.server_tls import ServerCredentials
+from secagg.protocol.incarnation import MAX_ATTEMPT
 from secagg.protocol.wire import BlobRef, decode
 from secagg.transport.errors import ErrorCode, RequestError
 
 
+def _parse_attempt(request: web.Request) -> int:
+    return parse_integer(request, "attempt", maximum=MAX_ATTEMPT)
+
+
 def list_blob_routes(blobs: BlobReplicator) -> list[web.RouteDef]:
     async def send_local_blob(request: web.Request) -> web.StreamResponse:
-        attempt, digest = parse_integer(request, "attempt"), parse_digest(request, "digest")
+        attempt, digest = _parse_attempt(request), parse_digest(request, "digest")
         if "verify" in request.query:
             reader = await asyncio.to_thread(blobs.local.verify_on_disk, attempt, digest)
         else:
@@ -48,7 +53,7 @@ def list_blob_routes(blobs: BlobReplicator) -> list[web.RouteDef]:
         return await send_blob(request, reader)
 
     async def receive_blob(request: web.Request) -> web.Response:
-        attempt, digest = parse_integer(request, "attempt"), parse_digest(request, "digest")
+        attempt, digest = _parse_attempt(request), parse_digest(request, "digest")
         blob = BlobRef(attempt, digest, get_content_length(request, 2**62))
         # Holding the lock keeps the other processes from fetching what is already arriving.
         # Its holder may be receiving the same blob from a slow node, which must delay no other.
@@ -57,7 +62,7 @@ def list_blob_routes(blobs: BlobReplicator) -> list[web.RouteDef]:
         return web.Response()
 
     async def receive_stream(request: web.Request) -> web.Response:
-        attempt = parse_integer(request, "attempt")
+        attempt = _parse_attempt(request)
         return create_response(await blobs.receive_blob(attempt, None, request.content))
 
     async def pull_blob(request: web.Request) -> web.StreamResponse:

@@ -27,6 +27,7 @@ from secagg.coordinator.storage_status import build_storage_status
 from secagg.coordinator.worker.admission import find_site_index, get_connection
 from secagg.coordinator.worker.catch_ups import CatchUpCache
 from secagg.errors import UnavailableError
+from secagg.protocol.incarnation import MAX_ATTEMPT
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.operations import AttemptRecord
 from secagg.protocol.rounds.state import get_attempt_key
@@ -250,11 +251,11 @@ class QueryHandlers:
         return await send_bytes(request, data)
 
     async def send_attempts(self, request: web.Request) -> web.Response:
-        start = parse_integer(request, "start", default=0)
+        start = parse_integer(request, "start", default=0, maximum=MAX_ATTEMPT)
         limit = parse_integer(request, "limit", default=MAX_PAGE_SIZE, maximum=MAX_PAGE_SIZE)
         records = await self._catalog.list_records(
             get_attempt_key(start, self._services.job),
-            get_attempt_key(10**12 - 1, self._services.job),
+            get_attempt_key(MAX_ATTEMPT + 1, self._services.job),
             max(limit, 1),
         )
         return create_response([decode(record, AttemptRecord) for record in records[:limit]])

@@ -226,7 +226,7 @@ class SessionHub:
         has_new_expiry = previous is None or report.certificate_expires_at != expires_at
         # The leader draws only sites that hold the frozen part, so an idle one reports it too.
         has_new_part = report.frozen_digest != (previous.frozen_digest if previous else None)
-        if has_new_expiry or has_new_part or session.is_reporting:
+        if has_new_expiry or has_new_part or session.is_reporting or report.signed_incarnation:
             # The reports of one batch of reads already share a message.
             is_urgent = has_new_part or session.can_wait
             self._follower.send_event(SiteEvent(session.index, report), is_urgent=is_urgent)
@@ -357,6 +357,7 @@ class SessionHub:
             quiet_seconds=factor * settings.heartbeat_seconds,
             run=run.state.digest if run and position is not None else None,
             ended_attempt=state.ended_attempt,
+            recovery_nonce=state.recovery_nonce,
             upload_state=self._get_upload_state(view, position),
             exclusion=run.state.exclusions.get(position) if run and position is not None else None,
             is_in_next_sample=is_in_next_sample,

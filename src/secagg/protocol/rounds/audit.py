@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from msgspec.structs import asdict
 
 from secagg.protocol.credentials import verify_renewals, verify_revocation
+from secagg.protocol.incarnation import verify_incarnation
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.membership import Roster, verify_policy, verify_roster
 from secagg.protocol.operations import (
@@ -67,6 +68,9 @@ def _describe_values(view: StateView, command: OperatorCommand) -> dict[str, obj
             if command.signed_roster:
                 roster = verify_roster(view.authority_key, command.signed_roster)
                 values |= {"roster_serial": roster.serial, **_compare_rosters(view.roster, roster)}
+            if command.signed_incarnation:
+                incarnation = verify_incarnation(view.authority_key, command.signed_incarnation)
+                values["incarnation"] = incarnation.number
         case CreateJob():
             policy = verify_policy(view.authority_key, command.signed_policy, command.job)
             values |= asdict(command.settings) | asdict(policy)

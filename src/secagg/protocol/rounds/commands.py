@@ -17,6 +17,7 @@ from secagg.protocol.operations import (
     ChangeSettings,
 )
 from secagg.protocol.rounds import transitions
+from secagg.protocol.rounds.incarnations import install_incarnation
 from secagg.protocol.rounds.report_layout import describe_oversized_reports
 from secagg.protocol.rounds.state import ClusterState, RetryState, get_roster_key
 from secagg.protocol.rounds.transitions import Proposal
@@ -112,6 +113,8 @@ def change_base(view: StateView, base: SignedBase, now: float) -> Proposal | Non
 
 def _change_membership(view: StateView, command: ChangeMembership) -> Proposal:
     state = view.state
+    policy, roster = view.policy, view.roster
+    records: dict[str, bytes] = {}
     if command.signed_policy not in (None, state.signed_policy):
         policy = verify_policy(view.authority_key, command.signed_policy or b"", state.job)
         _validate_serial("policy", policy.serial, view.policy.serial)
@@ -128,9 +131,14 @@ def _change_membership(view: StateView, command: ChangeMembership) -> Proposal:
             raise ConfigurationError("a new roster must keep every site at its index")
         state = replace(state, roster=create_blob_ref(0, command.signed_roster))
         records = {get_roster_key(state.roster.digest): encode(state.roster)}
-        return Proposal(state, [(state.roster, command.signed_roster)], records)
+    if command.signed_incarnation:
+        min_serial = min(policy.serial, roster.serial)
+        state = install_incarnation(
+            state, view.authority_key, command.signed_incarnation, min_serial
+        )
     # The authority repeats the installed roster if every replica has lost its file.
-    return Proposal(state, [(state.roster, command.signed_roster)] if command.signed_roster else [])
+    blobs = [(state.roster, command.signed_roster)] if command.signed_roster else []
+    return Proposal(state, blobs, records)
 
 
 def _validate_serial(name: str, serial: int, current_serial: int) -> None:

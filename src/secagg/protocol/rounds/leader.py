@@ -8,6 +8,7 @@ import random
 
 from secagg.protocol.messages import Report, SiteMessage
 from secagg.protocol.rounds.collection import PhaseCollection
+from secagg.protocol.rounds.incarnations import ReportedIncarnations
 from secagg.protocol.rounds.phases.committee import ConfirmPlanner
 from secagg.protocol.rounds.phases.planner import PhasePlanner, UnmaskJob
 from secagg.protocol.rounds.phases.report import LimitsPlanner, ReportPlanner
@@ -33,6 +34,7 @@ class Leader:
         self._planned_at = now
         self.certificate_expiries: dict[int, int] = {}
         """`Report.certificate_expires_at` by roster index. It outlasts the site's connection."""
+        self.reported_incarnations = ReportedIncarnations()
         self.planner = self._create_planner(now)
 
     @property
@@ -73,6 +75,8 @@ class Leader:
     def receive_message(self, site_index: int, message: SiteMessage) -> None:
         if isinstance(message, Report):
             self.presence.set_report(site_index, message)
+            if message.signed_incarnation:
+                self.reported_incarnations.add_report(self.view, message.signed_incarnation)
             if message.certificate_expires_at is None:
                 self.certificate_expiries.pop(site_index, None)
             else:

@@ -73,6 +73,7 @@ def build_requests(
             attempt.signed_policy,
             seconds_left=max(0.0, attempt.upload_deadline - now),
             report_seconds_left=max(0.0, attempt.report_deadline - now),
+            signed_incarnation=attempt.signed_incarnation,
         )
         return [request]
     if not view.key_holders[position]:

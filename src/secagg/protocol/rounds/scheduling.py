@@ -7,7 +7,7 @@ from collections.abc import Collection, Iterable
 
 from secagg.protocol.jobs import format_job_option
 from secagg.protocol.rounds import transitions
-from secagg.protocol.rounds.attempt_numbers import skip_used_attempts
+from secagg.protocol.rounds.incarnations import advance_attempt_count, has_incarnation
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.transitions import Proposal
@@ -99,13 +99,12 @@ class Scheduler:
         """Announce a sample, open an attempt, or set `waiting_reason`."""
         if view.state.attempt_count != self._attempt_count:
             self._attempt_count, self._due_since = view.state.attempt_count, None
+        if proposal := advance_attempt_count(view):
+            return proposal
         outcome = self._find_waiting_reason(view, now)
         if outcome is not None:
             self.waiting_reason, self._due_since = outcome, None
             return None
-        reports = map(self._presence.get_report, self._presence.connected)
-        if proposal := skip_used_attempts(view, (report.used_attempt for report in reports)):
-            return proposal
         if self._due_since is None:
             self._due_since = now
         result = self._draw_when_ready(view, now - self._due_since, now)
@@ -136,6 +135,8 @@ class Scheduler:
     def _find_waiting_reason(self, view: StateView, now: float) -> str | None:
         if reason := _find_stop_reason(view.state):
             return reason
+        if not has_incarnation(view):
+            return "the authority has not confirmed the recovery; run `secagg authority sync`"
         if now < (opening_time := get_opening_time(view.state)):
             return f"the next attempt opens in {opening_time - now:.0f} s"
         if (connected_count := len(self._presence.connected)) < view.policy.min_survivors:

@@ -157,6 +157,7 @@ class Attempt(Document, frozen=True, kw_only=True):
     settings: Settings
     signed_policy: bytes
     roster: BlobRef
+    signed_incarnation: bytes = b""
     run: Run
     extra_reserve_seconds: float = 0.0
     """Taken from the upload window; see `publication_reserve`."""

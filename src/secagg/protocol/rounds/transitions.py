@@ -126,6 +126,7 @@ def open_attempt(
         settings=state.settings,
         signed_policy=state.signed_policy,
         roster=state.roster,
+        signed_incarnation=state.signed_incarnation,
         run=Run(descriptor=encode(descriptor), phase_start_times={Phase.KEYS: now}),
         extra_reserve_seconds=get_extra_reserve_seconds(state),
     )

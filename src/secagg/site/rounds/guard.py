@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import fcntl
 from collections.abc import Callable, Iterator
+from functools import cached_property
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -15,6 +16,7 @@ from secagg.concurrency import run_in_thread_to_completion
 from secagg.configuration import get_job_directory
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.protocol.descriptor import RunContext
+from secagg.protocol.incarnation import INCARNATION_SIZE, Incarnation, decode_incarnation
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.membership import Roster
 from secagg.protocol.rounds.known_sums import BaseId
@@ -30,8 +32,6 @@ from secagg.storage.files import (
 )
 
 _FILE_NAME = "guard.bin"
-_MAX_ATTEMPT = 10**12 - 1
-"""An honest coordinator's store key has 12 digits."""
 
 
 class GuardState(Document, frozen=True, kw_only=True):
@@ -40,6 +40,8 @@ class GuardState(Document, frozen=True, kw_only=True):
     run_sequence_number: int = -1
     """The latest run for which this site created keys. No later process takes part in that run,
     so whatever the site accepted or signed in it is final."""
+    signed_incarnation: bytes = b""
+    """The highest under which the site has joined a run. It has been verified."""
     version: int = 0
     version_digest: bytes | None = None
     """The manifest digest of the highest verified version; None before version 1."""
@@ -47,10 +49,9 @@ class GuardState(Document, frozen=True, kw_only=True):
     base_records: tuple[BaseRecord, ...] = ()
     """Of the latest rounds in which the site reported or revealed, the newest first."""
 
-    @property
-    def last_attempt(self) -> int:
-        """The attempt of `run_sequence_number`."""
-        return self.run_sequence_number // 2
+    @cached_property
+    def incarnation(self) -> Incarnation:
+        return decode_incarnation(self.signed_incarnation)
 
 
 class Guard:
@@ -80,14 +81,24 @@ class Guard:
         write_state_file(self._path, encode(state))
         self.state = state
 
-    async def join_run(self, context: RunContext) -> None:
+    async def join_run(self, context: RunContext, signed_incarnation: bytes = b"") -> None:
         """The pair of policy serial and sequence number increases, so no descriptor repeats.
 
         Only the authority raises the serial, so it can always undo an excessive attempt number.
+        The caller must have verified `signed_incarnation`.
         """
         state, descriptor = self.state, context.descriptor
-        if descriptor.attempt > _MAX_ATTEMPT:
-            raise ProtocolError(f"attempt is {descriptor.attempt}, expected at most {_MAX_ATTEMPT}")
+        max_attempt = (context.policy.serial // INCARNATION_SIZE + 1) * INCARNATION_SIZE - 1
+        if descriptor.attempt > max_attempt:
+            raise ProtocolError(f"attempt is {descriptor.attempt}, expected at most {max_attempt}")
+        incarnation = decode_incarnation(signed_incarnation)
+        if incarnation.number == state.incarnation.number and incarnation != state.incarnation:
+            raise ProtocolError(
+                f"another recovery has already used incarnation {incarnation.number}; "
+                "the operator must run `secagg authority sync`"
+            )
+        if incarnation.number < state.incarnation.number:
+            signed_incarnation = state.signed_incarnation
         is_new_policy = context.policy.serial > state.policy_serial
         min_sequence_number = 0 if is_new_policy else state.run_sequence_number + 1
         for name, value, minimum in (
@@ -102,6 +113,7 @@ class Guard:
             policy_serial=context.policy.serial,
             roster_serial=context.roster.serial,
             run_sequence_number=descriptor.sequence_number,
+            signed_incarnation=signed_incarnation,
         )
 
     async def update_base_record(

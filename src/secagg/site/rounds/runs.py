@@ -13,6 +13,7 @@ from secagg.configuration import ClientDirectory
 from secagg.errors import ProtocolError, SecaggError
 from secagg.identity.certificates import load_identity_key
 from secagg.protocol.descriptor import Descriptor
+from secagg.protocol.incarnation import verify_incarnation
 from secagg.protocol.membership import verify_policy
 from secagg.protocol.messages import (
     Answer,
@@ -224,6 +225,7 @@ class RunHandler:
         policy = verify_policy(
             self._config.authority_key, request.signed_policy, self._connection.job
         )
+        verify_incarnation(self._config.authority_key, request.signed_incarnation)
         verify_base(self._config.authority_key, descriptor.signed_base, descriptor.base_digest)
         roster = await run_until_first_returns(
             self._versions.get_roster(descriptor.roster_digest), self._raise_when_outdated(request)
@@ -237,7 +239,7 @@ class RunHandler:
             self._versions.verify_version(descriptor.base_version, descriptor.base_digest),
             self._raise_when_outdated(request),
         )
-        await self._guard.join_run(context)
+        await self._guard.join_run(context, request.signed_incarnation)
         if self.genesis_digest != policy.genesis_digest:
             self.genesis_digest = policy.genesis_digest
             self._connection.changed.notify()
