@@ -41,6 +41,23 @@ def test_head_is_the_highest_of_all_replicas(federation, replicas, monkeypatch):
     assert [item.data for item in manifests] == replicas[2].manifests
 
 
+@pytest.mark.parametrize("cut_off_index", [0, 2])
+def test_recovered_majority_outranks_a_later_version_of_a_cut_off_replica(
+    federation, replicas, monkeypatch, cut_off_index
+):
+    monkeypatch.setattr("secagg.administration.queries.client.HEAD_GRACE_SECONDS", 30)
+    cut_off = replicas[cut_off_index]
+    cut_off.publish_version(b"discarded")
+    cut_off.is_waiting = True
+    for replica in replicas:
+        if replica is not cut_off:
+            replica.recover_state(b"nonce")
+
+    manifests = run_operation(federation, replicas, ClusterClient.list_manifests)
+
+    assert [item.data for item in manifests] == replicas[1].manifests
+
+
 @pytest.mark.parametrize("first_read", [ClusterClient.get_head, ClusterClient.get_status])
 @pytest.mark.parametrize("second_read", [ClusterClient.get_head, ClusterClient.get_status])
 def test_version_never_goes_backward(federation, replicas, first_read, second_read):

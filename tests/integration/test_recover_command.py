@@ -10,6 +10,7 @@ from secagg.protocol.rounds.state import get_version_key
 from secagg.storage.ledger.directory import open_node_ledger
 from tests.integration.deployment import Deployment
 from tests.integration.test_corrupt_state import (
+    continue_training,
     keep_only_first_disk,
     read_history,
     recover,
@@ -17,7 +18,7 @@ from tests.integration.test_corrupt_state import (
     wait_for_whole_ledgers,
 )
 from tests.support.commands import read_error_output, run_command
-from tests.support.ledger_files import destroy_files, find_entry_paths
+from tests.support.ledger_files import destroy_files, find_entry_paths, read_stored_state
 from tests.support.replica_group import Replica, wait_until
 
 
@@ -147,3 +148,33 @@ def test_recover_ends_the_wait_after_two_unaware_recoveries(create_deployment):
     cluster.start_nodes(kept.config.name)
     assert read_history(deployment) == history
     wait_until(open_node_ledger(discarded).forks.list_ids, "the other recovery is kept aside")
+
+
+def test_abandoned_recovery_beside_an_empty_disk_trains_nothing_and_can_be_undone(
+    create_deployment,
+):
+    deployment, _ = train_and_stop(create_deployment, 3)
+    cluster = deployment.cluster
+    abandoned, used, third = (node.config.name for node in cluster.nodes.values())
+    recover(cluster.nodes[abandoned])
+    recover(node := cluster.nodes[used])
+    cluster.start_nodes(used, third)
+    deployment.start_training()
+    continue_training(deployment)
+    expected_head = deployment.call_client(lambda client: client.get_head())
+    deployment.wait_until_complete(used)
+    cluster.stop_nodes(used)
+    cluster.wipe_node(third)
+
+    cluster.start_nodes(abandoned, third)
+
+    wait_until(lambda: open_node_ledger(cluster.nodes[third]).read_released(), "it takes effect")
+    assert "records version 3" in read_error_output("resume", deployment.path, "--timeout", 3)
+    cluster.start_nodes(used)
+    forks = open_node_ledger(node).forks
+    wait_until(lambda: forks.list_ids() and read_stored_state(node).awaits_incarnation, "it joins")
+    cluster.stop_nodes(*cluster.nodes)
+    assert "is at version 3" in recover(node, "--from", forks.path)
+    cluster.start_all_nodes()
+    deployment.get_status()
+    assert deployment.call_client(lambda client: client.get_head()) == expected_head

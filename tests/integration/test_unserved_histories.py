@@ -2,6 +2,7 @@
 
 import shutil
 
+from secagg.administration.queries.client import ClusterClient
 from secagg.storage.ledger.directory import open_node_ledger
 from tests.integration.test_corrupt_state import recover, train_and_stop
 from tests.integration.test_status_records import stop_only_replica
@@ -60,3 +61,20 @@ def test_status_shows_why_a_replica_with_a_discarded_history_waits(create_deploy
     Replica(cluster.nodes["replica-3"].path).wait_for_reason("replica-2 is unreachable")
 
     wait_until(lambda: "replica-2 is unreachable" in read_remote_reason(path, 2), "it is shown")
+
+
+def test_client_that_has_seen_a_recovery_reads_no_discarded_version(create_deployment, tmp_path):
+    deployment = discard_second_version(create_deployment)
+    cluster, path = deployment.cluster, copy_operator_directory(deployment, tmp_path / "operator")
+    cluster.start_nodes("replica-1", "replica-2")
+    run_command("model", "list", path, "--timeout", 90)
+    run_command("settings", "show", path, "--timeout", 90)
+    cluster.stop_nodes("replica-1", "replica-2")
+    cluster.start_nodes("replica-3")
+    unaware_path = copy_operator_directory(deployment, tmp_path / "unaware")
+    assert "warning" in run_command("model", "list", unaware_path, "--timeout", 90).stderr
+
+    output = read_error_output("model", "list", path, "--timeout", 5)
+
+    assert "replica-3 has missed a `recover`" in " ".join(output.split())
+    assert ClusterClient(path).watermark.read_version() == 1

@@ -8,15 +8,18 @@ from aiohttp import web
 from secagg.administration.queries.client import ClusterClient
 from secagg.configuration import Genesis
 from secagg.protocol import wire
+from secagg.protocol.incarnation import RecoveryMark
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.operations import ChangeCredentials, ClusterStatus, OperatorCommand
 from secagg.protocol.storage_status import RepairStatus, StorageStatus
+from secagg.transport.client import RECOVERY_HEADER, UNCONFIRMED_HEADER
 from tests.support.tls_servers import serve_tls
 
 
 class MockReplica:
     def __init__(self, node):
         self.node = node
+        self.is_waiting = False
         self.recovery_nonce = self.signed_incarnation = self.reported_incarnation = b""
         genesis = wire.decode(node.genesis_path.read_bytes(), Genesis)
         self.settings = genesis.settings
@@ -51,7 +54,9 @@ class MockReplica:
         self._rosters[wire.compute_digest(self.signed_roster).hex()] = self.signed_roster
         match request.path.split("/")[2:]:
             case ["head"]:
-                return web.Response(body=wire.encode(self.manifests[-1]))
+                headers = {RECOVERY_HEADER: wire.encode(RecoveryMark(self.recovery_nonce)).hex()}
+                headers |= {UNCONFIRMED_HEADER: "1"} if self.is_waiting else {}
+                return web.Response(body=wire.encode(self.manifests[-1]), headers=headers)
             case ["status"]:
                 return web.Response(body=wire.encode(self._create_status()))
             case ["storage"] if self.repair:

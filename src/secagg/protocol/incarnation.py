@@ -23,6 +23,8 @@ INCARNATION_SIZE = 10**12
 """The count of numbers in one incarnation. Releases up to 0.3.0 stay within incarnation 0."""
 MAX_ATTEMPT = 9000 * INCARNATION_SIZE - 1
 """Readers of JSON represent every integer up to this one exactly."""
+COUNTER_RANGE_SIZE = 10**12
+"""The count of epochs, and of sequence numbers, between two recoveries."""
 
 SignedIncarnation = Annotated[bytes, msgspec.Meta(max_length=256)]
 """Empty for incarnation 0, which precedes every recovery and needs no signature."""
@@ -67,3 +69,16 @@ def is_incarnation_usable(
         for known in known_incarnations
         if known != _INITIAL_INCARNATION
     )
+
+
+class RecoveryMark(Document, frozen=True):
+    """Identifies the latest recovery of a history. Unlike an incarnation, it is not signed."""
+
+    nonce: bytes = b""
+    epoch: Count = 0
+    """Any epoch of that history. Each recovery moves it to a later range."""
+
+    def supersedes(self, other: "RecoveryMark") -> bool:
+        """Whether this recovery has ended the history of `other`, given that it took effect."""
+        is_earlier = other.epoch // COUNTER_RANGE_SIZE <= self.epoch // COUNTER_RANGE_SIZE
+        return is_earlier and other.nonce != self.nonce

@@ -31,6 +31,7 @@ from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
 from secagg.identity.renewal import apply_credentials
 from secagg.model_parts import iterate_joined_chunks
 from secagg.protocol import chain, wire
+from secagg.protocol.incarnation import RecoveryMark
 from secagg.protocol.jobs import DEFAULT_JOB, validate_job_name
 from secagg.protocol.manifest import Evidence, Manifest, get_frozen_path
 from secagg.protocol.membership import Roster, verify_roster
@@ -48,6 +49,7 @@ from secagg.storage.files import TEMPORARY_SUFFIX, sync_directory
 from secagg.storage.ledger.entry import Entry, EntryId, decode_entry
 from secagg.transport.client import (
     MAX_RESPONSE_BYTES,
+    RECOVERY_HEADER,
     UNCONFIRMED_HEADER,
     NodeClient,
     Params,
@@ -89,6 +91,13 @@ class Version:
         return self.manifest.version > 0 and not self.survivor_ids
 
 
+def _parse_recovery_mark(header: str | None) -> RecoveryMark:
+    try:
+        return wire.decode(bytes.fromhex(header), RecoveryMark) if header else RecoveryMark()
+    except ValueError:
+        raise ProtocolError(f"the header {RECOVERY_HEADER} is not hexadecimal") from None
+
+
 class ClusterClient:
     """An async context manager. `timeout_seconds` bounds the retries of one request.
 
@@ -110,12 +119,13 @@ class ClusterClient:
         self._proxy = proxy
         self._endpoints = list(self.directory.config.endpoints)
         self._rosters: dict[bytes, Roster] = {}
-        self._is_waiting_by_endpoint: dict[Endpoint, bool] = {}
+        self._waiting_marks: dict[Endpoint, RecoveryMark | None] = {}
+        """For each replica that has reported its head: its mark, or None if it has a quorum."""
 
     @property
     def is_head_unconfirmed(self) -> bool:
         """Whether every replica that has reported its head waits for a quorum."""
-        return set(self._is_waiting_by_endpoint.values()) == {True}
+        return bool(self._waiting_marks) and None not in self._waiting_marks.values()
 
     async def __aenter__(self) -> Self:
         self._node_client = NodeClient(self.directory, proxy=self._proxy)
@@ -178,6 +188,7 @@ class ClusterClient:
 
         status = await self._get_document("/v1/status", parse_status)
         self.watermark.record_version(status.head_version)
+        self.watermark.record_recovery(RecoveryMark(status.recovery_nonce, status.epoch))
         await apply_credentials(self.directory, Credentials(status.signed_revocations))
         return status
 
@@ -188,8 +199,24 @@ class ClusterClient:
             endpoint, "GET", "/v1/head", timeout_seconds=timeout_seconds
         ) as response:
             body = await read_limited(response.content, MAX_RESPONSE_BYTES)
-        self._is_waiting_by_endpoint[endpoint] = UNCONFIRMED_HEADER in response.headers
-        return EncodedManifest(wire.decode_message(body, bytes, endpoint.name))
+        head = EncodedManifest(wire.decode_message(body, bytes, endpoint.name))
+        mark = _parse_recovery_mark(response.headers.get(RECOVERY_HEADER))
+        is_waiting = UNCONFIRMED_HEADER in response.headers
+        self._waiting_marks[endpoint] = mark if is_waiting else None
+        if not is_waiting:
+            self.watermark.record_recovery(mark)
+        if self._may_be_discarded(endpoint, head):
+            raise StaleReplicaError(
+                f"{endpoint.name} has missed a `recover` or `restore` that this directory has "
+                f"seen, which may have discarded its version {head.manifest.version}"
+            )
+        return head
+
+    def _may_be_discarded(self, endpoint: Endpoint, head: EncodedManifest) -> bool:
+        mark = self._waiting_marks[endpoint]
+        return mark is not None and self.watermark.may_be_discarded(
+            mark, head.manifest.version, head.digest
+        )
 
     async def get_replica_status(self, endpoint: Endpoint) -> ClusterStatus:
         """Unlike `get_status`, accept a leader whose head is older than what was reported."""
@@ -231,15 +258,21 @@ class ClusterClient:
         `known` is a verified chain from version 0. Where it links a pin to the head, the
         cluster's records of its versions are not read.
         """
-        heads, pins = [], self.watermark.list_pins()
+        answers: dict[Endpoint, EncodedManifest] = {}
+        pins = self.watermark.list_pins()
 
         async def ask_replica(endpoint: Endpoint) -> None:
             head = await self.get_replica_head(endpoint)
             self._require_version(head.manifest.version, self.watermark.read_version())
-            heads.append(head)
+            answers[endpoint] = head
 
         await self._request_first(ask_replica)
         await request_all(self._endpoints[1:], ask_replica, HEAD_GRACE_SECONDS)
+        # A later answer may have shown a recovery that the first replica has missed.
+        heads = [item for key, item in answers.items() if not self._may_be_discarded(key, item)]
+        if not heads:
+            return await self.get_head(known)
+        self._endpoints.sort(key=lambda endpoint: answers.get(endpoint) not in heads)
         head = max(heads, key=lambda head: head.manifest.version)
         version = head.manifest.version
         if any(other.manifest.version == version and other != head for other in heads):

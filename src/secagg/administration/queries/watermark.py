@@ -7,9 +7,12 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from secagg.configuration import ClientDirectory
 from secagg.errors import ProtocolError
 from secagg.protocol import wire
+from secagg.protocol.incarnation import RecoveryMark
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.site.models.model_cache import list_model_files
 from secagg.site.rounds.guard import open_guard, read_guard_state
@@ -27,6 +30,8 @@ class _Record(wire.Document, frozen=True):
     """May exceed the pinned version, because a status report has no digest."""
     pin: tuple[int, bytes] | None = None
     """The version and the digest of the newest manifest seen."""
+    recovery: RecoveryMark = RecoveryMark()
+    """Of the last history in which a majority of the replicas was seen."""
 
 
 @contextlib.contextmanager
@@ -90,9 +95,21 @@ class Watermark:
             pin = old.pin
             if digest and (pin is None or version > pin[0]):
                 pin = (version, digest)
-            record = _Record(max(version, old.highest_version), pin)
+            record = replace(old, highest_version=max(version, old.highest_version), pin=pin)
             if record != old:
                 write_state_file(self.path, wire.encode(record))
+
+    def record_recovery(self, mark: RecoveryMark) -> None:
+        """A majority of the replicas must follow `mark`."""
+        if mark.nonce != self._read_record().recovery.nonce:
+            with self._lock_record():
+                record = replace(self._read_record(), recovery=mark)
+                write_state_file(self.path, wire.encode(record))
+
+    def may_be_discarded(self, mark: RecoveryMark, version: int, digest: bytes) -> bool:
+        """Whether this head precedes a recorded recovery, and is not known to have survived it."""
+        is_kept = version == 0 or (version, digest) in self.list_pins()
+        return not is_kept and self._read_record().recovery.supersedes(mark)
 
     def reset_version(self, version: int, digest: bytes) -> None:
         with self._lock_record():

@@ -12,7 +12,7 @@ from secagg.administration.queries.client import EncodedManifest
 from secagg.protocol import wire
 from secagg.protocol.chain import get_survivor_indexes
 from secagg.protocol.descriptor import Descriptor
-from secagg.protocol.incarnation import INCARNATION_SIZE
+from secagg.protocol.incarnation import COUNTER_RANGE_SIZE, INCARNATION_SIZE
 from secagg.protocol.manifest import Evidence, Statement
 from secagg.protocol.membership import Policy, read_unverified_payload
 from secagg.protocol.operations import AttemptRecord
@@ -25,12 +25,9 @@ from secagg.protocol.rounds.state import (
 from secagg.protocol.settings import Settings
 from secagg.protocol.signed_base import SignedBase
 
-_COUNTER_RANGE_SIZE = 10**12
-"""The count of epochs, and of sequence numbers, that one history can use."""
-
 
 def _advance_counter(value: int, recovery_count: int) -> int:
-    return max(value // _COUNTER_RANGE_SIZE + 1, recovery_count) * _COUNTER_RANGE_SIZE
+    return max(value // COUNTER_RANGE_SIZE + 1, recovery_count) * COUNTER_RANGE_SIZE
 
 
 def create_recovered_state(

@@ -27,13 +27,13 @@ from secagg.coordinator.storage_status import build_storage_status
 from secagg.coordinator.worker.admission import find_site_index, get_connection
 from secagg.coordinator.worker.catch_ups import CatchUpCache
 from secagg.errors import UnavailableError
-from secagg.protocol.incarnation import MAX_ATTEMPT
+from secagg.protocol.incarnation import MAX_ATTEMPT, RecoveryMark
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.operations import AttemptRecord
 from secagg.protocol.rounds.state import get_attempt_key
-from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, decode
+from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, decode, encode
 from secagg.storage.blobs import BlobReader
-from secagg.transport.client import UNCONFIRMED_HEADER, Params
+from secagg.transport.client import RECOVERY_HEADER, UNCONFIRMED_HEADER, Params
 from secagg.transport.errors import ErrorCode, RequestError
 
 MAX_EVIDENCE_PAGE_SIZE = 100
@@ -96,7 +96,9 @@ class QueryHandlers:
         if (state := self._services.follower.state) is None:
             raise UnavailableError("this node has no state yet")
         response = create_response(state.head)
-        if self._services.is_read_only:
+        mark = RecoveryMark(state.recovery_nonce, state.epoch)
+        response.headers[RECOVERY_HEADER] = encode(mark).hex()
+        if self._services.is_read_only or not self._services.links.reaches_majority:
             response.headers[UNCONFIRMED_HEADER] = "1"
         return response
 
