@@ -84,6 +84,28 @@ def test_silent_node_before_an_opening_costs_no_site(lead_seconds):
     check_complete_attempts(world)
 
 
+@pytest.mark.parametrize(("loss_count", "expected_interval"), [(1, 45), (2, 15)])
+def test_site_reports_more_often_once_a_proxy_has_closed_two_idle_connections(
+    report_counts, loss_count, expected_interval
+):
+    with open_world(0, dataclasses.replace(LAYOUT, back_to_back=False)) as world:
+        world.wait_for_version(1, 600)
+        world.run_for(50)
+        index = max({*range(LAYOUT.site_count)} - {*parse_indexes(world.checker.state.next_sample)})
+        report_counts.clear()
+        assert world.run_for(46, lambda: report_counts[index])
+        for _ in range(loss_count):
+            world.run_for(30)
+            for transport in world.network.list_transports(world.sites[index]):
+                transport.reset_both_ends()
+
+        world.run_for(5)
+        report_counts.clear()
+        world.run_for(90)
+
+        assert abs(report_counts[index] - 90 / expected_interval) <= 1
+
+
 def start_slow_upload(world):
     """Return the roster index of the one site whose upload lasts for minutes."""
     world.checker.max_error = 2e-4

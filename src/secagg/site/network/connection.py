@@ -35,6 +35,7 @@ from secagg.protocol.messages import (
 )
 from secagg.protocol.settings import Settings
 from secagg.protocol.wire import decode_message
+from secagg.site.network.idle_timeouts import IdleTimeoutDetector
 from secagg.site.network.job_connection import (
     DEFAULT_HEARTBEAT_SECONDS,
     JobConnection,
@@ -96,6 +97,7 @@ class Connection:
         self._websocket: aiohttp.ClientWebSocketResponse | None = None
         self._move_count = 0
         self._has_session_broken = False
+        self._idle_timeouts = IdleTimeoutDetector()
         self._is_reply_due = False
         self._missed_reply_count = 0
         self._suspicion: str | None = None
@@ -126,9 +128,12 @@ class Connection:
         intervals = (job.heartbeat_seconds for job in self._jobs.values() if job.status)
         return min(intervals, default=DEFAULT_HEARTBEAT_SECONDS)
 
+    def _get_report_seconds(self, job: JobConnection) -> float:
+        return job.heartbeat_seconds if self._idle_timeouts.has_idle_timeout else job.report_seconds
+
     @property
     def _report_seconds(self) -> float:
-        intervals = (job.report_seconds for job in self._jobs.values() if job.status)
+        intervals = (self._get_report_seconds(job) for job in self._jobs.values() if job.status)
         return min(intervals, default=DEFAULT_HEARTBEAT_SECONDS)
 
     @property
@@ -326,6 +331,7 @@ class Connection:
         move_count = self._move_count
         self._websocket, self._suspicion, self._missed_reply_count = websocket, None, 0
         self._stall_cause = None
+        self._idle_timeouts.record_connection()
         for job in self._jobs.values():
             job.observer.on_connected(endpoint.name)
         self.changed.notify()
@@ -348,6 +354,7 @@ class Connection:
             raise
         finally:
             self._websocket = None
+            self._idle_timeouts.record_loss(self.heartbeat_seconds, self._report_seconds)
             await close_websocket(websocket, close_code)
 
     async def _send_heartbeats(self) -> NoReturn:
@@ -360,7 +367,7 @@ class Connection:
             for job in self._jobs.values():
                 # A job with a longer interval uses the last heartbeat before that interval ends.
                 next_heartbeat_at = get_monotonic_time() + self._report_seconds
-                if next_heartbeat_at >= reported_at[job] + job.report_seconds:
+                if next_heartbeat_at >= reported_at[job] + self._get_report_seconds(job):
                     reported_at[job] = get_monotonic_time()
                     await job.send_report()
             interval_seconds, reply_seconds = self._report_seconds, self._reply_seconds
@@ -378,6 +385,7 @@ class Connection:
             if frame.type is not aiohttp.WSMsgType.BINARY:
                 return
             self._is_reply_due, self._missed_reply_count = False, 0
+            self._idle_timeouts.record_message()
             name, message = unwrap_message(
                 decode_message(frame.data, NodeFrame, self._endpoint.name)
             )
