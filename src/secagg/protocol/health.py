@@ -125,7 +125,8 @@ class Workload:
         flow_rate = min(max(probe_bytes, MIN_PROBE_BYTES), MAX_PROBE_BYTES) / PROBE_SECONDS
         return cls(
             flow_rate=flow_rate,
-            node_rate=max(flow_rate, sample_size * model_bytes / node_count / window_seconds),
+            # The probes themselves take up to half of a link that barely passes them.
+            node_rate=max(flow_rate / 2, sample_size * model_bytes / node_count / window_seconds),
             interval_seconds=min(max(settings.heartbeat_seconds, PROBE_SECONDS), 2 * PROBE_SECONDS),
             round_seconds=settings.round_seconds,
             stall_seconds=max(_MIN_STALL_SECONDS, settings.liveness_timeout_seconds),

@@ -16,6 +16,7 @@ from secagg.coordinator.ingest.run_ingest import RunIngest
 from secagg.coordinator.ingest.staging import Staging
 from secagg.coordinator.ingest.state import Stage
 from secagg.coordinator.link_messages import Hints
+from secagg.coordinator.replication_progress import ReplicationProgress
 from secagg.errors import UnavailableError
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.state import Checkpoint, Phase
@@ -45,6 +46,7 @@ class Node:
             get_leader_endpoint=lambda: None,
             send_event=self.events.append,
         )
+        self.progress = ReplicationProgress()
         self.services = SimpleNamespace(
             config=SimpleNamespace(name="replica-1"),
             follower=self.follower,

@@ -158,13 +158,16 @@ class RunIngest:
             self._pacer.expected_end = hints.expected_upload_end
 
     async def _report_overdue_commits(self) -> NoReturn:
-        """The sites of a degraded node leave it, and send their uploads to another."""
-        leaderless_at = self._get_time()
+        """The sites of a degraded node leave it, and send their uploads to another.
+
+        While a blob is being copied, the probes judge the link, because they allow for its load.
+        """
+        services, excused_at = self._services, self._get_time()
         while True:
             await asyncio.sleep(SAMPLE_SECONDS)
-            if not self._services.follower.has_leader:
-                leaderless_at = self._get_time()
-            if self.state.is_commit_overdue(self._get_time(), leaderless_at):
+            if not services.follower.has_leader or services.blobs.progress.has_transfers:
+                excused_at = self._get_time()
+            if self.state.is_commit_overdue(self._get_time(), excused_at):
                 self._services.health.report_failure("it does not commit its uploads")
 
     async def _release_disk_space(self) -> None:
