@@ -268,3 +268,16 @@ def test_late_report_of_a_completed_move_starts_no_failover(
     presence.disconnect_site("link", SITE, Departure.MOVED, reported_at)
 
     assert_lease_expires_at(presence, expected_time)
+
+
+@pytest.mark.parametrize(
+    ("departure", "expected_time"),
+    [(Departure.CLOSED, 9.0), (Departure.RESET, 9.0), (Departure.ABANDONED, 20.0)],
+)
+def test_late_loss_of_a_replaced_session_starts_no_failover(departure, expected_time):
+    presence = create_presence(Phase.UPLOAD)
+    presence.connect_site("new link", SITE, 1.0)
+    presence.disconnect_site("new link", SITE, departure, 2.0)
+    presence.disconnect_link("link", 3.0)
+
+    assert_lease_expires_at(presence, expected_time)

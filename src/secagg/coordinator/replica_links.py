@@ -48,7 +48,9 @@ logger = logging.getLogger(__name__)
 
 _RECONNECT_SECONDS = 0.1
 _START_UP_SECONDS = 15.0
-_ELECTION_SECONDS = 2.0
+_MIN_ELECTION_SECONDS = 2.0
+_MAX_RECONNECTION_SECONDS = 3.5
+"""How long a node keeps its sites without a leader that other replicas still follow."""
 
 
 @dataclass(eq=False)
@@ -178,8 +180,10 @@ class ReplicaLinks:
         if not self.reaches_majority:
             return False
         grace_seconds = self.settings.liveness_timeout_seconds / 2
-        if not any(self._followed_epochs.values()):  # Otherwise only this node lacks the leader.
-            grace_seconds = max(grace_seconds, _ELECTION_SECONDS)
+        if any(self._followed_epochs.values()):
+            grace_seconds = min(grace_seconds, _MAX_RECONNECTION_SECONDS)
+        else:
+            grace_seconds = max(grace_seconds, _MIN_ELECTION_SECONDS)
         return self.has_leader or get_monotonic_time() < self._leader_lost_at + grace_seconds
 
     async def wait_for_first_leader(self) -> None:

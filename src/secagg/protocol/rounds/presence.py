@@ -53,6 +53,8 @@ class Departure(StrEnum):
     """The node ended the session or failed, which the site may not have noticed yet."""
 
 
+_SITE_ENDED_DEPARTURES = (Departure.CLOSED, Departure.RESET)
+"""These prove that the site had used the session, and so had left any older one."""
 _BROKEN_DEPARTURES = (Departure.RESET, Departure.ABANDONED, Departure.LOST)
 
 
@@ -195,11 +197,12 @@ class Presence:
         link_suspended_at = self._suspended_at_by_link.get(link, _NEVER)
         replacement = self._ended_replacements.pop(index, None)
         if (
-            departure is Departure.MOVED
-            and replacement is not None
+            replacement is not None
+            and (departure is Departure.MOVED or replacement.departure in _SITE_ENDED_DEPARTURES)
+            and departure not in (Departure.STOPPED, Departure.CLOSED)
             and now < replacement.ended_at + self._settings.liveness_timeout_seconds
         ):
-            # A slow node reports a move that is already complete, so no failover starts.
+            # A slow node reports a session that the site had left, so no failover starts.
             is_broken = replacement.departure in _BROKEN_DEPARTURES
             departure = replacement.departure if is_broken else Departure.RESET
             silent_seconds = 0.0

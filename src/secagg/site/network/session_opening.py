@@ -19,7 +19,7 @@ from secagg.transport.errors import RequestError
 Session = tuple[Endpoint, aiohttp.ClientWebSocketResponse]
 
 _FIRST_HEDGE_SECONDS = 0.5
-_RECONNECTION_LEAD_FRACTION = 1 / 2
+_RECONNECTION_LEAD_FRACTION = 2 / 3
 _RESTART_TIMEOUT_FACTOR = 3
 _MAX_TIMEOUT_FACTOR = 4
 
