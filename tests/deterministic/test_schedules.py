@@ -12,7 +12,6 @@ import pytest
 from secagg.concurrency import get_core_count
 from secagg.protocol.rounds.state import Phase
 from tests.deterministic import added_time, faults
-from tests.deterministic.checker import ViolationError
 from tests.deterministic.federation import Layout
 from tests.deterministic.schedules import run_minority_faults, run_schedule, set_diverging_third
 from tests.deterministic.world import open_world
@@ -120,42 +119,27 @@ def test_degraded_replica_adds_at_most_20_seconds(fault, is_leader, replica_coun
     assert seconds <= added_time.MAX_ADDED_SECONDS
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="TEST-4: a throttled link or a cut path among three replicas adds up to 30 s",
+@pytest.mark.parametrize(
+    ("fault", "is_leader", "replica_count"),
+    [
+        (faults.slow_down_disk, True, 5),
+        (added_time.throttle_link, True, 3),
+        (added_time.throttle_link, False, 3),
+        (faults.cut_one_path, True, 3),
+    ],
+    ids=lambda value: getattr(value, "__name__", None),
 )
-def test_degraded_link_adds_at_most_20_seconds():
-    """An abort or an excluded live site raises another exception, and so fails this test."""
-    cases = [
-        (added_time.throttle_link, True),
-        (added_time.throttle_link, False),
-        (faults.cut_one_path, True),
-    ]
-    seconds = [
-        added_time.measure_added_seconds(fault, is_leader, 3, seed)
-        for fault, is_leader in cases
-        for seed in range(3)
-    ]
+def test_degraded_replica_adds_at_most_20_seconds_with_every_seed(fault, is_leader, replica_count):
+    """The seed selects the phase of the fault. Most time is added before the uploads."""
+    for seed in (0, 1, 2, 6, 7):
+        seconds = added_time.measure_added_seconds(fault, is_leader, replica_count, seed)
 
-    if max(seconds) > added_time.MAX_ADDED_SECONDS:
-        pytest.fail(f"added {seconds=}, expected at most {added_time.MAX_ADDED_SECONDS}")
+        assert seconds <= added_time.MAX_ADDED_SECONDS, f"{seed=}"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="TEST-3: the last saturated replica counts as lost for its late checkpoint",
-)
-def test_severe_overload_causes_no_verdict():
-    """Any other violation, such as an abort or an excluded site, fails this test."""
-    try:
-        for seed in (3, 2, 1, 0):  # The verdict races with the checkpoint, so a seed can pass.
-            run_schedule("severe_overload", seed)
-    except ViolationError as error:
-        if not str(error).startswith("overload:"):
-            raise
-        pytest.fail(str(error))
+@pytest.mark.parametrize("seed", range(4))
+def test_severe_overload_causes_no_verdict(seed):
+    assert not run_schedule("severe_overload", seed).degraded_names
 
 
 def test_store_rejects_commits_of_a_superseded_leader():

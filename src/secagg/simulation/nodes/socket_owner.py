@@ -9,6 +9,9 @@ import psutil
 
 from secagg.simulation.nodes.socket_diagnostics import Address, find_inode
 
+_BURST_SECONDS = 0.002
+"""Connections open in bursts, and a scan should find all of them."""
+
 
 class SocketOwners:
     def __init__(self, get_names: Callable[[], Mapping[int, str]]) -> None:
@@ -24,7 +27,9 @@ class SocketOwners:
         link_target = f"socket:[{inode}]"
         async with self._scan_lock:  # One scan serves all connections that wait for it.
             if link_target not in self._names_by_link and find_inode(local_address, remote_address):
-                self._names_by_link = await asyncio.to_thread(_scan_descriptors, self._get_names())
+                await asyncio.sleep(_BURST_SECONDS)
+                # A thread would wait for the GIL after each system call while the proxy is busy.
+                self._names_by_link = _scan_descriptors(self._get_names())
             return self._names_by_link.get(link_target)
 
 
