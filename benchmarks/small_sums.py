@@ -93,7 +93,7 @@ def print_case(sample_size: int, tensor_count: int) -> None:
     pair = create_reports()
     layout = reports.ReportLayout(context.parameters, *map(len, pair))
     bundles = [reports.create_report_bundle(context, item, *pair, secrets) for item in positions]
-    table = reports.ReportTable(layout, reports.encode_report_table(layout, bundles), positions)
+    table = reports.ReportTable(layout, [(reports.encode_report_table(layout, bundles), positions)])
 
     def add_shares(kind: SumKind, member_index: int, senders: list[int]) -> bytes:
         statement = reports.SumStatement(context.digest, kind, pack_positions(senders, sample_size))

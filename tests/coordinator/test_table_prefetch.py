@@ -20,7 +20,7 @@ def test_each_committed_table_is_fetched_until_it_is_stored():
         run = SimpleNamespace(
             phase=Phase.SIZE_CONFIRM,
             mask_key_shares=SimpleNamespace(blob="keys"),
-            report_table=None,
+            report_tables=[],
             checkpoints=[],
         )
         follower = SimpleNamespace(
@@ -32,7 +32,7 @@ def test_each_committed_table_is_fetched_until_it_is_stored():
         )
         task = asyncio.create_task(prefetch_share_tables(services))
         assert await stored.get() == "keys"
-        run.report_table = SimpleNamespace(blob="reports")
+        run.report_tables.append(SimpleNamespace(blob="reports"))
         follower.changed.notify()
         assert await stored.get() == "reports"
         run.checkpoints.append(SimpleNamespace(self_mask_shares=[SimpleNamespace(blob="self")]))

@@ -25,6 +25,11 @@ from secagg.protocol.wire import decode
 _MIN_ORGANIZATIONS = 3
 _MIN_CHANGED_SITES = 3
 _FIELD_PRIME = 2**31 - 1
+_ABORTS_WITH_MASKED_VECTOR = (
+    AbortReason.MISSED_FLOOR,
+    AbortReason.TOO_FEW_CHANGED,
+    AbortReason.EARLY_PLAN_MISMATCH,
+)
 
 
 class ViolationError(AssertionError):
@@ -136,6 +141,7 @@ class Checker:
         self.state, self.manifests, self.attempts, self.survivor_sets = None, [], [], []
         self.shares, self.sums = ShareChecker(), SumChecker(min_survivors)
         self.is_abort_allowed, self.is_exclusion_allowed = False, False
+        self.allowed_abort_reasons = set()
         self.faulty_sites = set()
         """Roster indexes of the sites that may be left out even so."""
         self.max_error = 2e-5
@@ -183,11 +189,14 @@ class Checker:
         self.attempts.append(record)
         reason = record.abort_reason
         require(reason is not AbortReason.CHECKSUM_MISMATCH, "P2: the unmasked sum is wrong")
-        if reason in (AbortReason.MISSED_FLOOR, AbortReason.TOO_FEW_CHANGED):
+        if reason in _ABORTS_WITH_MASKED_VECTOR:
             is_opened = record.attempt in self.opened_vector_attempts
             require(not is_opened, f"privacy: the vector was opened before the abort {reason}")
+        if reason is AbortReason.UPLOADS_DEFERRED:
+            has_no_sum = Phase.SIZE_CONFIRM not in record.phase_seconds
+            require(has_no_sum, "small sums: a sample is repeated after one of its sums was opened")
         require(
-            reason is None or self.is_abort_allowed,
+            reason is None or self.is_abort_allowed or reason in self.allowed_abort_reasons,
             f"P6: a minority fault aborted attempt {record.attempt}: {record.abort_message}",
         )
         for exclusion, indexes in record.exclusions.items():
@@ -200,7 +209,7 @@ class Checker:
 
     def _check_run(self, run):
         blobs = [run.key_table, run.mask_key_shares and run.mask_key_shares.blob]
-        blobs += [run.group_key_offsets, run.report_table and run.report_table.blob]
+        blobs += [run.group_key_offsets, *(table.blob for table in run.report_tables)]
         for item in run.checkpoints:
             blobs += [item.partial_sum, *(table.blob for table in item.self_mask_shares)]
         for blob in filter(None, blobs):
@@ -219,7 +228,10 @@ class Checker:
             require(frozen == survivors, "P2: a frozen survivor set changed")
 
     def _check_plan(self, run):
-        """The sets only shrink from the size sum to the survivors, and the plan never changes."""
+        """The sets only shrink from the size sum to the survivors, and the plan never changes.
+
+        An early plan precedes both sums, which must be open before the upload phase all the same.
+        """
         sample = parse_indexes(decode(run.descriptor, Descriptor).sample)
         digest = blake3(run.descriptor).digest()
         if (statement := run.sum_statement) is not None:
@@ -228,9 +240,14 @@ class Checker:
         if run.encoding or digest in self._plans_by_run:
             plan = self._plans_by_run.setdefault(digest, run.encoding)
             require(plan == run.encoding, "small sums: a committed plan changed")
+            uploaders = {sample[item] for item in self._committed_by_run[run.descriptor]}
+            senders = (parse_bitmap(table.senders) for table in run.report_tables)
+            reporters = {sample[item] for positions in senders for item in positions}
+            require(uploaders <= reporters, "P6: an upload is committed before its site's report")
+            if run.early_limits is not None and run.phase.precedes(Phase.UPLOAD):
+                return
             is_measured = {(digest, "size"), (digest, "bound")} <= self.sums.opened_sums
             require(is_measured, "small sums: a plan was committed before both sums were opened")
-            uploaders = {sample[item] for item in self._committed_by_run[run.descriptor]}
             require(
                 uploaders
                 <= self.sums.get_sites(digest, "bound")

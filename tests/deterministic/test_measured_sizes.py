@@ -73,7 +73,7 @@ def test_member_that_vanishes_silently_delays_no_small_sum(phase):
 )
 def test_report_table_is_read_from_any_intact_copy(lost_count, expected_reasons):
     def list_copies():
-        name = world.checker.state.attempt.run.report_table.blob.digest.hex()
+        name = world.checker.state.attempt.run.report_tables[0].blob.digest.hex()
         nodes = sorted(world.nodes, key=lambda node: node is not world.leader)
         return [path for node in nodes for path in node.disk.list_files() if path.name == name]
 

@@ -10,7 +10,13 @@ import random
 import numpy as np
 from msgspec.structs import replace
 
-from secagg.protocol.messages import ReportRequest, UploadRequest, Withdrawal, WithdrawalReason
+from secagg.protocol.messages import (
+    LimitsAnswer,
+    ReportRequest,
+    UploadRequest,
+    Withdrawal,
+    WithdrawalReason,
+)
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.participant import Participant
 from secagg.protocol.rounds import transitions
@@ -36,7 +42,7 @@ from tests.protocol.memory_run import (
 
 STEP_SECONDS = 0.5
 _LINK = "link"
-_FINAL_FIELDS = ("key_table", "report_table", "sizes", "encoding", "statement", "certificate")
+_FINAL_FIELDS = ("key_table", "early_limits", "sizes", "encoding", "statement", "certificate")
 
 
 def get_exclusions(record):
@@ -159,12 +165,15 @@ class MemoryCluster:
     def deliver_requests(self):
         run, uploads = self._worker_view.run, {}
         for position, index in enumerate(run.context.sample):
-            if self._answered_steps.get(index) == run.step or not self._is_ready(index, run):
+            step = run.get_site_step(position)
+            if self._answered_steps.get(index) == step or not self._is_ready(index, run):
                 continue
-            self._answered_steps[index] = run.step
+            self._answered_steps[index] = step
             for request in build_requests(run, position, self.now):
                 answer = self.alter_answer(index, self._answer_request(index, request))
-                if answer is not None:
+                if isinstance(answer, LimitsAnswer) and run.state.phase is not Phase.LIMITS:
+                    assert run.is_early
+                elif answer is not None:
                     assert accept_answer(run, position, answer)
                     self.leader.receive_message(index, answer)
                 elif isinstance(request, UploadRequest) and position not in self._uploads:
@@ -214,8 +223,13 @@ def _assert_decisions_are_kept(previous, run):
     for name in _FINAL_FIELDS:
         value = getattr(previous.state, name)
         assert not value or getattr(run.state, name) == value, name
-    if previous.uploaders.any():
+    tables = previous.state.report_tables
+    assert run.state.report_tables[: len(tables)] == tables
+    assert previous.state.phase.precedes(Phase.SIZE_CONFIRM) or run.state.report_tables == tables
+    if not previous.state.phase.precedes(Phase.BOUND_CONFIRM):
         assert (run.uploaders == previous.uploaders).all()
-    chain = (run.key_holders, run.participants, run.reporters, run.uploaders, run.committed)
+    # Under an early plan, the slots of all participants are open during the report phase.
+    uploaders = run.reporters if run.state.phase is Phase.REPORT else run.uploaders
+    chain = (run.key_holders, run.participants, run.reporters, uploaders, run.committed)
     for outer, inner in itertools.pairwise(chain):
         assert not (inner & ~outer).any()

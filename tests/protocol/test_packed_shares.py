@@ -160,7 +160,7 @@ class ReportedRun:
 
     def create_table(self, senders):
         data = reports.encode_report_table(self.layout, [self.bundles[item] for item in senders])
-        return reports.ReportTable(self.layout, bytes(data), senders)
+        return reports.ReportTable(self.layout, [(bytes(data), senders)])
 
     def add_shares(self, statement, member_index, ciphertexts):
         position = self.context.committee[member_index]

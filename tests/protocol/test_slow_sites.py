@@ -196,15 +196,25 @@ def test_barrier_waits_for_a_slow_site_to_download_and_train():
     assert run_barrier(120, SLOW_RATE) == ({}, pytest.approx(180, abs=1))
 
 
-def test_trainer_beyond_the_report_deadline_has_timed_out():
+@pytest.mark.parametrize(("download_seconds", "upload_rate"), [(250, SLOW_RATE), (330, FAST_RATE)])
+def test_site_is_awaited_beyond_the_report_deadline_while_its_upload_fits(
+    download_seconds, upload_rate
+):
+    expected_end = pytest.approx(download_seconds + 60, abs=1)
+
+    assert run_barrier(download_seconds, upload_rate) == ({}, expected_end)
+
+
+def test_trainer_has_timed_out_once_its_own_upload_no_longer_fits():
+    upload_seconds = COLD_PACING.narrow_upload_size / SLOW_RATE
     expected = {LATE_SITE: Exclusion.TRAINING_TIMED_OUT}
 
-    assert run_barrier(250, SLOW_RATE) == (expected, pytest.approx(285, abs=1))
+    assert run_barrier(330, SLOW_RATE) == (expected, pytest.approx(570 - upload_seconds, abs=1))
 
 
 @pytest.mark.parametrize(
     ("download_seconds", "upload_rate"),
-    [pytest.param(330, FAST_RATE, id="download"), pytest.param(120, SLOW_RATE // 3, id="upload")],
+    [pytest.param(600, FAST_RATE, id="download"), pytest.param(120, SLOW_RATE // 3, id="upload")],
 )
 def test_site_that_cannot_finish_does_not_hold_the_barrier(download_seconds, upload_rate):
     exclusions, ended_at = run_barrier(download_seconds, upload_rate)

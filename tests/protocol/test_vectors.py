@@ -144,7 +144,7 @@ def compute_production_values():
     sum_statement = reports.SumStatement(RUN, reports.SumKind.BOUND, b"\x0b")
     layout = reports.ReportLayout(context.parameters, len(sizes), len(bounds))
     table_data = reports.encode_report_table(layout, list(report_bundles.values()))
-    ciphertexts = reports.ReportTable(layout, table_data, [0, 1, 3]).get_ciphertexts(
+    ciphertexts = reports.ReportTable(layout, [(table_data, [0, 1, 3])]).get_ciphertexts(
         sum_statement.kind, context.committee.index(2), [0, 1, 3]
     )
     secrets = dict.fromkeys(report_bundles, OTHER_SECRET)

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from secagg.protocol.manifest import Certificate
+from secagg.protocol.manifest import Certificate, Statement
 from secagg.protocol.messages import (
     ConfirmRequest,
     MemberKeys,
@@ -195,6 +195,20 @@ def test_bound_set_beyond_the_reporters_is_refused(scenario):
         statement = replace(request.statement, reporters=pack(0, 1, 3))
         await scenario.assert_refused(
             replace(request, statement=statement), "not within the accepted reporter set"
+        )
+
+    scenario.run_script(script)
+
+
+def test_survivor_outside_the_bound_set_is_refused(scenario):
+    async def script():
+        await scenario.close_shares()
+        scenario.rounds.close_reports([1, 2], extra_answers={0: await scenario.exchange_phase()})
+        await scenario.advance_to_phase(Phase.UPLOAD)
+        run = scenario.rounds.run.state.digest
+        statement = Statement(run, pack(0, 1, 2, 3), bytes(32), pack(0, 1, 3))
+        await scenario.assert_refused(
+            ConfirmRequest(run, statement), "not within the accepted bound set"
         )
 
     scenario.run_script(script)

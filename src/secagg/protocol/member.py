@@ -143,9 +143,13 @@ class CommitteeMember:
     def _accept_statement(self, statement: Statement) -> None:
         if self.accepted_statement is None:
             validate_statement(self._context, statement)
-            bound_statement = self._sum_statements.get(SumKind.BOUND)
-            if bound_statement and statement.participants != bound_statement.reporters:
-                raise ProtocolError("participant list of the statement is not the bound set")
+            if bound_statement := self._sum_statements.get(SumKind.BOUND):
+                # Under an early plan, sites outside the bound set are in the masking set too.
+                bound_set = self._context.unpack(bound_statement.reporters)
+                if (bound_set & ~self._context.unpack(statement.participants)).any():
+                    raise ProtocolError("participant list is not the bound set or a superset")
+                if (self._context.unpack(statement.survivors) & ~bound_set).any():
+                    raise ProtocolError("survivor set is not within the accepted bound set")
             self.accepted_statement = statement
         elif statement != self.accepted_statement:
             raise ProtocolError(

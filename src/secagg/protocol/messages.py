@@ -132,7 +132,7 @@ class KeysRequest(Message, frozen=True):
     seconds_left: Seconds
     """Time until the upload deadline."""
     report_seconds_left: Seconds
-    """Time until the report deadline, which caps the trainer's deadline."""
+    """Time until reports should arrive, which caps the trainer's deadline."""
     signed_incarnation: SignedIncarnation = b""
 
 
@@ -185,7 +185,10 @@ class LimitsRequest(Message, frozen=True):
 
 
 class UploadRequest(Message, frozen=True):
-    """`participants` is the bound set. Its sites mask only with their neighbors in it."""
+    """The site masks with its neighbors in `participants`.
+
+    That is the bound set, or the whole participant list if the plan precedes the last report.
+    """
 
     run: Digest
     participants: bytes

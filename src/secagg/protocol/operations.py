@@ -26,6 +26,10 @@ class AbortReason(StrEnum):
     """Sites vanished after the plan, and its steps are too coarse for the survivors' updates."""
     TOO_FEW_CHANGED = "too_few_changed"
     """The version would disclose the updates of the few sites that changed the model."""
+    UPLOADS_DEFERRED = "uploads_deferred"
+    """The last reports left some uploads too little time. The same sample uploads in the retry."""
+    EARLY_PLAN_MISMATCH = "early_plan_mismatch"
+    """The small sums show that the limits or the plan from the previous round do not fit."""
     TABLE_LOST = "table_lost"
     UPGRADED = "upgraded"
     BASE_CHANGED = "base_changed"
@@ -85,6 +89,8 @@ class AttemptRecord(Document, frozen=True, kw_only=True):
     upload_bytes: int = 0
     narrow_upload_bytes: int = 0
     """The largest and the smallest upload of the plan; 0 if the attempt ended before its plan."""
+    has_early_plan: bool = False
+    """Whether uploads started during the report phase, under a plan from earlier attempts."""
     size_limits: dict[str, float] = {}  # noqa: RUF012
     """The finite limits of the outlier rule, by the name of the size."""
     outlier_sizes: dict[str, bytes] = {}  # noqa: RUF012

@@ -30,7 +30,13 @@ STALLED_ABORT_COUNT = 3
 """Dropouts can abort two consecutive attempts of a sound federation, by two different rules."""
 _MAX_NAMED_ORGANIZATION_COUNT = 5
 _MAX_COMMIT_SECONDS = 40.0
-_SELF_CORRECTING_ABORTS = (AbortReason.MISSED_FLOOR, AbortReason.UPGRADED, AbortReason.BASE_CHANGED)
+_SELF_CORRECTING_ABORTS = (
+    AbortReason.MISSED_FLOOR,
+    AbortReason.UPLOADS_DEFERRED,
+    AbortReason.EARLY_PLAN_MISMATCH,
+    AbortReason.UPGRADED,
+    AbortReason.BASE_CHANGED,
+)
 _MISSING_SITE_ABORTS = (
     AbortReason.TOO_FEW_KEYS,
     AbortReason.TOO_FEW_PARTICIPANTS,

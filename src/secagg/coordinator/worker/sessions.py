@@ -92,7 +92,7 @@ class Session:
         self.status: Status | None = None
         self.endpoints: Endpoints | None = None
         self.credentials = Credentials()
-        self.step: tuple[bytes, Phase] | None = None
+        self.step: tuple[bytes, Phase, bool] | None = None
         self.member_keys_run = b""
         self.has_reported = False
         """Whether the site has answered the report request of `step`."""
@@ -113,7 +113,8 @@ class Session:
         # The nodes, not the sites, tell the leader that an upload is complete.
         if self.index not in run.context.position_by_index or run.state.phase is Phase.UPLOAD:
             return True
-        if run.state.phase is not Phase.REPORT or self.step != run.step or self.report is None:
+        is_requested = self.step is not None and self.step[:2] == run.step
+        if run.state.phase is not Phase.REPORT or not is_requested or self.report is None:
             return False
         download = (self.report.download_bytes_left, self.report.download_rate)
         min_seconds = _MIN_DOWNLOAD_HEARTBEATS * run.attempt.settings.heartbeat_seconds
@@ -386,9 +387,9 @@ class SessionHub:
             messages.append(credentials)
         session.cached_reply = (self._revision, self._encode_message(status))
         session.status, session.endpoints = status, self._endpoints
-        if run and position is not None and session.step != run.step:
-            session.step = run.step
-            session.has_reported = False
+        if run and position is not None and session.step != run.get_site_step(position):
+            session.step = run.get_site_step(position)
+            session.has_reported = bool(run.reporters[position])
             requests = build_requests(
                 run,
                 position,
@@ -485,7 +486,8 @@ class SessionHub:
             return announced
         if old_run.step != run.step:
             return [*sample, *old_run.context.sample, *announced]
-        positions = [*np.flatnonzero(run.committed != old_run.committed).tolist(), *cut_off]
+        has_changed = (run.committed != old_run.committed) | (run.reporters != old_run.reporters)
+        positions = [*np.flatnonzero(has_changed).tolist(), *cut_off]
         return [sample[position] for position in positions if position < len(sample)]
 
     async def expire_sessions_forever(self) -> NoReturn:

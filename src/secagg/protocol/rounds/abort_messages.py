@@ -28,6 +28,21 @@ def describe_phase_failure(phase: Phase, cause: str) -> str:
     )
 
 
+def describe_deferral(context: RunContext, late_positions: Iterable[int]) -> str:
+    return (
+        f"the last trainers left too little time for the uploads of "
+        f"{format_sites(context, late_positions)}, and no earlier round predicted a plan under "
+        "which they could start sooner; no action is needed, the next attempt uploads these results"
+    )
+
+
+def describe_early_plan_mismatch(cause: str) -> str:
+    return (
+        f"uploads started under a plan from the previous round, but {cause}; "
+        "no action is needed, the retry measures its plan"
+    )
+
+
 def describe_outliers(run: RunView, sizes: Mapping[int, Size], set_error: str) -> str:
     """`sizes` has the exceeded size for each outlier's position."""
     causes: list[str] = []

@@ -63,9 +63,9 @@ class PhaseCollection:
             case Phase.SHARES:
                 return list_positions(view.key_holders)
             case Phase.REPORT:
-                return list_positions(view.participants)
+                return list_positions(view.participants & ~view.reporters)
             case Phase.LIMITS:
-                return list_positions(view.reporters)
+                return list_positions(view.reporters & ~view.committed)
             case Phase.UPLOAD:
                 return list_positions(view.open_slots)
             case _:
@@ -93,11 +93,24 @@ class PhaseCollection:
     def update_view(self, view: RunView, now: float) -> None:
         """Adopt a later state of the same phase."""
         self.view = view
-        if view.state.phase is Phase.UPLOAD:
+        if view.state.phase is Phase.REPORT:
+            for position in self.answers.keys() & list_positions(view.reporters):
+                del self.answers[position]
+            self.pending.difference_update(list_positions(view.reporters))
+        if view.state.phase in (Phase.LIMITS, Phase.UPLOAD):
             self.pending.difference_update(list_positions(view.committed))
-            # An extension that has begun outlasts the commit that averts the abort.
-            if now < view.attempt.upload_deadline:
-                self.common_upload_deadline = self._select_common_upload_deadline()
+        # An extension that has begun outlasts the commit that averts the abort.
+        if now < view.attempt.upload_deadline:
+            self.common_upload_deadline = self._select_common_upload_deadline()
+
+    def adopt_staged(self, previous: "PhaseCollection") -> None:
+        """Under an early plan, uploads continue from one phase to the next."""
+        if previous.view.state.digest == self.view.state.digest:
+            self._staged_by_link = previous._staged_by_link
+
+    def accept_uploading_sites(self) -> None:
+        """A site uploads under an early plan only after it has accepted the early limits."""
+        self.pending = {item for item in self.pending if self._get_activity(item) != "uploading"}
 
     def add_answer(self, position: int, answer: Answer) -> None:
         """`answer` must have passed `accept_answer`. A site's first answer stands."""
@@ -185,11 +198,8 @@ class PhaseCollection:
             self._paced_at = now
         return is_due
 
-    def update_report_estimates(self, view: StateView, report_deadline: float, now: float) -> None:
-        """Find the pending sites that cannot report in time, or could not upload afterward.
-
-        Waiting for either kind would delay every other upload.
-        """
+    def update_report_estimates(self, view: StateView, now: float) -> None:
+        """Find the pending sites whose download and upload cannot both finish in time."""
         if not self._is_estimate_due(now):
             return
         pacing = view.expected_pacing
@@ -198,8 +208,6 @@ class PhaseCollection:
             download_size = get_download_bytes_left(report, pacing.base_version)
             sizes = (download_size, pacing.narrow_upload_size)
             demands = [(self.get_upload_deadline(position), sizes)]
-            if download_size:
-                demands.append((report_deadline, (download_size, 0)))
             self._update_lateness(position, report, demands, now)
 
     def list_timely_reporters(self, view: StateView, now: float) -> list[int]:

@@ -102,6 +102,7 @@ def change_base(view: StateView, base: SignedBase, now: float) -> Proposal | Non
         proposal.state,
         signed_base=base,
         last_upload=None,
+        forecast=None,
         revealed_sets=(),
         retry=RetryState(),
         missed_floor_attempts=(),

@@ -43,7 +43,11 @@ class Leader:
 
     @property
     def should_flush(self) -> bool:
-        return self.planner is not None and self.planner.should_flush
+        if self.planner is None:
+            return False
+        run = self.planner.collection.view
+        flush_at = run.attempt.upload_deadline - run.attempt.settings.heartbeat_seconds
+        return self.planner.should_flush or (run.accepts_uploads and self._planned_at > flush_at)
 
     def _create_planner(self, now: float) -> PhasePlanner | None:
         if (run := self.view.run) is None:
@@ -70,7 +74,9 @@ class Leader:
         if self.collection and view.run and view.run.step == self.collection.view.step:
             self.collection.update_view(view.run, now)
         else:
-            self.planner = self._create_planner(now)
+            previous, self.planner = self.collection, self._create_planner(now)
+            if previous is not None and self.planner is not None:
+                self.planner.collection.adopt_staged(previous)
 
     def receive_message(self, site_index: int, message: SiteMessage) -> None:
         if isinstance(message, Report):

@@ -68,11 +68,15 @@ def build_requests(
     """`has_member_keys`: this connection already carried the run's `MemberKeys`."""
     run, context, attempt = view.state, view.context, view.attempt
     if run.phase is Phase.KEYS:
+        report_deadline = attempt.report_deadline
+        if attempt.may_plan_early:  # A trainer then delays no other site's upload.
+            small_sum_seconds = attempt.settings.liveness_timeout_seconds
+            report_deadline = max(report_deadline, attempt.upload_deadline - small_sum_seconds)
         request = KeysRequest(
             run.descriptor,
             attempt.signed_policy,
             seconds_left=max(0.0, attempt.upload_deadline - now),
-            report_seconds_left=max(0.0, attempt.report_deadline - now),
+            report_seconds_left=max(0.0, report_deadline - now),
             signed_incarnation=attempt.signed_incarnation,
         )
         return [request]
@@ -94,15 +98,21 @@ def build_requests(
 
 def _build_participant_requests(view: RunView, position: int) -> list[Request]:
     run = view.state
-    if run.phase is Phase.REPORT and view.participants[position]:
+    if run.phase is Phase.REPORT and view.participants[position] and not view.reporters[position]:
         requires_same_result = view.requires_same_result(position)
         return [ReportRequest(run.digest, view.participant_bitmap, requires_same_result)]
-    if run.phase is Phase.LIMITS and view.reporters[position]:
-        return [LimitsRequest(run.digest, view.limits)]
-    if run.phase is Phase.UPLOAD and view.uploaders[position]:
+    if not view.reporters[position]:
+        return []
+    requests: list[Request] = []
+    may_upload = view.accepts_uploads and view.uploaders[position]
+    # Under an early plan, the limits must reach an outlier before the plan does.
+    if run.phase is Phase.LIMITS or (view.is_early and may_upload):
+        requests.append(LimitsRequest(run.digest, view.limits))
+    if may_upload:
         offset = view.get_group_key_offset(position)
-        return [UploadRequest(run.digest, pack_flags(view.uploaders), run.encoding, offset)]
-    return []
+        masking_sites = pack_flags(view.masking_sites)
+        requests.append(UploadRequest(run.digest, masking_sites, run.encoding, offset))
+    return requests
 
 
 def _build_member_requests(view: RunView, member_index: int) -> list[Request]:
@@ -175,7 +185,7 @@ def _validate_member_answer(view: RunView, position: int, answer: PhaseAnswer) -
                     f"refusal of site {site.site_id} must name senders of the {answer.kind} sum"
                 )
         case RevealAnswer():
-            _validate_size("shares", answer.shares, int(view.uploaders.sum()) * SHARE_BYTES)
+            _validate_size("shares", answer.shares, int(view.masking_sites.sum()) * SHARE_BYTES)
         case Confirmation() | SumConfirmation():
             statement = view.state.statement or view.sum_statement
             purpose = get_signature_purpose(statement)

@@ -22,6 +22,7 @@ def derive_retry_state(
 ) -> RetryState:
     """`exclusions` are all those of the aborted `run`, by position."""
     sample = run.context.sample
+    retry = replace(retry, deferred_sample=b"", deferred_sites=b"")
 
     changed_sites = {
         sample[position]

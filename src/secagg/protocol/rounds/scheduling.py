@@ -13,10 +13,13 @@ from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import StateView
 from secagg.protocol.settings import Settings
+from secagg.protocol.wire import unpack_indexes
 
 _MIN_ARRIVAL_GRACE_SECONDS = 5.0
 _MAX_ARRIVAL_GRACE_COUNT = 8
 _FIRST_RETRY_SECONDS = 0.25
+_MAX_EARLY_SAMPLE_SIZE = 2**14
+"""Each batch of reports adds a bitmap of the sample to the state record, whose size is limited."""
 
 
 def draw_sample(
@@ -73,6 +76,17 @@ def _find_stop_reason(state: ClusterState) -> str | None:
     return None
 
 
+def _can_plan_early(view: StateView) -> bool:
+    forecast = view.state.forecast
+    return (
+        forecast is not None
+        and forecast.is_reliable
+        and forecast.applies_to(view.base_model, view.policy)
+        and view.policy.sample_size <= _MAX_EARLY_SAMPLE_SIZE
+        and not view.state.revealed_sets
+    )
+
+
 def _get_arrival_grace_seconds(settings: Settings) -> float:
     return max(settings.liveness_timeout_seconds, _MIN_ARRIVAL_GRACE_SECONDS)
 
@@ -107,19 +121,34 @@ class Scheduler:
             return None
         if self._due_since is None:
             self._due_since = now
-        result = self._draw_when_ready(view, now - self._due_since, now)
+        deferred_sample = self._get_deferred_sample(view)
+        result = deferred_sample or self._draw_when_ready(view, now - self._due_since, now)
         if isinstance(result, str):
             self.waiting_reason = result
             return None
         self.waiting_reason = None
-        if view.pacing.is_measurable and not view.next_sample:
+        if view.pacing.is_measurable and not view.next_sample and not deferred_sample:
             self._has_announced, self._due_since = True, None
             return transitions.announce_sample(view.state, result)
         self._has_announced = False
         report_deadline = now + self._get_report_seconds(view, result)
         return transitions.open_attempt(
-            view.state, view.policy.federation_id, result, now, report_deadline
+            view.state,
+            view.policy.federation_id,
+            result,
+            now,
+            report_deadline,
+            may_plan_early=not deferred_sample and _can_plan_early(view),
+            is_deferred=deferred_sample is not None,
         )
+
+    def _get_deferred_sample(self, view: StateView) -> list[int] | None:
+        """The attempt that drew this sample opened no sum, so its repetition discloses nothing."""
+        retry, connected = view.state.retry, self._list_ready_sites(view)
+        sites = [index for index in unpack_indexes(retry.deferred_sites) if index in connected]
+        if len(sites) < view.policy.min_survivors or view.report_size_error:
+            return None
+        return draw_sample(view, self._generator, connected, unpack_indexes(retry.deferred_sample))
 
     def _list_ready_sites(self, view: StateView) -> Collection[int]:
         """A site that is still downloading the frozen part counts as not connected."""

@@ -20,8 +20,12 @@ shares in a *reveal* phase. A member signs one set for each sum, so no sum is op
 3. The sum of the survivors' uploads opens in two parts. Its *trailer* shows whether the plan meets
    the accuracy floor and enough sites changed the model. Only then is its *vector* opened.
 
-No upload can start before the plan, so the report phase is a barrier with its own deadline. A site
-that leaves the chain above after the keys phase still serves on the committee.
+A site that leaves the chain above after the keys phase still serves on the committee.
+
+That *measured* plan lets no upload start before the last report. If trainers take long, the leader
+commits an *early* plan and limits during the report phase instead, from `ClusterState.forecast`.
+Each site then uploads once its own report is committed. The phases and their sets stay the same,
+but the small sums now verify the limits and the plan, and the attempt aborts if they do not fit.
 
 Every change is a compare-and-swap of this record, so that two leaders cannot both succeed, and a
 node sends a request only from a committed state. Answers are never stored, except in the commit
@@ -44,6 +48,7 @@ from secagg.protocol.rounds.known_sums import BaseId, KnownSums
 from secagg.protocol.settings import Settings
 from secagg.protocol.sharing.reports import SumKind, SumStatement
 from secagg.protocol.signed_base import SignedBase
+from secagg.protocol.vector.forecast import Forecast
 from secagg.protocol.vector.outliers import Limits, Size
 from secagg.protocol.vector.size_report import SizeSummary
 from secagg.protocol.wire import BlobRef, Document, compute_digest, decode
@@ -119,8 +124,11 @@ class Run(Document, frozen=True, kw_only=True):
     revealed_positions: bytes = b""
     """The sites that may report only the result that they last sent in this round."""
 
-    report_table: ShareTableRef | None = None
-    """The shares of both small sums. Its senders are the reporters."""
+    early_limits: Limits | None = None
+    """Committed with an early plan. Sites get these instead of the limits of `sizes`."""
+    report_tables: tuple[ShareTableRef, ...] = ()
+    """The shares of both small sums. Their senders are the reporters. Only a run with an early plan
+    has more than one."""
     sum_statement: SumStatement | None = None
     """The set of the size sum, and from `Phase.BOUND_CONFIRM` on that of the bound sum."""
     sum_certificate: Certificate | None = None
@@ -129,7 +137,7 @@ class Run(Document, frozen=True, kw_only=True):
     """What the size sum has shown: the limits, and the distribution of counts for the plan."""
 
     encoding: bytes = b""
-    """The plan."""
+    """The plan. An early one is committed with `early_limits`."""
     checkpoints: tuple[Checkpoint, ...] = ()
     """No two have a member in common. Their union is the survivor set."""
 
@@ -153,7 +161,12 @@ class Attempt(Document, frozen=True, kw_only=True):
     number: int
     opened_at: float
     report_deadline: float
-    """Later reports count only while the earlier ones are too few for a version."""
+    """Every live site is awaited until then, and a measured plan still leaves time for all uploads.
+    Afterward, a site is awaited only while its own link leaves it time."""
+    may_plan_early: bool = False
+    """Whether a reliable forecast existed at the opening."""
+    awaited_sites: bytes = b""
+    """If the attempt takes over deferred uploads: the packed roster indexes of their sites."""
     settings: Settings
     signed_policy: bytes
     roster: BlobRef
@@ -188,10 +201,15 @@ class RetryState(Document, frozen=True, kw_only=True):
     """The attempts in which a sum was corrupt, and no member named the sender."""
     accepts_changed_results: bool = False
     """Enough sites' results have changed since the last opened vector to hide each other."""
+    deferred_sample: bytes = b""
+    """Set if the last attempt ended before any sum, because its reports came too late for its
+    uploads. The next one repeats this sample, whose sites have their results."""
+    deferred_sites: bytes = b""
+    """The packed roster indexes of the sites of `deferred_sample` that had reported."""
 
 
 class UploadMeasurement(Document, frozen=True):
-    """Of the latest upload phase. The next report deadline leaves time for a similar one."""
+    """Of the latest uploads under a measured plan. The next report deadline allows for them."""
 
     seconds: float
     """The time that all uploads would have needed at the throughput of the faster ones."""
@@ -268,6 +286,12 @@ class ClusterState(FederationState, frozen=True, kw_only=True):
     next_sample: bytes | None = None
     """The packed roster indexes that are announced for the next attempt, so that they prefetch."""
     last_upload: UploadMeasurement | None = None
+    forecast: Forecast | None = None
+    """From the latest bound sum. An early plan is made from it."""
+    prefers_early_plan: bool = False
+    """Whether an early plan was, or would have been, faster in the last round's first attempt."""
+    last_report_seconds: float = 0.0
+    """The time from the opening of that attempt to its last report over a link that is not slow."""
     """How long the uploads of the latest attempt on this model took."""
     publication_seconds: tuple[float, ...] = ()
     """The durations of the latest publications, oldest first; see `publication_reserve`."""

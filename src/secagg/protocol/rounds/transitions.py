@@ -5,8 +5,9 @@ compare-and-swap against the state that it was derived from, and only then tells
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from dataclasses import replace as replace_fields
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -41,7 +42,7 @@ from secagg.protocol.sharing.keys import SIGNED_KEYS_BYTES
 from secagg.protocol.sharing.reports import SumKind, SumStatement, encode_report_table
 from secagg.protocol.sharing.shares import encode_share_table
 from secagg.protocol.vector.decoding import DecodedVersion
-from secagg.protocol.vector.outliers import Size
+from secagg.protocol.vector.outliers import Limits, Size
 from secagg.protocol.vector.size_report import SizeSummary
 from secagg.protocol.wire import (
     BlobRef,
@@ -107,8 +108,16 @@ def announce_sample(state: ClusterState, sample: list[int]) -> Proposal:
 
 
 def open_attempt(
-    state: ClusterState, federation_id: str, sample: list[int], now: float, report_deadline: float
+    state: ClusterState,
+    federation_id: str,
+    sample: list[int],
+    now: float,
+    report_deadline: float,
+    *,
+    may_plan_early: bool = False,
+    is_deferred: bool = False,
 ) -> Proposal:
+    """`is_deferred`: `sample` is `RetryState.deferred_sample`, so the announced one stays next."""
     descriptor = Descriptor(
         federation_id=federation_id,
         policy_digest=compute_digest(state.signed_policy),
@@ -123,6 +132,8 @@ def open_attempt(
         number=descriptor.attempt,
         opened_at=now,
         report_deadline=report_deadline,
+        may_plan_early=may_plan_early,
+        awaited_sites=state.retry.deferred_sites if is_deferred else b"",
         settings=state.settings,
         signed_policy=state.signed_policy,
         roster=state.roster,
@@ -136,7 +147,11 @@ def open_attempt(
     slot_at += period * math.floor((now - slot_at) / period + 1e-6)
     return Proposal(
         replace(
-            state, attempt=attempt, attempt_count=attempt.number, slot_at=slot_at, next_sample=None
+            state,
+            attempt=attempt,
+            attempt_count=attempt.number,
+            slot_at=slot_at,
+            next_sample=state.next_sample if is_deferred else None,
         )
     )
 
@@ -220,6 +235,49 @@ def _get_seen_sites(state: ClusterState, view: RunView) -> set[int]:
     return {position for position, index in enumerate(view.context.sample) if index in indexes}
 
 
+def commit_early_plan(
+    state: ClusterState, view: RunView, encoding: bytes, limits: Limits
+) -> Proposal:
+    return Proposal(_update_run(state, view, encoding=encoding, early_limits=limits))
+
+
+def _add_report_table(
+    view: RunView, bundles: Mapping[int, bytes]
+) -> tuple[tuple[ShareTableRef, ...], list[tuple[BlobRef, BytesLike]]]:
+    """Return the run's tables with one for `bundles`, and the blobs to store."""
+    if not bundles:
+        return view.state.report_tables, []
+    table = encode_report_table(view.report_layout, [bundles[item] for item in sorted(bundles)])
+    blob = create_blob_ref(view.attempt.number, table)
+    reference = ShareTableRef(pack_positions(bundles, view.context.size), blob)
+    return (*view.state.report_tables, reference), [(blob, table)]
+
+
+def commit_reports(state: ClusterState, view: RunView, bundles: Mapping[int, bytes]) -> Proposal:
+    """Add reporters under an early plan, which lets them upload."""
+    tables, blobs = _add_report_table(view, bundles)
+    return Proposal(_update_run(state, view, report_tables=tables), blobs)
+
+
+def defer_uploads(
+    state: ClusterState,
+    view: RunView,
+    reporters: Iterable[int],
+    exclusions: Exclusions,
+    message: str,
+    now: float,
+) -> Proposal:
+    """End the attempt before any sum, and have the next one repeat its sample."""
+    reason = AbortReason.UPLOADS_DEFERRED
+    proposal = abort_attempt(state, view, reason, message, now, exclusions=exclusions)
+    retry = replace(
+        proposal.state.retry,
+        deferred_sample=view.context.descriptor.sample,
+        deferred_sites=pack_indexes(sorted(view.context.sample[item] for item in reporters)),
+    )
+    return replace_fields(proposal, state=replace(proposal.state, retry=retry))
+
+
 def close_reports(
     state: ClusterState,
     view: RunView,
@@ -228,10 +286,9 @@ def close_reports(
     outlier_sizes: Mapping[int, Size],
     now: float,
 ) -> Proposal:
-    """Commit the reporter set, together with the shares of both small sums."""
-    table = encode_report_table(view.report_layout, [bundles[item] for item in sorted(bundles)])
-    blob = create_blob_ref(view.attempt.number, table)
-    reporters = pack_positions(bundles, view.context.size)
+    """Commit the reporter set. `bundles` are the shares that no table holds yet."""
+    tables, blobs = _add_report_table(view, bundles)
+    reporters = pack_positions([*list_positions(view.reporters), *bundles], view.context.size)
     state = _enter_phase(
         state,
         view,
@@ -239,10 +296,10 @@ def close_reports(
         now,
         exclusions,
         outlier_sizes=dict(outlier_sizes),
-        report_table=ShareTableRef(reporters, blob),
+        report_tables=tables,
         sum_statement=SumStatement(view.state.digest, SumKind.SIZE, reporters),
     )
-    return Proposal(state, [(blob, table)])
+    return Proposal(state, blobs)
 
 
 def _create_certificate(view: RunView, signatures: Mapping[int, bytes]) -> Certificate:
@@ -325,7 +382,7 @@ def commit_checkpoint(view: StateView, checkpoint: Checkpoint) -> Proposal | Non
             if (previous_members & ~new_members).any():
                 raise ProtocolError(f"checkpoint of source={item.source} omits a committed upload")
             new_members = new_members & ~previous_members
-    if refused_slots := list_positions(new_members & ~run_view.open_slots):
+    if refused_slots := list_positions(new_members & ~(run_view.open_slots & run_view.reporters)):
         raise CheckpointRejectedError(refused_slots)
     return Proposal(_update_run(view.state, run_view, checkpoints=(*others, checkpoint)))
 
@@ -335,7 +392,7 @@ def freeze_survivors(
 ) -> Proposal:
     statement = Statement(
         view.state.digest,
-        pack_flags(view.uploaders),
+        pack_flags(view.masking_sites),
         view.upload_format.encoding_digest,
         pack_flags(view.committed),
     )
@@ -486,6 +543,7 @@ def _create_record(view: RunView, run: Run, now: float) -> AttemptRecord:
         },
         upload_bytes=upload_sizes[-1],
         narrow_upload_bytes=upload_sizes[0],
+        has_early_plan=view.is_early,
         size_limits={size.value: limit for size, limit in view.limits.items()},
         outlier_sizes=_group_sites(
             view, {key: size.value for key, size in run.outlier_sizes.items()}

@@ -30,8 +30,8 @@ _verify_policy = lru_cache(maxsize=2 * MAX_JOB_COUNT)(verify_policy)
 def list_share_tables(run: Run) -> list[BlobRef]:
     """Return the tables that a node needs now or in a later phase."""
     tables = [run.mask_key_shares] if run.mask_key_shares else []
-    if run.report_table is not None and run.phase.precedes(Phase.UPLOAD):
-        tables.append(run.report_table)
+    if run.phase.precedes(Phase.UPLOAD):
+        tables += run.report_tables
     tables += (table for item in run.checkpoints for table in item.self_mask_shares)
     return [table.blob for table in tables]
 
@@ -45,10 +45,9 @@ def list_required_blobs(state: ClusterState) -> list[BlobRef]:
             blobs.append(run.key_table)
         if run.group_key_offsets is not None and run.phase.precedes(Phase.CONFIRM):
             blobs.append(run.group_key_offsets)
-        # The first confirm phase does not wait for the table, which then stays loaded.
-        is_summing = Phase.SIZE_CONFIRM.precedes(run.phase) and run.phase.precedes(Phase.UPLOAD)
-        if run.report_table is not None and is_summing:
-            blobs.append(run.report_table.blob)
+        # The first confirm phase does not wait for the tables, which then stay loaded.
+        if Phase.SIZE_CONFIRM.precedes(run.phase) and run.phase.precedes(Phase.UPLOAD):
+            blobs += (table.blob for table in run.report_tables)
         if run.certificate is not None:
             blobs += list_share_tables(run)
     return blobs
@@ -69,6 +68,19 @@ class RunView:
         """Identifies one phase of one run."""
         return self.state.digest, self.state.phase
 
+    def get_site_step(self, position: int) -> tuple[bytes, Phase, bool]:
+        """Identifies the requests to one site. Under an early plan, its report changes them."""
+        return *self.step, bool(self.reporters[position])
+
+    @property
+    def is_early(self) -> bool:
+        """Whether the plan was committed during the report phase."""
+        return self.state.early_limits is not None
+
+    @property
+    def accepts_uploads(self) -> bool:
+        return bool(self.state.encoding) and self.state.phase.precedes(Phase.CONFIRM)
+
     @property
     def key_table(self) -> memoryview:
         """One row for each position; zeros for a site that posted no keys."""
@@ -88,16 +100,24 @@ class RunView:
 
     @cached_property
     def reporters(self) -> Flags:
-        """The sites of the size sum."""
-        table = self.state.report_table
-        return self._unpack_optional(table.senders if table else b"")
+        """The sites whose reports are committed. From its phases on, the set of the size sum."""
+        reporters = np.zeros(self.context.size, dtype=np.bool_)
+        for table in self.state.report_tables:
+            reporters |= self.context.unpack(table.senders)
+        return reporters
 
     @cached_property
     def uploaders(self) -> Flags:
-        """The bound set. Only its sites upload, and they mask only with each other."""
+        """The bound set, or under an early plan the sites that can still enter it."""
         statement = self.state.sum_statement
-        is_bound = statement is not None and statement.kind is SumKind.BOUND
-        return self._unpack_optional(self.sum_statement.reporters if is_bound else b"")
+        if statement is not None and (statement.kind is SumKind.BOUND or self.is_early):
+            return self.context.unpack(statement.reporters)
+        return self._unpack_optional(self.participant_bitmap if self.is_early else b"")
+
+    @property
+    def masking_sites(self) -> Flags:
+        """The sites that mask with each other. An early plan precedes the bound set."""
+        return self.participants if self.is_early else self.uploaders
 
     @cached_property
     def committed(self) -> Flags:
@@ -120,10 +140,11 @@ class RunView:
 
     @cached_property
     def report_table(self) -> ReportTable:
-        if (table := self.state.report_table) is None:
-            raise LookupError(f"no report table exists in phase {self.state.phase}")
-        data = self._blobs[table.blob.digest]
-        return ReportTable(self.report_layout, data, list_positions(self.reporters))
+        parts = [
+            (self._blobs[table.blob.digest], self.context.list_positions(table.senders))
+            for table in self.state.report_tables
+        ]
+        return ReportTable(self.report_layout, parts)
 
     @property
     def sum_statement(self) -> SumStatement:
@@ -139,22 +160,25 @@ class RunView:
 
     @property
     def limits(self) -> Limits:
+        """Those that the sites get."""
+        if self.state.early_limits is not None:
+            return self.state.early_limits
         return self.state.sizes.limits if self.state.sizes else NO_LIMITS
 
     def get_group_key_offset(self, position: int) -> bytes:
-        """Available in the upload phase."""
+        """Available while the run accepts uploads."""
         blob = self.state.group_key_offsets
         return get_key_row(self._blobs[blob.digest], position) if blob else b""
 
     @cached_property
     def open_slots(self) -> Flags:
         """By position: whether a node may receive the upload."""
-        is_open: Flags = self.uploaders & ~self.committed & (self.state.phase is Phase.UPLOAD)
+        is_open: Flags = self.uploaders & ~self.committed & self.accepts_uploads
         return is_open
 
     @cached_property
     def upload_format(self) -> UploadFormat:
-        """Available from the upload phase on."""
+        """Available once the plan is committed."""
         return UploadFormat(self.context, self.state.encoding, self.base_model)
 
     @cached_property
@@ -173,7 +197,7 @@ class RunView:
             self._load_table(self.state.mask_key_shares),
             [self._load_table(table) for table in tables],
             ShareKind.SELF_MASK if self.state.phase is Phase.PUBLISH else ShareKind.TRAILER_MASK,
-            list_positions(self.uploaders),
+            list_positions(self.masking_sites),
         )
 
     def _load_table(self, table: ShareTableRef) -> ShareTable:

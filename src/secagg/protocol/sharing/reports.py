@@ -164,17 +164,20 @@ def _split_sections(
 
 
 class ReportTable:
-    """A view of `encode_report_table`'s output. `senders` are its bundles' ascending positions."""
+    """A view of outputs of `encode_report_table`, each with the positions of its bundles."""
 
-    def __init__(self, layout: ReportLayout, data: BytesLike, senders: Sequence[int]) -> None:
-        self._senders = np.array(senders, dtype=np.intp)
-        self._sections = _split_sections(layout, data, len(senders))
+    def __init__(
+        self, layout: ReportLayout, parts: Sequence[tuple[BytesLike, Sequence[int]]]
+    ) -> None:
+        self._senders = np.array([item for _, senders in parts for item in senders], dtype=np.intp)
+        self._order = np.argsort(self._senders)
+        self._parts = [_split_sections(layout, data, len(senders)) for data, senders in parts]
 
     def get_ciphertexts(self, kind: SumKind, member_index: int, positions: Sequence[int]) -> bytes:
-        """`positions` is the set of the sum, which must be a subset of `senders`."""
-        rows = np.searchsorted(self._senders, positions)
-        ciphertexts: NDArray[np.void] = self._sections[kind][member_index, rows]
-        return ciphertexts.tobytes()
+        """`positions` is the set of the sum, which must be a subset of the senders."""
+        rows = self._order[np.searchsorted(self._senders, positions, sorter=self._order)]
+        ciphertexts = np.concatenate([sections[kind][member_index] for sections in self._parts])
+        return ciphertexts[rows].tobytes()
 
 
 def add_report_shares(

@@ -30,7 +30,7 @@ def compute_weight_share(sizes: SizeSummary, site_count: int, min_survivors: int
     edges = list_upper_edges(sizes.count_histogram, COUNT_BINS)
 
     def get_min_share(lost_count: int) -> float:
-        kept_weight = sum(edges[: site_count - lost_count]) / math.sqrt(2)
+        kept_weight = sum(_list_kept_edges(edges, site_count, lost_count)) / math.sqrt(2)
         return kept_weight / (kept_weight + sum(edges[len(edges) - lost_count :]))
 
     spare_count = max(0, site_count - min_survivors)
@@ -47,8 +47,13 @@ def compute_norm_margin(sizes: SizeSummary, site_count: int, min_survivors: int)
     if lost_count <= 0:
         return 1.0
     edges = list_upper_edges(sizes.norm_histogram, FLOAT_BINS)
-    skew = _divide_means(edges, edges[: site_count - lost_count])
+    skew = _divide_means(edges, _list_kept_edges(edges, site_count, lost_count))
     return min(skew * (1 + (_NORM_VARIATION_SITE_COUNT / site_count) ** 2), _MAX_NORM_MARGIN)
+
+
+def _list_kept_edges(edges: Sequence[float], site_count: int, lost_count: int) -> Sequence[float]:
+    """An early plan uses the histograms of an earlier attempt, which may hold fewer sites."""
+    return edges[: max(1, min(site_count, len(edges)) - lost_count)]
 
 
 def _divide_means(values: Sequence[float], smallest_values: Sequence[float]) -> float:

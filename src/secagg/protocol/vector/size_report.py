@@ -120,6 +120,25 @@ def summarize_sizes(
     )
 
 
+def find_disputed_size(
+    total: Elements, reporter_count: int, policy: Policy, limits: Limits, other_limits: Limits
+) -> Size | None:
+    """Return a size in which some reporter may exceed one of the two limits, but not the other.
+
+    None proves that both lists leave out the same reporters.
+    """
+    histograms = _decode_histograms(total, reporter_count, policy.sample_size)
+    for size, bins in _BINS_BY_SIZE.items():
+        low, high = sorted(
+            max(item.get(size, math.inf), get_admitted_size(size, policy))
+            for item in (limits, other_limits)
+        )
+        edges = (-math.inf, *bins.edges)
+        if any(max(edges[item], low) < min(edges[item + 1], high) for item, _ in histograms[size]):
+            return size
+    return None
+
+
 def list_upper_edges(histogram: Histogram, bins: Bins) -> list[float]:
     """Return an upper bound of each site's size, in ascending order."""
     return [bins.edges[index] for index, site_count in histogram for _ in range(site_count)]

@@ -232,7 +232,7 @@ def _check_fault_tolerance(history: History, limits: Limits) -> Iterator[str]:
 
 
 def _list_excused_attempts(history: History, limits: Limits) -> set[int]:
-    """Return the attempts whose abort dropouts, links, an outage or an opened vector explain."""
+    """Return the attempts whose abort the scenario, an outage or an opened vector explains."""
     plans = history.list_events(events.AttemptPlanned)
     attempts = {plan.attempt for plan in plans if not plan.is_feasible}
     attempts_with_dropouts = {item.attempt for item in history.list_events(events.SiteDropped)}
@@ -246,6 +246,7 @@ def _list_excused_attempts(history: History, limits: Limits) -> set[int]:
             _overlaps_any((record.opened_at, record.ended_at), outages)
             or (reason is AbortReason.MISSED_FLOOR and record.attempt in attempts_with_dropouts)
             or (reason is AbortReason.RETRY_RULE and is_opened)
+            or (reason is AbortReason.UPLOADS_DEFERRED and record.base_version == 0)
         ):
             attempts.add(record.attempt)
         aborted_versions.add(record.base_version)

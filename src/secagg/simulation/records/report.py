@@ -122,6 +122,7 @@ class _AttemptReporter:
             "phase_seconds": self._measure_phases(record, end_time),
             "upload_bytes": record.upload_bytes,
             "narrow_upload_bytes": record.narrow_upload_bytes,
+            "has_early_plan": record.has_early_plan,
             "mask_degree": record.mask_degree,
             "max_abs_error": accuracy.max_abs_error if accuracy else None,
             "max_relative_error": accuracy.max_relative_error if accuracy else None,

@@ -432,26 +432,16 @@ def evaluate_deadline(estimate: DeadlineEstimate, training_seconds: float) -> Fi
     )
     if total_seconds - estimate.download_seconds + estimate.model_seconds > window_seconds:
         detail += "; misses any round that starts before it holds a model"
-    report_seconds = estimate.download_seconds + training_seconds
-    is_always_counted = report_seconds <= estimate.earliest_report_seconds
-    if not is_always_counted:
-        detail += (
-            f"; reports after {report_seconds:.0f} s, and the report deadline is "
-            f"{estimate.earliest_report_seconds:.0f} to {estimate.latest_report_seconds:.0f} s, "
-            "depending on the slowest upload"
-        )
-    if is_safe and is_always_counted:
+    if is_safe:
         return Finding("deadline", Outcome.OK, detail)
 
     remedies = []
-    report_budget_seconds = estimate.earliest_report_seconds - estimate.download_seconds
-    if (budget_seconds := min(estimate.safe_seconds - full_seconds, report_budget_seconds)) >= 1:
+    if (budget_seconds := estimate.safe_seconds - full_seconds) >= 1:
         remedies.append(f"train for at most {int(budget_seconds)} s")
-    if not is_safe and (budget_seconds := estimate.safe_seconds - training_seconds) >= 1:
+    if (budget_seconds := estimate.safe_seconds - training_seconds) >= 1:
         remedies.append(f"use a link that is {full_seconds / budget_seconds:.2f} times as fast")
     remedies.append(f"ask the operator to raise round_seconds={settings.round_seconds:g}")
-    can_fit = total_seconds <= window_seconds and report_seconds <= estimate.latest_report_seconds
-    outcome = Outcome.WARNING if can_fit else Outcome.FAILED
+    outcome = Outcome.WARNING if total_seconds <= window_seconds else Outcome.FAILED
     return Finding("deadline", outcome, detail, ", or ".join(remedies))
 
 

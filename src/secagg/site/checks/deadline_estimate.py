@@ -1,6 +1,5 @@
-"""Whether a site with given link rates and training time reports and uploads in time."""
+"""Whether a site with given link rates and training time uploads in time."""
 
-import math
 from dataclasses import dataclass
 
 from secagg.protocol.rounds.pacing import Pacing, get_slack_seconds, get_transfer_seconds, is_slow
@@ -22,16 +21,6 @@ class DeadlineEstimate:
     @property
     def safe_seconds(self) -> float:
         return _SAFE_WINDOW_FRACTION * self.pacing.window_seconds
-
-    @property
-    def earliest_report_seconds(self) -> float:
-        """The report deadline of a round with the slowest uploads."""
-        return self.pacing.get_report_seconds([], math.inf)
-
-    @property
-    def latest_report_seconds(self) -> float:
-        """The report deadline of a round in which no upload is slower than this site's."""
-        return self.pacing.get_report_seconds([], self.get_upload_seconds(is_narrow=self.is_slow))
 
     @property
     def model_seconds(self) -> float:

@@ -1,8 +1,8 @@
 """How long a trainer may run so that its upload arrives, even if all trainers return at once.
 
 Two delays compete, and the longer one is reserved: the transfer on the site's own link, and the
-queue of the whole sample at the nodes, which no measured rate includes. The report deadline caps
-the result, because every upload waits for the last report.
+queue of the whole sample at the nodes, which no measured rate includes. The leader's time for
+reports caps the result. It is short only if no other site can upload before this one has reported.
 """
 
 import math

@@ -1,19 +1,40 @@
-"""The two phases that choose the sets of the small sums: the report barrier, and the limits."""
+"""The two phases that choose the sets of the small sums: the reports, and the limits."""
 
+import math
 import random
+from collections.abc import Collection
+
+from msgspec.structs import replace
 
 from secagg.protocol.messages import ReportAnswer
 from secagg.protocol.operations import Exclusion
-from secagg.protocol.rounds import transitions
+from secagg.protocol.rounds import abort_messages, transitions
 from secagg.protocol.rounds.phases.planner import PhasePlanner
+from secagg.protocol.rounds.plans import get_forecast, plan_early_uploads
 from secagg.protocol.rounds.presence import Presence
+from secagg.protocol.rounds.report_timing import ReportTiming
 from secagg.protocol.rounds.reporter_selection import ReporterSelection
+from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import RunView, StateView
+from secagg.protocol.vector.encoding import UploadFormat
+from secagg.protocol.wire import list_positions, unpack_indexes
+
+_BATCH_INTERVAL_FRACTION = 1 / 24
+"""Of the time until the upload deadline: how long a report may wait for its commit."""
+_MIN_BATCH_INTERVAL_FRACTION = 1 / 1000
+_SLOW_BATCH_INTERVAL_FRACTION = 1 / 100
+"""Both are of the upload window. The second applies while the report of a narrow upload waits,
+because the round may end with that upload. Together, the three limit a run to 180 report tables."""
 
 
 class ReportPlanner(PhasePlanner):
-    """Waits for every live trainer until the report deadline, and longer only for too few."""
+    """Waits for each live trainer while its own link leaves it time to upload.
+
+    If that wait delays the other uploads, it commits an early plan, and from then on commits the
+    reports in batches, whose sites upload at once. If it has no early plan and the wait has left
+    other uploads too little time, it defers all uploads to a new attempt of the same sample.
+    """
 
     def __init__(
         self, run: RunView, presence: Presence, generator: random.Random, now: float
@@ -24,61 +45,165 @@ class ReportPlanner(PhasePlanner):
         """When the reporters became enough for a version."""
         self._refused_inputs: object = None
         """Those of the last selection that found no set, which every step would repeat."""
+        self._report_times: dict[int, float] = {}
+        """By position: when this leader first held the site's report."""
+        self._has_seen_all_reports = (
+            now < run.state.phase_started_at + run.attempt.settings.heartbeat_seconds
+        )
+        """False after a failover, when `_report_times` may be those of repeated reports."""
+        self._compared_at = self._batch_proposed_at = -math.inf
+        awaited_sites = run.attempt.awaited_sites
+        self._awaited_sites = frozenset(unpack_indexes(awaited_sites)) if awaited_sites else None
 
     def plan_step(self, view: StateView, now: float) -> Proposal | None:
-        collection, run = self.collection, self.collection.view
+        collection = self.collection
+        timing = ReportTiming(view, collection.view, self._presence, now)
+        self._report_times.update(
+            dict.fromkeys(collection.answers - self._report_times.keys(), now)
+        )
         self._update_sufficiency(view, now)
         # The upload's size is a guess before the plan, so it must not cause an abort.
         if self._sufficient_since is not None:
-            collection.update_report_estimates(view, self._get_deadline(), now)
-        if any(self._is_due(position, now) for position in collection.iterate_awaited(now)):
+            collection.update_report_estimates(view, now)
+        if any(self._is_due(position, timing) for position in collection.iterate_awaited(now)):
             self._reset_stall()
-            return None
-        # A site that has left since its report would only widen the plan, unless it is needed.
-        departures = collection.list_departures(now)
-        for absent in (departures, {}) if departures else ({},):
-            left_out = self._select_exclusions(view, set(collection.answers) - absent.keys())
-            if left_out is not None:
-                exclusions = collection.list_exclusions(now) | absent | left_out
-                answers = self._select_answers(ReportAnswer).items()
-                bundles = {key: item.bundle for key, item in answers if key not in exclusions}
-                return transitions.close_reports(
-                    view.state, run, bundles, exclusions, collection.outlier_sizes, now
-                )
-        if self._should_abort(now):
-            return self._abort_without_survivors(view.state, collection.answers, now)
-        return None
+        elif proposal := self._close_reports(timing):
+            return proposal
+        elif self._should_abort(now):
+            return self._abort_without_survivors(view.state, self._list_reporters(), now)
+        return self._commit_batch(timing) if collection.view.is_early else self._plan_early(timing)
+
+    def _list_reporters(self) -> set[int]:
+        return {*self.collection.answers, *list_positions(self.collection.view.reporters)}
 
     def _update_sufficiency(self, view: StateView, now: float) -> None:
         """After the report deadline, a reporter counts only if its upload can still arrive."""
         collection, run = self.collection, self.collection.view
-        is_overdue = now >= run.attempt.report_deadline
+        is_overdue = now >= run.attempt.report_deadline and not run.is_early
         if self._sufficient_since is not None and not is_overdue:
             return
-        reporters = (
-            collection.list_timely_reporters(view, now) if is_overdue else collection.answers
+        reporters: Collection[int] = (
+            collection.list_timely_reporters(view, now) if is_overdue else self._list_reporters()
         )
         if run.context.find_set_error(reporters):
             self._sufficient_since = None
         elif self._sufficient_since is None:
             self._sufficient_since = now
 
-    def _get_deadline(self) -> float:
-        """Trainers that all overrun finish at about the same time, so the last get a grace."""
-        attempt = self.collection.view.attempt
+    def _is_due(self, position: int, timing: ReportTiming) -> bool:
+        run, now = self.collection.view, timing.now
+        attempt, index = run.attempt, run.context.sample[position]
         if self._sufficient_since is None:
-            return attempt.upload_deadline
+            return now < attempt.upload_deadline
+        # Trainers that all overrun finish at about the same time, so the last get a grace.
         grace_end = self._sufficient_since + attempt.settings.heartbeat_seconds
-        return min(max(attempt.report_deadline, grace_end), attempt.upload_deadline)
-
-    def _is_due(self, position: int, now: float) -> bool:
-        """A failover loses the reports that were collected, so their sites may repeat them late."""
-        run = self.collection.view
-        attempt = run.attempt
-        return now < self._get_deadline() or (
-            now < (attempt.report_deadline + attempt.upload_deadline) / 2
-            and self._presence.was_failing_over(run.context.sample[position], now)
+        if now < min(grace_end, attempt.upload_deadline):
+            return True
+        if self._awaited_sites is not None:
+            return index in self._awaited_sites and now < attempt.report_deadline
+        deadline = max(attempt.report_deadline, timing.get_site_deadline(position))
+        # A failover loses the reports that were collected, so their sites may repeat them late.
+        return now < deadline or (
+            now < (deadline + attempt.upload_deadline) / 2
+            and self._presence.was_failing_over(index, now)
         )
+
+    def _plan_early(self, timing: ReportTiming) -> Proposal | None:
+        """Propose an early plan if it is faster or necessary, and costs no reporter its upload."""
+        view, run, now = timing.view, timing.run, timing.now
+        settings, forecast = run.attempt.settings, get_forecast(view, run)
+        # The retry rule chooses among the reporters, so no upload may precede that choice.
+        if not run.attempt.may_plan_early or forecast is None or view.state.revealed_sets:
+            return None
+        # A retry's sites may have their results already, and report them within this time.
+        start = run.state.phase_started_at + settings.liveness_timeout_seconds
+        if now < max(start, self._compared_at + settings.heartbeat_seconds):
+            return None
+        self._compared_at = now
+        awaited = list(self.collection.iterate_awaited(now))
+        if not awaited or not (
+            view.state.prefers_early_plan
+            or now >= run.attempt.report_deadline
+            or timing.is_early_plan_faster(timing.predict_start_times(self._report_times, awaited))
+        ):
+            return None
+        plan = plan_early_uploads(view, run, self._presence, forecast)
+        upload_format = UploadFormat(run.context, plan, run.base_model)
+        if not timing.can_upload_early(self._list_timely_sites(timing), upload_format):
+            return None
+        return transitions.commit_early_plan(view.state, run, plan, forecast.sizes.limits)
+
+    def _list_timely_sites(self, timing: ReportTiming) -> list[int]:
+        """Return the live reporters whose uploads only the wait for other sites can make late."""
+        collection, started_at = self.collection, timing.run.state.phase_started_at
+        positions = collection.answers.keys() - collection.list_departures(timing.now).keys()
+        return timing.list_timely_sites(
+            {
+                position: self._report_times[position] if self._has_seen_all_reports else started_at
+                for position in positions
+            }
+        )
+
+    def _commit_batch(self, timing: ReportTiming) -> Proposal | None:
+        """A site may vanish after its upload, so its report must be durable before that starts."""
+        run, state, now = timing.run, timing.view.state, timing.now
+        window_seconds = run.attempt.settings.upload_window_seconds
+        interval_seconds = max(
+            _BATCH_INTERVAL_FRACTION * (run.attempt.upload_deadline - now),
+            _MIN_BATCH_INTERVAL_FRACTION * window_seconds,
+        )
+        if any(map(run.upload_format.is_narrow, self.collection.answers)):
+            interval_seconds = min(interval_seconds, _SLOW_BATCH_INTERVAL_FRACTION * window_seconds)
+        if now < self._batch_proposed_at + interval_seconds:
+            return None
+        bundles = {
+            position: answer.bundle
+            for position, answer in self._select_answers(ReportAnswer).items()
+            if run.context.sample[position] not in state.retry.omitted_sites
+        }
+        if not bundles:
+            return None
+        self._batch_proposed_at = now
+        return transitions.commit_reports(state, run, bundles)
+
+    def _close_reports(self, timing: ReportTiming) -> Proposal | None:
+        collection, view, run, now = self.collection, timing.view, timing.run, timing.now
+        # A site that has left since its report would only widen the plan, unless it is needed.
+        departures = collection.list_departures(now)
+        for absent in (departures, {}) if departures else ({},):
+            left_out = self._select_exclusions(view, self._list_reporters() - absent.keys())
+            if left_out is None:
+                continue
+            state = self._record_timing(timing)
+            exclusions = collection.list_exclusions(now) | absent
+            if late_positions := self._list_delayed_uploads(timing, left_out):
+                message = abort_messages.describe_deferral(run.context, late_positions)
+                reporters = collection.answers.keys() - absent.keys()
+                return transitions.defer_uploads(state, run, reporters, exclusions, message, now)
+            exclusions |= left_out
+            answers = self._select_answers(ReportAnswer).items()
+            bundles = {key: item.bundle for key, item in answers if key not in exclusions}
+            return transitions.close_reports(
+                state, run, bundles, exclusions, collection.outlier_sizes, now
+            )
+        return None
+
+    def _record_timing(self, timing: ReportTiming) -> ClusterState:
+        """A retry says nothing about training times, because its sites may reuse their results."""
+        state = timing.view.state
+        if state.abort_count or not self._has_seen_all_reports:
+            return state
+        return replace(
+            state,
+            prefers_early_plan=timing.is_early_plan_faster(self._report_times),
+            last_report_seconds=timing.measure_report_seconds(self._report_times),
+        )
+
+    def _list_delayed_uploads(self, timing: ReportTiming, left_out: Collection[int]) -> list[int]:
+        if timing.run.is_early or self._awaited_sites is not None:
+            return []
+        positions = [item for item in self._list_timely_sites(timing) if item not in left_out]
+        return timing.list_late_uploads(positions)
 
     def _select_exclusions(
         self, view: StateView, positions: set[int]
@@ -99,15 +224,18 @@ class LimitsPlanner(PhasePlanner):
 
     def plan_step(self, view: StateView, now: float) -> Proposal | None:
         collection, run = self.collection, self.collection.view
+        if run.is_early:
+            collection.accept_uploading_sites()
         if self._has_awaited_site(now):
             self._reset_stall()
             timeout_seconds = run.attempt.settings.liveness_timeout_seconds / 2
             if not self._has_timed_out(timeout_seconds, run.attempt.upload_deadline, now):
                 return None
-        if self._can_publish(view.state, collection.answers):
+        positions = set(list_positions(run.reporters)) - collection.pending
+        if self._can_publish(view.state, positions):
             return transitions.close_limits(
                 view.state, run, collection.list_exclusions(now), collection.outlier_sizes, now
             )
         if self._should_abort(now):
-            return self._abort_without_survivors(view.state, collection.answers, now)
+            return self._abort_without_survivors(view.state, positions, now)
         return None

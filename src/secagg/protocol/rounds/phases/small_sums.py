@@ -1,21 +1,26 @@
-"""The reveal phases of the small sums. The first commits the limits, and the second the plan."""
+"""The reveal phases of the small sums. The first commits the limits, and the second the plan.
+
+If early ones are committed already, each sum verifies them instead.
+"""
+
+from msgspec.structs import replace
 
 from secagg.errors import ProtocolError
 from secagg.protocol.messages import SumAnswer, SumRefusal
 from secagg.protocol.operations import AbortReason, Exclusion
 from secagg.protocol.rounds import abort_messages, transitions
-from secagg.protocol.rounds.floor_margin import get_missed_floor_count
 from secagg.protocol.rounds.phases.committee import CommitteePlanner
+from secagg.protocol.rounds.plans import find_early_plan_error, get_forecast, plan_uploads
 from secagg.protocol.rounds.presence import Presence
+from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import RunView, StateView
 from secagg.protocol.sharing.field import Elements
 from secagg.protocol.sharing.reports import SumKind, restore_report_sum
 from secagg.protocol.vector.bound_report import decode_bounds
-from secagg.protocol.vector.encoding import UploadFormat
-from secagg.protocol.vector.planning import plan_encoding
-from secagg.protocol.vector.size_report import summarize_sizes
-from secagg.protocol.wire import encode, list_positions
+from secagg.protocol.vector.forecast import create_forecast
+from secagg.protocol.vector.size_report import find_disputed_size, summarize_sizes
+from secagg.protocol.wire import list_positions
 
 
 class SumRevealPlanner(CommitteePlanner):
@@ -72,42 +77,43 @@ class SumRevealPlanner(CommitteePlanner):
         return self._abort(view, AbortReason.CHECKSUM_MISMATCH, cause, now)
 
     def _commit_sum(self, view: StateView, total: Elements, now: float) -> Proposal:
-        run = self.collection.view
-        kind = run.sum_statement.kind
+        kind = self.collection.view.sum_statement.kind
+        commit = self._commit_plan if kind is SumKind.BOUND else self._commit_limits
         try:
-            if kind is SumKind.BOUND:
-                return transitions.commit_plan(
-                    view.state, run, self._plan_uploads(view, total), now
-                )
-            sizes = summarize_sizes(
-                total, int(run.reporters.sum()), run.context.policy, view.state.retry.opened_limits
-            )
+            return commit(view, total, now)
         except ProtocolError as error:
             return self._abort_for_corruption(view, f"the {kind} sum is invalid: {error}", now)
-        return transitions.commit_limits(view.state, run, sizes, now)
 
-    def _plan_uploads(self, view: StateView, total: Elements) -> bytes:
-        """Plan at full width first, because that upload's size decides which links are slow."""
-        run, context = self.collection.view, self.collection.view.context
-        bounds = decode_bounds(total, run.base_model, context.size)
-        positions = list_positions(run.uploaders)
+    def _commit_limits(self, view: StateView, total: Elements, now: float) -> Proposal:
+        run, state = self.collection.view, view.state
+        policy, reporter_count = run.context.policy, int(run.reporters.sum())
+        sizes = summarize_sizes(total, reporter_count, policy, state.retry.opened_limits)
+        if run.is_early and (
+            size := find_disputed_size(total, reporter_count, policy, sizes.limits, run.limits)
+        ):
+            forecast = state.forecast and replace(state.forecast, is_reliable=False)
+            cause = f"this round's limit of {size} may select other outliers"
+            return self._abort_for_mismatch(replace(state, forecast=forecast), cause, now)
+        return transitions.commit_limits(state, run, sizes, now)
 
-        def create_plan(narrow_positions: list[int]) -> bytes:
-            encoding = plan_encoding(
-                run.base_model,
-                run.sizes,
-                bounds,
-                context.policy,
-                site_count=len(positions),
-                narrow_positions=narrow_positions,
-                metric_names=run.attempt.settings.metrics,
-                group_key_digest=run.state.group_key_digest,
-                missed_floor_count=get_missed_floor_count(view.state),
-            )
-            return encode(encoding)
+    def _commit_plan(self, view: StateView, total: Elements, now: float) -> Proposal:
+        run, presence = self.collection.view, self._presence
+        bounds = decode_bounds(total, run.base_model, run.context.size)
+        error = find_early_plan_error(view, run, presence, bounds)
+        forecast = create_forecast(
+            get_forecast(view, run), run.sizes, bounds, run.context.policy, is_reliable=not error
+        )
+        state = replace(view.state, forecast=forecast)
+        if not run.is_early:
+            positions = list_positions(run.uploaders)
+            plan = plan_uploads(view, run, presence, run.sizes, bounds, positions)
+            return transitions.commit_plan(state, run, plan, now)
+        if error is not None:
+            return self._abort_for_mismatch(state, error, now)
+        return transitions.commit_plan(state, run, run.state.encoding, now)
 
-        plan = create_plan([])
-        upload_size = UploadFormat(context, plan, run.base_model).get_upload_size(positions[0])
-        reports = {item: self._presence.get_report(context.sample[item]) for item in positions}
-        narrow_positions = view.pacing.scale_uploads(upload_size).select_narrow_positions(reports)
-        return create_plan(narrow_positions) if narrow_positions else plan
+    def _abort_for_mismatch(self, state: ClusterState, cause: str, now: float) -> Proposal:
+        """The early uploads stay masked for ever, and the retry has new keys."""
+        reason = AbortReason.EARLY_PLAN_MISMATCH
+        message = abort_messages.describe_early_plan_mismatch(cause)
+        return transitions.abort_attempt(state, self.collection.view, reason, message, now)

@@ -33,7 +33,9 @@ class UploadPlanner(PhasePlanner):
         ):
             self._reset_stall()
             return None
-        state = replace(view.state, last_upload=self._measure_uploads(now))
+        state = view.state
+        if not run.is_early:  # Early uploads are wider, and the trainers spread them.
+            state = replace(state, last_upload=self._measure_uploads(now))
         survivors = list_positions(run.committed)
         if self._can_publish(state, survivors):
             exclusions = collection.list_exclusions(now)

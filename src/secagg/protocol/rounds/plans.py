@@ -1,0 +1,76 @@
+"""A run's plan: measured, after its bound sum, or early, from the forecast of earlier attempts."""
+
+from collections.abc import Sequence
+
+from secagg.protocol.rounds.floor_margin import get_missed_floor_count
+from secagg.protocol.rounds.presence import Presence
+from secagg.protocol.rounds.view import RunView, StateView
+from secagg.protocol.vector.bound_report import Bounds
+from secagg.protocol.vector.encoding import UploadFormat
+from secagg.protocol.vector.forecast import Forecast, find_plan_error
+from secagg.protocol.vector.planning import plan_encoding
+from secagg.protocol.vector.size_report import SizeSummary
+from secagg.protocol.wire import encode, list_positions
+
+
+def get_forecast(view: StateView, run: RunView) -> Forecast | None:
+    """Return the forecast unless the model's header or the sample size has changed since."""
+    forecast = view.state.forecast
+    is_valid = forecast is not None and forecast.applies_to(run.base_model, run.context.policy)
+    return forecast if is_valid else None
+
+
+def plan_uploads(
+    view: StateView,
+    run: RunView,
+    presence: Presence,
+    sizes: SizeSummary,
+    bounds: Bounds,
+    positions: Sequence[int],
+) -> bytes:
+    """Plan at full width first, because that upload's size decides which links are slow."""
+    context = run.context
+
+    def create_plan(narrow_positions: list[int]) -> bytes:
+        encoding = plan_encoding(
+            run.base_model,
+            sizes,
+            bounds,
+            context.policy,
+            site_count=len(positions),
+            narrow_positions=narrow_positions,
+            metric_names=run.attempt.settings.metrics,
+            group_key_digest=run.state.group_key_digest,
+            missed_floor_count=get_missed_floor_count(view.state),
+        )
+        return encode(encoding)
+
+    plan = create_plan([])
+    upload_size = UploadFormat(context, plan, run.base_model).get_upload_size(positions[0])
+    reports = {item: presence.get_report(context.sample[item]) for item in positions}
+    narrow_positions = view.pacing.scale_uploads(upload_size).select_narrow_positions(reports)
+    return create_plan(narrow_positions) if narrow_positions else plan
+
+
+def plan_early_uploads(
+    view: StateView, run: RunView, presence: Presence, forecast: Forecast
+) -> bytes:
+    """Any participant may still report, so the plan holds the rounding noise of all of them."""
+    bounds = forecast.predict_bounds(run.base_model)
+    positions = list_positions(run.participants)
+    return plan_uploads(view, run, presence, forecast.sizes, bounds, positions)
+
+
+def find_early_plan_error(
+    view: StateView, run: RunView, presence: Presence, bounds: Bounds
+) -> str | None:
+    """Check the run's early plan against `bounds`, or else the one that it could have had."""
+    if run.is_early:
+        upload_format = run.upload_format
+    elif forecast := get_forecast(view, run):
+        plan = plan_early_uploads(view, run, presence, forecast)
+        upload_format = UploadFormat(run.context, plan, run.base_model)
+    else:
+        return None
+    positions = list_positions(run.uploaders)
+    return find_plan_error(upload_format, run.base_model, bounds, run.context.policy, positions)

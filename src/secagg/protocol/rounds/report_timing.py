@@ -1,0 +1,145 @@
+"""What the wait for trainers costs the other sites' uploads, from the sites' measured links.
+
+Under a measured plan, every upload starts after the last report. Under an early plan, each starts
+after its own site's report, but has more bits. Sites are identified by position.
+"""
+
+import dataclasses
+from collections.abc import Callable, Collection, Iterable
+
+from secagg.protocol.messages import Report
+from secagg.protocol.rounds.pacing import (
+    RATE_VARIATION,
+    assume_peak_rates,
+    get_download_bytes_left,
+    get_transfer_seconds,
+)
+from secagg.protocol.rounds.presence import Presence
+from secagg.protocol.rounds.view import RunView, StateView
+from secagg.protocol.vector.encoding import UploadFormat
+
+_MEASURED_PLAN_BITS = 21
+"""A typical width, which converts the headroom of an early plan to a factor of the size."""
+_DEFAULT_HEADROOM_BITS = 3
+_UPLOAD_RESERVE_FACTOR = 1.25
+_ESTIMATED_SIZE_MARGIN = 1.2
+_PLANNED_SIZE_MARGIN = 1.1
+"""Both allow for the variation of a link's rate, and the first also for an error of the size."""
+
+
+@dataclasses.dataclass(frozen=True)
+class ReportTiming:
+    """The estimates of one moment in the report phase."""
+
+    view: StateView
+    run: RunView
+    presence: Presence
+    now: float
+
+    def _get_report(self, position: int) -> Report:
+        return self.presence.get_report(self.run.context.sample[position])
+
+    def _estimate_upload_seconds(self, report: Report) -> float:
+        """Under a measured plan."""
+        pacing = self.view.expected_pacing
+        size = pacing.narrow_upload_size if pacing.is_slow_link(report) else pacing.upload_size
+        return get_transfer_seconds((size, report.upload_rate))
+
+    @property
+    def _queue_seconds(self) -> float:
+        """The time that the nodes need for all uploads of a measured plan."""
+        last_upload = self.view.state.last_upload
+        return last_upload.seconds if last_upload else 0.0
+
+    def get_site_deadline(self, position: int) -> float:
+        """Return until when the site's own link lets it report."""
+        run, attempt = self.run, self.run.attempt
+        report = assume_peak_rates(self._get_report(position), RATE_VARIATION)
+        if run.is_early:
+            upload = (run.upload_format.get_upload_size(position), report.upload_rate)
+            return attempt.upload_deadline - get_transfer_seconds(upload)
+        # With this reserve, a hung trainer does not defer uploads that take only seconds.
+        min_reserve_seconds = 0.0 if attempt.may_plan_early else self.view.pacing.small_sum_seconds
+        reserve_seconds = max(min_reserve_seconds, self._estimate_upload_seconds(report))
+        return attempt.upload_deadline - reserve_seconds
+
+    def predict_start_times(
+        self, report_times: dict[int, float], awaited: Iterable[int]
+    ) -> dict[int, float]:
+        """Return the input of `is_early_plan_faster` that decides whether to plan now.
+
+        The awaited sites are expected to train as long as the last round's longest trainer. Once
+        they exceed that, the wait so far is compared with the cost of more bits instead.
+        """
+        expected_at = self.run.attempt.opened_at + self.view.state.last_report_seconds
+        if self.now < expected_at + self.view.pacing.small_sum_seconds:
+            report_times = dict.fromkeys(report_times, self.now)
+        return report_times | {
+            item: max(self._get_download_end(item), expected_at) for item in awaited
+        }
+
+    def measure_report_seconds(self, report_times: dict[int, float]) -> float:
+        """A slow link's report says more about its download than about its training."""
+        times = (
+            reported_at
+            for position, reported_at in report_times.items()
+            if not self.view.expected_pacing.is_slow_link(self._get_report(position))
+        )
+        return max(times, default=self.run.attempt.opened_at) - self.run.attempt.opened_at
+
+    def _get_download_end(self, position: int) -> float:
+        report = self._get_report(position)
+        download_size = get_download_bytes_left(report, self.view.pacing.base_version)
+        return self.now + get_transfer_seconds((download_size, report.download_rate))
+
+    def is_early_plan_faster(self, report_times: dict[int, float]) -> bool:
+        """Whether a plan before the first of these reports would end the uploads clearly sooner."""
+        if not report_times:
+            return False
+        forecast = self.view.state.forecast
+        headroom_bits = forecast.headroom_bits if forecast else _DEFAULT_HEADROOM_BITS
+        size_factor = 1 + headroom_bits / _MEASURED_PLAN_BITS
+        uploads = [
+            (reported_at, self._estimate_upload_seconds(self._get_report(position)))
+            for position, reported_at in report_times.items()
+        ]
+        uploads.append((min(report_times.values()), self._queue_seconds))
+        early_end = max(start + size_factor * seconds for start, seconds in uploads)
+        measured_end = max(report_times.values()) + max(seconds for _, seconds in uploads)
+        return measured_end - early_end > self.view.pacing.small_sum_seconds
+
+    def list_timely_sites(self, report_times: dict[int, float]) -> list[int]:
+        """Return the sites that had ample time for their uploads when they reported."""
+        return [
+            position
+            for position, reported_at in report_times.items()
+            if _UPLOAD_RESERVE_FACTOR * self._estimate_upload_seconds(self._get_report(position))
+            < self.run.attempt.upload_deadline - reported_at
+        ]
+
+    def can_upload_early(self, positions: Collection[int], upload_format: UploadFormat) -> bool:
+        """Whether all these sites would meet the upload deadline if they started now."""
+
+        def get_seconds(position: int) -> float:
+            upload_size = upload_format.get_upload_size(position)
+            return get_transfer_seconds((upload_size, self._get_report(position).upload_rate))
+
+        return not self._list_late_sites(positions, get_seconds, _PLANNED_SIZE_MARGIN)
+
+    def list_late_uploads(self, positions: Collection[int]) -> list[int]:
+        """Return the sites whose uploads would be late under a plan that is measured now."""
+
+        def get_seconds(position: int) -> float:
+            link_seconds = self._estimate_upload_seconds(self._get_report(position))
+            # If the queue is too long for any attempt, another one gains nothing.
+            is_queue_bounded = self._queue_seconds < self.view.pacing.window_seconds / 2
+            return max(link_seconds, self._queue_seconds * is_queue_bounded)
+
+        return self._list_late_sites(positions, get_seconds, _ESTIMATED_SIZE_MARGIN)
+
+    def _list_late_sites(
+        self, positions: Iterable[int], get_seconds: Callable[[int], float], margin: float
+    ) -> list[int]:
+        attempt = self.run.attempt
+        seconds_left = attempt.upload_deadline - self.now - attempt.settings.heartbeat_seconds
+        return [item for item in positions if margin * get_seconds(item) > seconds_left]

@@ -1,0 +1,150 @@
+"""Long trainers on fast links beside slow links. The checker fails if a live site is left out.
+
+The window has 54 s. A slow site's upload takes about 22 s, and the long trainer 48 s.
+"""
+
+import asyncio
+import contextlib
+import dataclasses
+import time
+
+import pytest
+
+from secagg.protocol.descriptor import Descriptor
+from secagg.protocol.operations import AbortReason
+from secagg.protocol.wire import decode
+from tests.deterministic.checker import parse_bitmap
+from tests.deterministic.federation import Layout
+from tests.deterministic.world import open_world
+
+LAYOUT = Layout(site_count=5, sample_size=5, min_survivors=3, parameter_count=2**18)
+SLOW_RATE = 4 * LAYOUT.parameter_count / 32
+SLOW_SITE, LONG_TRAINER = 0, 4
+LONG_SECONDS = 48
+
+
+@contextlib.contextmanager
+def open_mixed_world(training_seconds, seed=0, **changes):
+    """`training_seconds` is by roster index. A value may be a function of the call's context."""
+    with open_world(seed, dataclasses.replace(LAYOUT, **changes)) as world:
+        produce_update = world.workload.produce_update
+
+        async def train(index, model, context):
+            seconds = training_seconds.get(index, 1)
+            await asyncio.sleep(seconds(context) if callable(seconds) else seconds)
+            return await produce_update(index, model, context)
+
+        world.workload.produce_update = train
+        world.checker.max_error = 2e-4
+        world.checker.allowed_abort_reasons = {AbortReason.UPLOADS_DEFERRED}
+        world.sites[SLOW_SITE].uplink.bytes_per_second = SLOW_RATE
+        yield world
+
+
+def get_duration(record):
+    return record.ended_at - record.opened_at
+
+
+def list_outcomes(world):
+    return [(record.abort_reason, record.has_early_plan) for record in world.checker.attempts]
+
+
+def test_first_round_defers_its_uploads_and_later_rounds_end_with_the_long_trainer():
+    with open_mixed_world({LONG_TRAINER: LONG_SECONDS}) as world:
+        world.wait_for_version(3, 300)
+
+    deferral = (AbortReason.UPLOADS_DEFERRED, False)
+    assert list_outcomes(world) == [deferral, (None, False), (None, True), (None, True)]
+    assert world.checker.survivor_sets == [set(range(5))] * 3
+    assert get_duration(world.checker.attempts[1]) < 30
+    assert all(get_duration(record) < LONG_SECONDS + 2 for record in world.checker.attempts[2:])
+
+
+def test_short_trainers_keep_the_measured_plan_and_a_new_long_one_costs_no_attempt():
+    training_seconds = {}
+    with open_mixed_world(training_seconds) as world:
+        world.wait_for_version(2, 200)
+        training_seconds[LONG_TRAINER] = LONG_SECONDS
+        world.wait_for_version(3, 100)
+        del training_seconds[LONG_TRAINER]
+        world.wait_for_version(5, 200)
+
+    assert [is_early for _, is_early in list_outcomes(world)] == [False, False, True, False, False]
+    sizes = [record.narrow_upload_bytes for record in world.checker.attempts]
+    assert 1 < 8 * (sizes[2] - sizes[1]) / LAYOUT.parameter_count <= 6
+
+
+def test_deferral_repeats_its_sample_and_keeps_the_announced_one():
+    training_seconds = dict.fromkeys(range(1, 8), LONG_SECONDS)
+    with open_mixed_world(training_seconds, site_count=8, sample_size=7, min_survivors=5) as world:
+        samples = []
+        for number in (1, 2):
+            assert world.run_for(
+                200,
+                lambda number=number: (
+                    world.phase == "report" and world.checker.state.attempt_count == number
+                ),
+            )
+            state = world.checker.state
+            samples.append(
+                (decode(state.attempt.run.descriptor, Descriptor).sample, state.next_sample)
+            )
+        world.wait_for_version(1, 100)
+
+    assert list_outcomes(world) == [(AbortReason.UPLOADS_DEFERRED, False), (None, False)]
+    assert samples[0] == samples[1]
+
+
+def test_deferred_uploads_do_not_wait_for_a_hung_trainer_again():
+    with open_mixed_world({LONG_TRAINER: 10**4}) as world:
+        world.checker.faulty_sites = {LONG_TRAINER}
+        world.wait_for_version(2, 300)
+
+    assert [reason for reason, _ in list_outcomes(world)][1:] == [None, None]
+    assert world.checker.attempts[1].phase_seconds["report"] < 2
+
+
+def test_trainers_deadline_follows_its_own_link_once_a_forecast_exists():
+    durations = []
+
+    def use_deadline(context):
+        durations.append(context.deadline - time.time())
+        return durations[-1]
+
+    with open_mixed_world({LONG_TRAINER: use_deadline}) as world:
+        world.wait_for_version(3, 300)
+
+    assert list_outcomes(world)[-2:] == [(None, True)] * 2
+    assert min(durations[1:]) > LONG_SECONDS
+
+
+def test_changed_scale_costs_one_attempt_and_no_site():
+    with open_mixed_world({LONG_TRAINER: LONG_SECONDS}) as world:
+        world.checker.allowed_abort_reasons.add(AbortReason.EARLY_PLAN_MISMATCH)
+        world.workload.scales_by_version = {1: 1e-3, 2: 1e-3}
+        world.wait_for_version(3, 400)
+
+    mismatch = (AbortReason.EARLY_PLAN_MISMATCH, True)
+    assert list_outcomes(world)[2:] == [mismatch, (None, False), (None, True)]
+    assert "too small for its step" in world.checker.attempts[2].abort_message
+
+
+@pytest.mark.parametrize("seconds", [4, 15, 40, 48.2])
+def test_lost_leader_costs_no_attempt_and_no_site_that_has_uploaded_early(seconds):
+    with open_mixed_world({LONG_TRAINER: LONG_SECONDS}) as world:
+        world.wait_for_version(1, 200)
+        assert world.run_for(60, lambda: world.phase == "report")
+        run_started_at = world.now
+
+        def has_uploaded():
+            checkpoints = world.checker.state.attempt.run.checkpoints
+            return any(1 in parse_bitmap(item.members) for item in checkpoints)
+
+        assert world.run_for(20, has_uploaded)
+        world.sites[1].lose_power()
+        world.run_for(run_started_at + seconds - world.now)
+        world.leader.lose_power()
+        world.wait_for_version(2, 60)
+
+    assert list_outcomes(world)[2:] == [(None, True)]
+    assert world.checker.survivor_sets[1] == set(range(5))
