@@ -144,3 +144,19 @@ def test_small_plan_narrows_no_upload_and_leaves_the_window_to_training():
 
     assert pacing.select_narrow_positions({0: report}) == []
     assert pacing.get_report_seconds([report], 0) > 554
+
+
+@pytest.mark.parametrize(
+    ("bits", "narrow_bits", "expected_bits"),
+    [
+        pytest.param(8, 0, (32, 20), id="small_plan"),
+        pytest.param(45, 0, (45, 33), id="wide_tensors_are_not_narrowed"),
+        pytest.param(45, 41, (45, 41), id="known_narrow_size"),
+    ],
+)
+def test_estimate_includes_the_wide_tensors_of_the_last_plan(bits, narrow_bits, expected_bits):
+    bit_size = PACING.upload_size // 32
+
+    pacing = PACING.include_wide_tensors(bits * bit_size, narrow_bits * bit_size)
+
+    assert (pacing.upload_size / bit_size, pacing.narrow_upload_size / bit_size) == expected_bits

@@ -107,10 +107,24 @@ class Pacing:
     def shorten_window(self, seconds: float) -> Self:
         return dataclasses.replace(self, window_seconds=self.window_seconds - seconds)
 
-    def scale_uploads(self, upload_size: int) -> Self:
-        """Replace the estimate by the size under a plan, which omits unchanged segments."""
-        narrow_size = self.narrow_upload_size * upload_size // max(self.upload_size, 1)
+    def scale_uploads(self, upload_size: int, narrow_size: int = 0) -> Self:
+        """Replace the estimates by the sizes under a plan. `narrow_size` is 0 if it is unknown.
+
+        A plan omits unchanged segments. What it adds is in wide tensors, which are not narrowed.
+        """
+        narrow_size = narrow_size or max(
+            self.narrow_upload_size * upload_size // max(self.upload_size, 1),
+            upload_size - (self.upload_size - self.narrow_upload_size),
+        )
         return dataclasses.replace(self, upload_size=upload_size, narrow_upload_size=narrow_size)
+
+    def include_wide_tensors(self, upload_size: int, narrow_size: int) -> Self:
+        """Adopt the sizes of an earlier plan if they exceed the estimate.
+
+        A nonnegative tensor takes about three times the usual bits, which only a plan shows.
+        """
+        is_larger = upload_size > self.upload_size
+        return self.scale_uploads(upload_size, narrow_size) if is_larger else self
 
     @property
     def is_measurable(self) -> bool:

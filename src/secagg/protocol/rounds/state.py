@@ -215,6 +215,12 @@ class UploadMeasurement(Document, frozen=True):
     """The time that all uploads would have needed at the throughput of the faster ones."""
     byte_count: int
     """Of one upload at full width."""
+    narrow_byte_count: int = 0
+    """Of the largest narrow upload, or 0 if the plan had none."""
+
+    @property
+    def byte_counts(self) -> tuple[int, int]:
+        return self.byte_count, self.narrow_byte_count
 
 
 class FederationState(Document, frozen=True, kw_only=True):

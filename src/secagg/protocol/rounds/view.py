@@ -249,6 +249,8 @@ class StateView:
         pacing = Pacing.from_manifest(
             state.base_manifest, self.base_model.parameter_count, state.current_settings
         )
+        if last_upload := state.last_upload:
+            pacing = pacing.include_wide_tensors(*last_upload.byte_counts)
         return pacing.shorten_window(get_extra_reserve_seconds(state))
 
     @cached_property
@@ -259,7 +261,7 @@ class StateView:
     def expected_pacing(self) -> Pacing:
         """Expects the last plan's upload size, which a mostly frozen model keeps far smaller."""
         last_upload = self.state.last_upload
-        return self.pacing.scale_uploads(last_upload.byte_count) if last_upload else self.pacing
+        return self.pacing.scale_uploads(*last_upload.byte_counts) if last_upload else self.pacing
 
     def _load_roster(self, blob: BlobRef, previous: "StateView | None") -> Roster:
         if blob.digest not in self._rosters:

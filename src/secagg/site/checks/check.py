@@ -309,9 +309,14 @@ class SiteCheck:
             raise _CheckFailedError("link", error, remedy) from None
         download = _format_rate(download_rate) if download_rate else "not measured (small model)"
         self._report_result("link", f"download {download}, upload {_format_rate(upload_rate)}")
+        pacing = Pacing.from_manifest(head, model.parameter_count, status.settings)
+        if record := status.last_attempt:
+            has_narrow_uploads = record.narrow_upload_bytes < record.upload_bytes
+            narrow_size = record.narrow_upload_bytes if has_narrow_uploads else 0
+            pacing = pacing.include_wide_tensors(record.upload_bytes, narrow_size)
         return model, DeadlineEstimate(
             settings=status.settings,
-            pacing=Pacing.from_manifest(head, model.parameter_count, status.settings),
+            pacing=pacing,
             download_rate=download_rate,
             upload_rate=upload_rate,
         )

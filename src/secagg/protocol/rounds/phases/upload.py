@@ -55,4 +55,10 @@ class UploadPlanner(PhasePlanner):
         started_at = run.state.phase_started_at
         majority_sent_at = now if self._majority_sent_at is None else self._majority_sent_at
         seconds = min(2 * (majority_sent_at - started_at), now - started_at)
-        return UploadMeasurement(max(seconds, 0.0), run.upload_sizes[-1])
+        upload_format, positions = run.upload_format, list_positions(run.uploaders)
+        narrow_sizes = map(
+            upload_format.get_upload_size, filter(upload_format.is_narrow, positions)
+        )
+        return UploadMeasurement(
+            max(seconds, 0.0), run.upload_sizes[-1], max(narrow_sizes, default=0)
+        )
