@@ -108,6 +108,16 @@ class ReportTiming:
         measured_end = max(report_times.values()) + max(seconds for _, seconds in uploads)
         return measured_end - early_end > self.view.pacing.small_sum_seconds
 
+    def is_measured_plan_overdue(self, reporters: Iterable[int]) -> bool:
+        """Whether any further wait would cut into the reserve of these sites' uploads."""
+        attempt = self.run.attempt
+        durations = (self._estimate_upload_seconds(self._get_report(item)) for item in reporters)
+        upload_seconds = max(self._queue_seconds, *durations, 0.0)
+        reserve_seconds = (
+            self.view.pacing.small_sum_seconds + _UPLOAD_RESERVE_FACTOR * upload_seconds
+        )
+        return self.now >= max(attempt.report_deadline, attempt.upload_deadline - reserve_seconds)
+
     def list_timely_sites(self, report_times: dict[int, float]) -> list[int]:
         """Return the sites that had ample time for their uploads when they reported."""
         return [

@@ -123,7 +123,7 @@ class ReportPlanner(PhasePlanner):
         awaited = list(self.collection.iterate_awaited(now))
         if not awaited or not (
             view.state.prefers_early_plan
-            or now >= run.attempt.report_deadline
+            or timing.is_measured_plan_overdue(self.collection.answers)
             or timing.is_early_plan_faster(timing.predict_start_times(self._report_times, awaited))
         ):
             return None
